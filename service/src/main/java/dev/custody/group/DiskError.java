@@ -1,0 +1,15 @@
+package dev.custody.group;
+
+/** Why a disk request failed. */
+public enum DiskError {
+    UNKNOWN_DISK,
+    UNKNOWN_BACKUP,
+    /** The region is not active, or has not been continuously active since the attachment's epoch. */
+    NOT_ACTIVE,
+    /** Another writer session has replaced this one. */
+    WRITER_FENCED,
+    READ_ONLY,
+    OUT_OF_RANGE,
+    NO_SPACE,
+    CORRUPT_DATA
+}

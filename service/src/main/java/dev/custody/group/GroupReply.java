@@ -1,0 +1,80 @@
+package dev.custody.group;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.custody.model.Backup;
+import dev.custody.model.BlockBatch;
+import dev.custody.model.CommandResult;
+import dev.custody.model.CustodyState;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.Protection;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The reply to a {@link GroupRequest}. Where {@code error} is not null, the other components have no meaning. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface GroupReply {
+    /**
+     * A group's committed state in this region.
+     *
+     * @param spec null until the group has been created here or its first snapshot has arrived
+     * @param lagSeconds like {@code ageSeconds}: 0 only if the standby holds every acknowledged write; null on a standby
+     * @param divergedBytes the blocks written since the fork or, outside a split, since the standby's snapshot; an
+     *     upper bound once there are tens of thousands of separate ranges
+     * @param peer the last record seen from the peer region
+     * @param remainingBytes the data of the current delta that the standby has not confirmed
+     * @param runningServers the managed servers last reported as running
+     */
+    record Status(
+            String name,
+            long term,
+            @Nullable GroupSpec spec,
+            CustodyState state,
+            long epoch,
+            boolean splitBrainRisk,
+            Protection protection,
+            @Nullable Double lagSeconds,
+            @Nullable Double ageSeconds,
+            long divergedBytes,
+            @Nullable UUID forkSnapshot,
+            @Nullable PeerStatus peer,
+            long remainingBytes,
+            List<String> runningServers,
+            List<Backup> backups,
+            List<HistoryEvent> history)
+            implements GroupReply {}
+
+    /** {@code protection} is the peer's own last report, which tells a standby when a resync has finished. */
+    record PeerStatus(boolean reachable, CustodyState state, long epoch, UUID takeoverId, Protection protection) {}
+
+    /** A custody change in this region. {@code action} is create, takeover, release or stand_down. */
+    record HistoryEvent(String action, long epoch, long timeMillis, String requestId, String operator) {}
+
+    /** {@code forkSnapshot} is null, and {@code disks} empty, if the regions retain no common snapshot. */
+    record Diff(@Nullable DiskError error, @Nullable UUID forkSnapshot, List<DiskDiff> disks) implements GroupReply {}
+
+    record DiskDiff(String diskName, long divergedBytes, long differingBytes) {}
+
+    record Command(CommandResult result) implements GroupReply {}
+
+    /** {@code message} explains an error to the NBD client. {@code writerSessionId} is 0 if the disk has no writer. */
+    record Attached(
+            @Nullable DiskError error,
+            String message,
+            @Nullable Attachment attachment,
+            long writerSessionId) implements GroupReply {}
+
+    record WriterOpened(@Nullable DiskError error, long currentSessionId) implements GroupReply {}
+
+    record Written(@Nullable DiskError error) implements GroupReply {}
+
+    record Data(@Nullable DiskError error, byte[] data) implements GroupReply {}
+
+    /** All the ranges with data from the requested offset to {@code endOffset}, in order. The rest reads as zero. */
+    record Allocation(@Nullable DiskError error, List<ByteRange> dataRanges, long endOffset) implements GroupReply {}
+
+    record ByteRange(long offset, long length) {}
+
+    /** All the data blocks from the requested offset to {@code endOffset}; the last block may extend past the disk. */
+    record AllocatedData(@Nullable DiskError error, BlockBatch blocks, long endOffset) implements GroupReply {}
+}

@@ -1,0 +1,72 @@
+package dev.custody.group;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.custody.model.GroupSpec;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A request to a group's primary, with reply type {@code R}. Every request is safe to resend. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface GroupRequest<R extends GroupReply> {
+    record GetStatus() implements GroupRequest<GroupReply.Status> {}
+
+    /** Compares the ranges written since the fork with the fork's content. Takes time in proportion to them. */
+    record DiffWithFork() implements GroupRequest<GroupReply.Diff> {}
+
+    /** Makes a new group active in this region, or changes the spec of an active one. */
+    record ApplySpec(GroupSpec spec, boolean dryRun) implements GroupRequest<GroupReply.Command> {}
+
+    /**
+     * One attempt of an operator's request. If the group's request table already holds {@code requestId}, that result
+     * is returned instead.
+     *
+     * @param number starts at 1, and rises when an interrupted or {@code peer_unreachable} group is retried
+     * @param term the group's term when the attempt was dispatched; a later primary aborts the attempt
+     * @param expectedEpoch the local epoch when the request was first submitted
+     */
+    record Attempt(String requestId, int number, long term, long expectedEpoch, String operator, boolean dryRun) {}
+
+    record TakeOver(Attempt attempt, boolean force) implements GroupRequest<GroupReply.Command> {}
+
+    /** Answers after the release and, while the peer is a reachable standby, after it holds the final snapshot. */
+    record Release(Attempt attempt) implements GroupRequest<GroupReply.Command> {}
+
+    /** The losing side of a resync. Answers with a refusal, or with {@code DONE} after the seal. */
+    record StandDown(Attempt attempt, @Nullable UUID expectedPeerTakeoverId)
+            implements GroupRequest<GroupReply.Command> {}
+
+    /**
+     * Ends attempts up to {@code attemptNumber}. Answers {@code INTERRUPTED} once they can no longer act or, if one has
+     * passed its point of no return, with its result.
+     */
+    record AbortAttempt(String requestId, int attemptNumber) implements GroupRequest<GroupReply.Command> {}
+
+    /** Attaches to a live disk or, with {@code backupId}, a backup's. {@code epoch} is that of GROUP/DISK@EPOCH. */
+    record Attach(
+            String diskName, @Nullable Long epoch, @Nullable String backupId)
+            implements GroupRequest<GroupReply.Attached> {}
+
+    /**
+     * Makes {@code sessionId}, which is random, the disk's only writer if {@code expectedSessionId} is the current one.
+     * The previous session is fenced. The reply names the current session either way.
+     */
+    record OpenWriter(Attachment attachment, long sessionId, long expectedSessionId)
+            implements GroupRequest<GroupReply.WriterOpened> {}
+
+    /**
+     * Writes {@code data}, or {@code length} zeroes if it is null, atomically and at any alignment. A session's writes
+     * are numbered from 1 without gaps, and each takes effect once, in that order. After any error the session's later
+     * writes never complete: cancel them and open a new session.
+     */
+    record Write(Attachment attachment, long sessionId, long sequence, long offset, long length, byte @Nullable [] data)
+            implements GroupRequest<GroupReply.Written> {}
+
+    record Read(Attachment attachment, long offset, int length) implements GroupRequest<GroupReply.Data> {}
+
+    /** Lists the ranges that hold data in a prefix of the given range. */
+    record ListAllocation(Attachment attachment, long offset, long length)
+            implements GroupRequest<GroupReply.Allocation> {}
+
+    /** Reads about 1 MiB of the data blocks at or after the block-aligned {@code offset}, skipping holes. */
+    record ReadAllocated(Attachment attachment, long offset) implements GroupRequest<GroupReply.AllocatedData> {}
+}

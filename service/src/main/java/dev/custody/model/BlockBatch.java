@@ -1,0 +1,165 @@
+package dev.custody.model;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Immutable sorted extents with their data and one CRC32C per data block. It is the payload of a write, a log record,
+ * an overlay file and a delta, so a block's checksum is computed once and travels with it.
+ *
+ * <p>Layout, big-endian: extent count (4 bytes), data block count (4), for each extent its start address (8) and block
+ * count (8, negated for a zero extent), the checksums (4 each), then the data blocks.
+ */
+public final class BlockBatch {
+    private static final int PREFIX_BYTES = 8;
+    private static final int EXTENT_BYTES = 16;
+    public static final BlockBatch EMPTY = create(List.of(), new byte[0]);
+
+    private final byte[] bytes;
+    private final ByteBuffer buffer;
+
+    private BlockBatch(byte[] bytes) {
+        this.bytes = bytes;
+        this.buffer = ByteBuffer.wrap(bytes);
+    }
+
+    /** Creates a batch whose data extents take their content, in order, from {@code data}. */
+    public static BlockBatch create(List<Extent> extents, byte[] data) {
+        int[] checksums = new int[data.length / BLOCK_BYTES];
+        for (int blockIndex = 0; blockIndex < checksums.length; blockIndex++) {
+            checksums[blockIndex] = computeChecksum(data, blockIndex * BLOCK_BYTES);
+        }
+        return create(extents, checksums, data);
+    }
+
+    /** Creates a batch from blocks whose checksums are already known. */
+    public static BlockBatch create(List<Extent> extents, int[] checksums, byte[] data) {
+        ByteBuffer output = ByteBuffer.allocate(
+                PREFIX_BYTES + extents.size() * EXTENT_BYTES + checksums.length * Integer.BYTES + data.length);
+        output.putInt(extents.size()).putInt(checksums.length);
+        for (Extent extent : extents) {
+            output.putLong(extent.startAddress()).putLong(extent.zero() ? -extent.countBlocks() : extent.countBlocks());
+        }
+        for (int checksum : checksums) {
+            output.putInt(checksum);
+        }
+        return wrap(output.put(data).array());
+    }
+
+    /** Takes ownership of encoded {@code bytes}; throws {@link IllegalArgumentException} if they are malformed. */
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public static BlockBatch wrap(byte[] bytes) {
+        BlockBatch batch = new BlockBatch(bytes);
+        batch.checkStructure();
+        return batch;
+    }
+
+    public static int computeChecksum(byte[] data, int blockOffset) {
+        CRC32C crc = new CRC32C();
+        crc.update(data, blockOffset, BLOCK_BYTES);
+        return (int) crc.getValue();
+    }
+
+    /** Returns the encoded form without copying. The caller must not modify it. */
+    @JsonValue
+    public byte[] getBytes() {
+        return bytes;
+    }
+
+    public int getExtentCount() {
+        return buffer.getInt(0);
+    }
+
+    public int getDataBlockCount() {
+        return buffer.getInt(Integer.BYTES);
+    }
+
+    public Extent getExtent(int extentIndex) {
+        int position = PREFIX_BYTES + extentIndex * EXTENT_BYTES;
+        long startAddress = buffer.getLong(position);
+        long signedCount = buffer.getLong(position + Long.BYTES);
+        return new Extent(startAddress, startAddress + Math.abs(signedCount), signedCount < 0);
+    }
+
+    public List<Extent> listExtents() {
+        List<Extent> extents = new ArrayList<>(getExtentCount());
+        for (int extentIndex = 0; extentIndex < getExtentCount(); extentIndex++) {
+            extents.add(getExtent(extentIndex));
+        }
+        return extents;
+    }
+
+    public int getChecksum(int dataBlockIndex) {
+        return buffer.getInt(PREFIX_BYTES + getExtentCount() * EXTENT_BYTES + dataBlockIndex * Integer.BYTES);
+    }
+
+    /** Returns the position in {@link #getBytes} of a data block. */
+    public int getDataOffset(int dataBlockIndex) {
+        return bytes.length - (getDataBlockCount() - dataBlockIndex) * BLOCK_BYTES;
+    }
+
+    public boolean hasValidChecksums() {
+        for (int blockIndex = 0; blockIndex < getDataBlockCount(); blockIndex++) {
+            if (computeChecksum(bytes, getDataOffset(blockIndex)) != getChecksum(blockIndex)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Overlays this batch on {@code target}, whose first byte is {@code skippedBytes} into the block at
+     * {@code startAddress}. Bytes that no extent covers stay unchanged.
+     */
+    public void copyTo(long startAddress, int skippedBytes, byte[] target) {
+        int dataBlockIndex = 0;
+        for (int extentIndex = 0; extentIndex < getExtentCount(); extentIndex++) {
+            Extent extent = getExtent(extentIndex);
+            long extentStart = (extent.startAddress() - startAddress) * BLOCK_BYTES - skippedBytes;
+            int from = Math.clamp(extentStart, 0, target.length);
+            int to = Math.clamp(extentStart + extent.countBlocks() * BLOCK_BYTES, 0, target.length);
+            if (extent.zero()) {
+                Arrays.fill(target, from, to, (byte) 0);
+                continue;
+            }
+            if (from < to) {
+                int sourceOffset = getDataOffset(dataBlockIndex) + (int) (from - extentStart);
+                System.arraycopy(bytes, sourceOffset, target, from, to - from);
+            }
+            dataBlockIndex += (int) extent.countBlocks();
+        }
+    }
+
+    private void checkStructure() {
+        if (bytes.length < PREFIX_BYTES
+                || getExtentCount() < 0
+                || getDataBlockCount() < 0
+                || bytes.length
+                        != PREFIX_BYTES
+                                + (long) getExtentCount() * EXTENT_BYTES
+                                + (long) getDataBlockCount() * (Integer.BYTES + BLOCK_BYTES)) {
+            throw new IllegalArgumentException("block batch of length=" + bytes.length + " contradicts its counts");
+        }
+        long previousEnd = 0;
+        long dataBlockCount = 0;
+        for (int extentIndex = 0; extentIndex < getExtentCount(); extentIndex++) {
+            Extent extent = getExtent(extentIndex);
+            if (extent.startAddress() < previousEnd) {
+                throw new IllegalArgumentException(extent + " starts before previousEnd=" + previousEnd);
+            }
+            previousEnd = extent.endAddress();
+            dataBlockCount += extent.zero() ? 0 : extent.countBlocks();
+        }
+        if (dataBlockCount != getDataBlockCount()) {
+            throw new IllegalArgumentException(
+                    "extents hold %d data blocks, expected %d".formatted(dataBlockCount, getDataBlockCount()));
+        }
+    }
+}

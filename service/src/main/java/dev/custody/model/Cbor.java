@@ -1,0 +1,59 @@
+package dev.custody.model;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * Encodes records as CBOR. Only record components are written, never derived getters. A sealed interface annotated
+ * with {@code @JsonTypeInfo(use = SIMPLE_NAME)} is tagged with its record's simple name, so for stored values the
+ * names of records and components are part of the on-disk format.
+ */
+public final class Cbor {
+    private final ObjectMapper mapper = CBORMapper.builder()
+            .visibility(PropertyAccessor.GETTER, Visibility.NONE)
+            .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+            .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+            .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+            .defaultPropertyInclusion(
+                    JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
+            .build();
+
+    /** Creates a codec that can decode every record permitted, directly or not, by {@code sealedTypes}. */
+    public Cbor(List<Class<?>> sealedTypes) {
+        sealedTypes.forEach(this::registerSubtypes);
+    }
+
+    public byte[] encode(Object value) {
+        try {
+            return mapper.writeValueAsBytes(value);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot encode " + value.getClass().getName(), exception);
+        }
+    }
+
+    /** Throws {@link UncheckedIOException} if {@code bytes} do not hold a valid {@code type}. */
+    public <T> T decode(byte[] bytes, Class<T> type) {
+        try {
+            return mapper.readValue(bytes, type);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot decode " + type.getName(), exception);
+        }
+    }
+
+    private void registerSubtypes(Class<?> type) {
+        if (!type.isSealed()) {
+            mapper.registerSubtypes(type);
+            return;
+        }
+        for (Class<?> subtype : type.getPermittedSubclasses()) {
+            registerSubtypes(subtype);
+        }
+    }
+}

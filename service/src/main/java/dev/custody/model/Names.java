@@ -1,0 +1,46 @@
+package dev.custody.model;
+
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Rules for the names of groups, servers, disks, nodes and regions, and the identifiers derived from them. */
+public final class Names {
+    private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+    private Names() {}
+
+    public static boolean isValidName(String name) {
+        return VALID_NAME.matcher(name).matches();
+    }
+
+    /** Returns {@code name}, or throws {@link IllegalArgumentException} with a message that names {@code kind}. */
+    public static String checkName(String kind, @Nullable String name) {
+        if (name == null || !isValidName(name)) {
+            throw new IllegalArgumentException(
+                    "%s name \"%s\" is invalid: use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit"
+                            .formatted(kind, name));
+        }
+        return name;
+    }
+
+    /**
+     * Derives a group's ID from its name. Two regions that create the same name during a link cut therefore hold one
+     * split group, which an ordinary resync resolves with a backup.
+     */
+    public static UUID deriveGroupId(String groupName) {
+        return UUID.nameUUIDFromBytes(("custody-group:" + groupName).getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Formats {@code GROUP.eEPOCH-RANDOM}, from which {@link #findGroupOfBackup} recovers the group. */
+    public static String formatBackupId(String groupName, long epoch, int randomSuffix) {
+        return "%s.e%d-%08x".formatted(groupName, epoch, randomSuffix);
+    }
+
+    /** Returns the group name in {@code backupId}, or null if the ID is malformed. */
+    public static @Nullable String findGroupOfBackup(String backupId) {
+        String groupName = backupId.substring(0, Math.max(0, backupId.lastIndexOf('.')));
+        return isValidName(groupName) ? groupName : null;
+    }
+}

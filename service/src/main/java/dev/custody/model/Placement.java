@@ -1,0 +1,23 @@
+package dev.custody.model;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a group lives in this region: the content of one versioned znode.
+ *
+ * @param version the znode version, for compare-and-set
+ * @param homeNode the default host of the group's servers; it does not follow the primary
+ * @param replicas the nodes that should hold the group, preferred primary first; only the controller changes it
+ * @param term 0 until the first primary is chosen; only replication changes it, {@code primary} and {@code inSync}
+ */
+public record Placement(
+        UUID groupId,
+        String groupName,
+        int version,
+        String homeNode,
+        List<String> replicas,
+        long term,
+        @Nullable NodeId primary,
+        List<NodeId> inSync) {}

@@ -1,0 +1,14 @@
+package dev.custody.model;
+
+/** Whether the standby can take over within the recovery point objective and, if not, why. */
+public enum Protection {
+    PROTECTED,
+    SEEDING,
+    CATCHING_UP,
+    RESYNCING,
+    SPLIT,
+    PEER_UNREACHABLE,
+    PAUSED,
+    /** Reported by a standby: only the sending side knows which writes the standby lacks. */
+    UNKNOWN
+}

@@ -1,0 +1,31 @@
+package dev.custody.replication;
+
+import dev.custody.model.Placement;
+import java.util.Collection;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's view of the placements in the region's configuration store. The view may lag, but a placement's version
+ * never goes back. All calls and callbacks run on the shard's event loop.
+ */
+public interface Catalog {
+    @Nullable
+    Placement findPlacement(UUID groupId);
+
+    Collection<Placement> listPlacements();
+
+    /** Calls {@code listener} with every placement of this shard, and then with each newer version seen. */
+    void addListener(Consumer<Placement> listener);
+
+    /**
+     * Stores {@code proposal} if the stored version equals {@code proposal.version()}. It retries through connection
+     * loss until that version is known to be superseded, by this proposal or by another. The listeners then receive the
+     * newer placement, which is how the caller learns the outcome.
+     */
+    void proposePlacement(Placement proposal);
+
+    /** Asks the controller to place a group that the peer region has announced. Idempotent, with no reply. */
+    void requestPlacement(String groupName);
+}

@@ -1,0 +1,26 @@
+package dev.custody.replication;
+
+import dev.custody.storage.Layers;
+import dev.custody.storage.LogEntry;
+import java.util.UUID;
+
+/** The state that a group's log determines, on one replica. */
+public interface StateMachine {
+    /** Applies a committed entry with a nonempty command. Entries arrive in order. */
+    void apply(LogEntry entry);
+
+    /** Encodes the state as of the last entry applied, for a checkpoint. */
+    byte[] encodeState();
+
+    /** This replica is now the primary, and every entry in its log has been committed and applied. */
+    void startPrimary(ReplicatedLog log);
+
+    /** The log given to {@link #startPrimary} must no longer be used. */
+    void stopPrimary();
+
+    /** Creates the state machine of a replica; again whenever the replica is replaced by a copy of another. */
+    interface Factory {
+        /** {@code encodedState} is empty for a new replica. */
+        StateMachine create(UUID groupId, Layers layers, byte[] encodedState);
+    }
+}

@@ -1,0 +1,38 @@
+package dev.custody.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The thread, clock and randomness of one shard. Protocol and storage logic uses no others, so a simulator can run it
+ * deterministically. Only {@link #execute} may be called from another thread. An exception that escapes a task is a
+ * defect or a failed disk, and halts the node.
+ */
+public interface EventLoop extends Executor {
+    /** Queues {@code task} behind the tasks already queued. It never runs inside this call. */
+    @Override
+    void execute(Runnable task);
+
+    /** Runs {@code task} once after {@code delay}. Schedule per shard, not per group. */
+    void schedule(Duration delay, Runnable task);
+
+    /** Runs blocking {@code work} on another thread, then {@code callback} on this loop. */
+    <T> void runInBackground(Supplier<T> work, Consumer<T> callback);
+
+    /** Returns a monotonic time, which advances while the process is paused. */
+    long getMonotonicMillis();
+
+    long getWallClockMillis();
+
+    RandomGenerator getRandom();
+
+    default void scheduleRepeatedly(Duration interval, Runnable task) {
+        schedule(interval, () -> {
+            task.run();
+            scheduleRepeatedly(interval, task);
+        });
+    }
+}

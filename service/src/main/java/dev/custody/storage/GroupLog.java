@@ -1,0 +1,30 @@
+package dev.custody.storage;
+
+import java.util.List;
+
+/** One group's part of the shard's write-ahead log. Changes become durable through {@link ShardStore#sync}. */
+public interface GroupLog {
+    /** Returns the lowest index that {@link #readEntries} can return, or {@code getLastIndex() + 1} if there is none. */
+    long getFirstIndex();
+
+    /** Returns 0 for a log that never had an entry. */
+    long getLastIndex();
+
+    /** Returns the term of an index from {@code getFirstIndex() - 1} to {@code getLastIndex()}; 0 for index 0. */
+    long getTerm(long index);
+
+    /** Appends the entry that follows {@link #getLastIndex}. */
+    void append(LogEntry entry);
+
+    /** Discards the entries after {@code index}, which is at least the applied index. */
+    void truncateAfter(long index);
+
+    /** Returns consecutive entries from {@code firstIndex}: at least one, and no more once maxBytes is reached. */
+    List<LogEntry> readEntries(long firstIndex, int maxBytes);
+
+    /** Returns the bytes last given to {@link #saveReplicaState}; empty for a new replica. */
+    byte[] getReplicaState();
+
+    /** Stores replication's own state, such as the term, in order with the entries. */
+    void saveReplicaState(byte[] state);
+}

@@ -1,0 +1,24 @@
+package dev.custody.storage;
+
+import java.util.function.Supplier;
+
+/**
+ * One replica of a group. After a restart, the layers, applied index and machine state are those of the last
+ * checkpoint, and the log holds the later entries, which are applied again once they are known to be committed.
+ */
+public interface GroupStore {
+    GroupLog getLog();
+
+    Layers getLayers();
+
+    long getAppliedIndex();
+
+    /** Records that the entry at {@code index}, which is committed and durable here, has been applied. */
+    void setAppliedIndex(long index);
+
+    /** Returns the state machine's state as of the checkpoint that was loaded; empty for a new replica. */
+    byte[] getLoadedMachineState();
+
+    /** Sets how a checkpoint obtains the state machine's state at the applied index. */
+    void setMachineStateSource(Supplier<byte[]> source);
+}

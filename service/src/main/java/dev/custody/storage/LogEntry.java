@@ -1,0 +1,12 @@
+package dev.custody.storage;
+
+import dev.custody.model.BlockBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One record of a group's log. Indexes start at 1.
+ *
+ * @param command opaque to storage and replication; empty for an entry that only marks the start of a term
+ */
+public record LogEntry(
+        long term, long index, byte[] command, @Nullable BlockBatch blocks) {}

@@ -1,0 +1,24 @@
+package dev.custody.storage;
+
+import java.util.List;
+import java.util.UUID;
+
+/** The replicas of one shard, which share a write-ahead log. All calls and callbacks run on the shard's event loop. */
+public interface ShardStore {
+    List<UUID> listGroups();
+
+    /** Returns the group's replica, creating an empty one if there is none. */
+    GroupStore openGroup(UUID groupId);
+
+    /**
+     * Runs {@code callback}, never inside this call, once every log change made so far is durable. Callbacks run in the
+     * order of their calls, and all those pending share one sync.
+     */
+    void sync(Runnable callback);
+
+    /** Returns whether checkpoints have fallen so far behind that new block data must wait. */
+    boolean isBacklogged();
+
+    /** Returns the recently measured free space that block data may use, which excludes a reserve. */
+    long getAvailableBytes();
+}

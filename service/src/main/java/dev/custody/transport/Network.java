@@ -1,0 +1,35 @@
+package dev.custody.transport;
+
+import dev.custody.model.NodeId;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * One shard's messaging with the same shard on other nodes: either those of its region or, across the link, those of
+ * the peer region. All calls and handlers run on the shard's event loop.
+ *
+ * <p>Messages to one node with the same {@link Message#isBulk} value normally arrive once and in order. A broken
+ * connection loses some, so protocols must stay correct under loss, duplication and reordering, and must bound what
+ * they have in flight.
+ */
+public interface Network {
+    NodeId getLocalNode();
+
+    /** Sends without blocking. The local node is a valid destination within a region; an unknown one is ignored. */
+    void send(String nodeName, Message message);
+
+    /** Registers the only handler of a protocol's messages. It receives the sender with each message. */
+    <T extends Message> void registerHandler(Class<T> protocol, BiConsumer<NodeId, T> handler);
+
+    /** Returns the sorted names of the nodes that this network can address, reachable or not. */
+    List<String> listNodes();
+
+    /** Returns whether anything, transport heartbeats included, arrived from the node in the last 3 seconds. */
+    boolean isReachable(String nodeName);
+
+    /**
+     * Returns a counter that rises whenever a connection to or from the node is established. After a change, earlier
+     * messages may have been lost, so a protocol can resend at once instead of waiting for its timeout.
+     */
+    long getConnectionGeneration(String nodeName);
+}
