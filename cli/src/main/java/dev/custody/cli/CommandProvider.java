@@ -1,0 +1,9 @@
+package dev.custody.cli;
+
+import java.util.List;
+
+/** Adds top-level commands from another module. {@link Main} finds providers with {@link java.util.ServiceLoader}. */
+public interface CommandProvider {
+    /** Returns classes annotated with picocli's {@code @Command}. Only the one that runs is instantiated. */
+    List<Class<?>> listCommandClasses();
+}

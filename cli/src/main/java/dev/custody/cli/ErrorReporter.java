@@ -1,0 +1,73 @@
+package dev.custody.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Turns every failure into a message on stderr and an exit code. Only a defect prints a stack trace. */
+final class ErrorReporter {
+    private final PrintWriter stderr;
+
+    ErrorReporter(PrintWriter stderr) {
+        this.stderr = stderr;
+    }
+
+    int reportUsageError(ParameterException exception) {
+        printError(exception, ExitCode.USAGE);
+        UnmatchedArgumentException.printSuggestions(exception, stderr);
+        stderr.printf(
+                "Run '%s --help' for usage.%n",
+                exception.getCommandLine().getCommandSpec().qualifiedName());
+        return ExitCode.USAGE;
+    }
+
+    int reportFailure(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return switch (failure) {
+            case CompletionException _, ExecutionException _ when cause != null -> reportFailure(cause);
+            case UncheckedIOException _
+            when cause != null && cause.toString().equals(failure.getMessage()) -> reportFailure(cause);
+            case CommandException exception -> printError(exception, exception.getExitCode());
+            case TimeoutException _ -> printError(failure, ExitCode.INCOMPLETE);
+            case InterruptedException _ -> printError("interrupted", ExitCode.INCOMPLETE);
+            case IllegalArgumentException _, IOException _, UncheckedIOException _ ->
+                printError(failure, ExitCode.ERROR);
+            default -> {
+                stderr.print("error: unexpected failure: ");
+                failure.printStackTrace(stderr);
+                yield ExitCode.ERROR;
+            }
+        };
+    }
+
+    private int printError(Throwable failure, int exitCode) {
+        return printError(describeFailure(failure), exitCode);
+    }
+
+    private int printError(String message, int exitCode) {
+        stderr.println("error: " + message);
+        return exitCode;
+    }
+
+    /** The message of these file system exceptions is only the path. */
+    private static String describeFailure(Throwable failure) {
+        String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+        return switch (failure) {
+            case NoSuchFileException _ -> message + ": no such file or directory";
+            case AccessDeniedException _ -> message + ": permission denied";
+            case FileAlreadyExistsException _ -> message + ": file exists";
+            case UncheckedIOException _
+            when failure.getCause() != null -> message + ": " + describeFailure(failure.getCause());
+            default -> message;
+        };
+    }
+}

@@ -1,0 +1,37 @@
+package dev.custody.cli;
+
+import java.io.PrintWriter;
+import java.util.function.Supplier;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code --json} option and the output streams. Every command includes it with {@code @Mixin}. */
+public final class Output {
+    @Option(names = "--json", description = "Print the result as one JSON document.")
+    private boolean json;
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    public boolean isJson() {
+        return json;
+    }
+
+    /** Prints the command's only result on stdout: {@code document} with {@code --json}, and otherwise {@code text}. */
+    public void printResult(Object document, Supplier<String> text) {
+        printLine(
+                command.commandLine().getOut(),
+                json ? Json.formatDocument(document) : text.get().stripTrailing());
+    }
+
+    /** Prints progress or a warning on stderr. */
+    public void printProgress(String line) {
+        printLine(command.commandLine().getErr(), line);
+    }
+
+    private static void printLine(PrintWriter writer, String line) {
+        writer.println(line);
+        writer.flush();
+    }
+}
