@@ -1,0 +1,182 @@
+package dev.custody.simulation;
+
+import dev.custody.model.Names;
+import dev.custody.model.Placement;
+import dev.custody.replication.Catalog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** One region's configuration store: linearizable compare-and-set, seen by each node through a view that lags. */
+public final class CatalogStore {
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+    private final Scheduler scheduler;
+    private final Map<UUID, Placement> placements = new TreeMap<>();
+    private final List<View> views = new ArrayList<>();
+    private final Set<String> disconnectedNodes = new HashSet<>();
+    private Consumer<String> placementRequestHandler = _ -> {};
+    private Duration maxDelay = Duration.ofMillis(10);
+    private long updateCount;
+
+    public CatalogStore(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Opens the view of one run of a node. It starts empty, and loads each placement after a random delay. */
+    public Catalog openView(String nodeName, SimulatedEventLoop loop) {
+        var view = new View(nodeName, loop);
+        views.removeIf(existing -> existing.loop.isKilled());
+        views.add(view);
+        placements.keySet().forEach(view::scheduleRefresh);
+        return view;
+    }
+
+    /** Places a new group as the controller does, unless it exists, and returns its ID. */
+    public UUID createPlacement(String groupName, List<String> replicas) {
+        UUID groupId = Names.deriveGroupId(groupName);
+        if (!placements.containsKey(groupId)) {
+            storePlacement(new Placement(groupId, groupName, 0, replicas.getFirst(), replicas, 0, null, List.of()));
+        }
+        return groupId;
+    }
+
+    /** Changes a group's replicas as the controller does. */
+    public void setReplicas(UUID groupId, List<String> replicas) {
+        compareAndSet(copyPlacement(getPlacement(groupId), getPlacement(groupId).version(), replicas));
+    }
+
+    /** Stores {@code proposal} with the next version if its version is the stored one. */
+    public boolean compareAndSet(Placement proposal) {
+        if (getPlacement(proposal.groupId()).version() != proposal.version()) {
+            return false;
+        }
+        storePlacement(copyPlacement(proposal, proposal.version() + 1, proposal.replicas()));
+        return true;
+    }
+
+    /** Returns the stored placement, without lag, or null if there is none. */
+    public Placement getPlacement(UUID groupId) {
+        return placements.get(groupId);
+    }
+
+    public List<Placement> listPlacements() {
+        return List.copyOf(placements.values());
+    }
+
+    public long getUpdateCount() {
+        return updateCount;
+    }
+
+    /** Sets the controller's reaction to {@link Catalog#requestPlacement}; it receives the group's name. */
+    public void setPlacementRequestHandler(Consumer<String> handler) {
+        placementRequestHandler = handler;
+    }
+
+    /** Sets the upper bound of the random delay of each request and notification. */
+    public void setMaxDelay(Duration delay) {
+        maxDelay = delay;
+    }
+
+    /** While a node is disconnected, its view does not change and its requests wait. */
+    public void setConnected(String nodeName, boolean connected) {
+        if (connected) {
+            disconnectedNodes.remove(nodeName);
+        } else {
+            disconnectedNodes.add(nodeName);
+        }
+    }
+
+    private void storePlacement(Placement placement) {
+        updateCount++;
+        placements.put(placement.groupId(), placement);
+        views.forEach(view -> view.scheduleRefresh(placement.groupId()));
+    }
+
+    private static Placement copyPlacement(Placement source, int version, List<String> replicas) {
+        return new Placement(
+                source.groupId(),
+                source.groupName(),
+                version,
+                source.homeNode(),
+                replicas,
+                source.term(),
+                source.primary(),
+                source.inSync());
+    }
+
+    private final class View implements Catalog {
+        private final String nodeName;
+        private final SimulatedEventLoop loop;
+        private final Map<UUID, Placement> visiblePlacements = new TreeMap<>();
+        private final List<Consumer<Placement>> listeners = new ArrayList<>();
+
+        View(String nodeName, SimulatedEventLoop loop) {
+            this.nodeName = nodeName;
+            this.loop = loop;
+        }
+
+        @Override
+        public Placement findPlacement(UUID groupId) {
+            return visiblePlacements.get(groupId);
+        }
+
+        @Override
+        public Collection<Placement> listPlacements() {
+            return List.copyOf(visiblePlacements.values());
+        }
+
+        @Override
+        public void addListener(Consumer<Placement> listener) {
+            listeners.add(listener);
+            listPlacements().forEach(listener);
+        }
+
+        @Override
+        public void proposePlacement(Placement proposal) {
+            runAtStore(() -> compareAndSet(proposal));
+        }
+
+        @Override
+        public void requestPlacement(String groupName) {
+            runAtStore(() -> placementRequestHandler.accept(groupName));
+        }
+
+        void scheduleRefresh(UUID groupId) {
+            runAtStore(() -> {
+                Placement placement = getPlacement(groupId);
+                loop.schedule(drawDelay(), () -> showPlacement(placement));
+            });
+        }
+
+        private void showPlacement(Placement placement) {
+            Placement visible = visiblePlacements.get(placement.groupId());
+            if (visible == null || visible.version() < placement.version()) {
+                visiblePlacements.put(placement.groupId(), placement);
+                List.copyOf(listeners).forEach(listener -> listener.accept(placement));
+            }
+        }
+
+        /** A request that was sent takes effect even if its node is killed meanwhile, but then it is not retried. */
+        private void runAtStore(Runnable request) {
+            scheduler.schedule(drawDelay(), () -> {
+                if (disconnectedNodes.contains(nodeName)) {
+                    loop.schedule(RETRY_INTERVAL, () -> runAtStore(request));
+                } else {
+                    request.run();
+                }
+            });
+        }
+
+        private Duration drawDelay() {
+            return scheduler.drawDuration(Duration.ZERO, maxDelay);
+        }
+    }
+}

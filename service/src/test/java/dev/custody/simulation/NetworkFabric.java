@@ -1,0 +1,246 @@
+package dev.custody.simulation;
+
+import dev.custody.model.Cbor;
+import dev.custody.model.NodeId;
+import dev.custody.transport.Message;
+import dev.custody.transport.Network;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/**
+ * Connects simulated nodes, whose names are unique. Two regions need three fabrics: one for each region, and one for
+ * the link, in which every node addresses the nodes of the other region.
+ */
+public final class NetworkFabric {
+    private static final long REACHABILITY_TIMEOUT_MILLIS = 3000;
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+    private static final Duration MAX_REORDERING_DELAY = Duration.ofMillis(300);
+
+    /** The state of the traffic from one node name to another. It outlives restarts. */
+    private static final class Route {
+        boolean blocked;
+        long lastDeliveryMicros;
+        long lastBulkDeliveryMicros;
+    }
+
+    private record RouteKey(String sender, String receiver) {}
+
+    private final Scheduler scheduler;
+    private final Map<String, Endpoint> endpoints = new TreeMap<>();
+    private final Map<RouteKey, Route> routes = new LinkedHashMap<>();
+    private Duration minDelay = Duration.ofNanos(100_000);
+    private Duration maxDelay = Duration.ofMillis(1);
+    private double lossProbability;
+    private double duplicationProbability;
+    private double reorderingProbability;
+    private Predicate<Message> dropFilter = _ -> false;
+    private Cbor codec;
+    private long sentMessageCount;
+    private long sentByteCount;
+
+    public NetworkFabric(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Connects one run of a node, which replaces any earlier run with the same name. */
+    public Network attachNode(NodeId node, SimulatedEventLoop loop, Collection<String> addressableNodes) {
+        var endpoint =
+                new Endpoint(node, loop, addressableNodes.stream().sorted().toList());
+        endpoints.put(node.name(), endpoint);
+        loop.execute(endpoint::sendHeartbeats);
+        loop.scheduleRepeatedly(HEARTBEAT_INTERVAL, endpoint::sendHeartbeats);
+        return endpoint;
+    }
+
+    /** Sets the bounds of the one-way delay. */
+    public void setDelay(Duration minimum, Duration maximum) {
+        minDelay = minimum;
+        maxDelay = maximum;
+    }
+
+    /** Sets the probability of each fault per message. A loss by this fault changes no connection generation. */
+    public void setFaultProbabilities(double loss, double duplication, double reordering) {
+        lossProbability = loss;
+        duplicationProbability = duplication;
+        reorderingProbability = reordering;
+    }
+
+    /** Drops the messages that match {@code filter}, which sees every message sent. */
+    public void setDropFilter(Predicate<Message> filter) {
+        dropFilter = filter;
+    }
+
+    /** Encodes and decodes every message with {@code messageCodec}, which also enables the byte counter. */
+    public void setCodec(Cbor messageCodec) {
+        codec = messageCodec;
+    }
+
+    /** Silently drops the traffic in one direction, including messages in flight. */
+    public void blockRoute(String sender, String receiver) {
+        getRoute(sender, receiver).blocked = true;
+    }
+
+    public void partitionNodes(Collection<String> firstSide, Collection<String> secondSide) {
+        for (String first : firstSide) {
+            for (String second : secondSide) {
+                blockRoute(first, second);
+                blockRoute(second, first);
+            }
+        }
+    }
+
+    /** Unblocks every route. The nodes at both ends of a blocked route see a new connection generation. */
+    public void healPartitions() {
+        routes.forEach((key, route) -> {
+            if (route.blocked) {
+                route.blocked = false;
+                resetConnection(key.sender(), key.receiver());
+                resetConnection(key.receiver(), key.sender());
+            }
+        });
+    }
+
+    public long getSentMessageCount() {
+        return sentMessageCount;
+    }
+
+    public long getSentByteCount() {
+        return sentByteCount;
+    }
+
+    private void resetConnection(String nodeName, String peerName) {
+        if (endpoints.containsKey(nodeName)) {
+            endpoints.get(nodeName).connectedBootIds.remove(peerName);
+        }
+    }
+
+    private Route getRoute(String sender, String receiver) {
+        return routes.computeIfAbsent(new RouteKey(sender, receiver), _ -> new Route());
+    }
+
+    private boolean drawFault(double probability) {
+        return probability > 0 && scheduler.getRandom().nextDouble() < probability;
+    }
+
+    private long drawDeliveryMicros(Route route, boolean bulk) {
+        long timeMicros =
+                scheduler.getTimeMicros() + TimeUnit.MICROSECONDS.convert(scheduler.drawDuration(minDelay, maxDelay));
+        if (drawFault(reorderingProbability)) {
+            return timeMicros
+                    + TimeUnit.MICROSECONDS.convert(scheduler.drawDuration(Duration.ZERO, MAX_REORDERING_DELAY));
+        }
+        if (bulk) {
+            route.lastBulkDeliveryMicros = Math.max(route.lastBulkDeliveryMicros, timeMicros);
+            return route.lastBulkDeliveryMicros;
+        }
+        route.lastDeliveryMicros = Math.max(route.lastDeliveryMicros, timeMicros);
+        return route.lastDeliveryMicros;
+    }
+
+    private Message copyThroughCodec(Message message) {
+        if (codec == null) {
+            return message;
+        }
+        byte[] bytes = codec.encode(message);
+        sentByteCount += bytes.length;
+        return codec.decode(bytes, Message.class);
+    }
+
+    private final class Endpoint implements Network {
+        private final NodeId node;
+        private final SimulatedEventLoop loop;
+        private final List<String> addressableNodes;
+        private final Map<Class<?>, BiConsumer<NodeId, Message>> handlers = new LinkedHashMap<>();
+        private final Map<String, Long> lastArrivalMillis = new HashMap<>();
+        private final Map<String, Long> connectedBootIds = new HashMap<>();
+        private final Map<String, Long> connectionGenerations = new HashMap<>();
+
+        Endpoint(NodeId node, SimulatedEventLoop loop, List<String> addressableNodes) {
+            this.node = node;
+            this.loop = loop;
+            this.addressableNodes = addressableNodes;
+        }
+
+        @Override
+        public NodeId getLocalNode() {
+            return node;
+        }
+
+        @Override
+        public void send(String nodeName, Message message) {
+            sentMessageCount++;
+            Message copy = copyThroughCodec(message);
+            if (dropFilter.test(copy) || drawFault(lossProbability)) {
+                return;
+            }
+            transmit(nodeName, copy);
+            if (drawFault(duplicationProbability)) {
+                transmit(nodeName, copy);
+            }
+        }
+
+        @Override
+        public <T extends Message> void registerHandler(Class<T> protocol, BiConsumer<NodeId, T> handler) {
+            if (handlers.put(protocol, (sender, message) -> handler.accept(sender, protocol.cast(message))) != null) {
+                throw new IllegalStateException("protocol=%s already has a handler".formatted(protocol.getName()));
+            }
+        }
+
+        @Override
+        public List<String> listNodes() {
+            return addressableNodes;
+        }
+
+        @Override
+        public boolean isReachable(String nodeName) {
+            Long arrivalMillis = lastArrivalMillis.get(nodeName);
+            return nodeName.equals(node.name())
+                    || (arrivalMillis != null
+                            && scheduler.getTimeMillis() - arrivalMillis < REACHABILITY_TIMEOUT_MILLIS);
+        }
+
+        @Override
+        public long getConnectionGeneration(String nodeName) {
+            return connectionGenerations.getOrDefault(nodeName, 0L);
+        }
+
+        void sendHeartbeats() {
+            addressableNodes.forEach(nodeName -> transmit(nodeName, null));
+        }
+
+        /** A null {@code message} is a transport heartbeat. */
+        private void transmit(String nodeName, Message message) {
+            Endpoint receiver = endpoints.get(nodeName);
+            Route route = getRoute(node.name(), nodeName);
+            if (receiver == null || route.blocked || !addressableNodes.contains(nodeName)) {
+                return;
+            }
+            scheduler.scheduleAt(drawDeliveryMicros(route, message != null && message.isBulk()), () -> {
+                if (!route.blocked) {
+                    receiver.loop.execute(() -> receiver.receive(node, message));
+                }
+            });
+        }
+
+        private void receive(NodeId sender, Message message) {
+            lastArrivalMillis.put(sender.name(), scheduler.getTimeMillis());
+            Long previousBootId = connectedBootIds.put(sender.name(), sender.bootId());
+            if (previousBootId == null || previousBootId != sender.bootId()) {
+                connectionGenerations.merge(sender.name(), 1L, Long::sum);
+            }
+            handlers.forEach((protocol, handler) -> {
+                if (protocol.isInstance(message)) {
+                    handler.accept(sender, message);
+                }
+            });
+        }
+    }
+}

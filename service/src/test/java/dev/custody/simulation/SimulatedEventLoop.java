@@ -1,0 +1,119 @@
+package dev.custody.simulation;
+
+import dev.custody.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The event loop of one run of a process; a restart needs a new instance. Tasks take no virtual time, and an exception
+ * that escapes one propagates to the caller of the {@link Scheduler}.
+ */
+public final class SimulatedEventLoop implements EventLoop {
+    private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
+    private static final Duration MIN_BACKGROUND_DELAY = Duration.ofNanos(50_000);
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final long monotonicOriginMillis;
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private Duration maxBackgroundDelay = Duration.ofMillis(2);
+    private boolean killed;
+    private boolean paused;
+    private boolean dispatchScheduled;
+
+    public SimulatedEventLoop(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        random = scheduler.getRandom().split();
+        // Monotonic clocks of different processes are unrelated, and may be negative.
+        monotonicOriginMillis = random.nextLong(-1_000_000_000L, 1_000_000_000L);
+    }
+
+    /** Discards all pending and future tasks, including background work that has not started. */
+    public void kill() {
+        killed = true;
+        tasks.clear();
+    }
+
+    /** Queues tasks without running them until {@link #resume}. The clocks keep advancing. */
+    public void pause() {
+        paused = true;
+    }
+
+    public void resume() {
+        paused = false;
+        scheduleDispatch();
+    }
+
+    public boolean isKilled() {
+        return killed;
+    }
+
+    public boolean isRunning() {
+        return !killed && !paused;
+    }
+
+    /** Sets the upper bound of the random delays before background work and before its callback. */
+    public void setMaxBackgroundDelay(Duration delay) {
+        maxBackgroundDelay = delay;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (!killed) {
+            tasks.add(task);
+            scheduleDispatch();
+        }
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+        scheduler.schedule(delay, () -> execute(task));
+    }
+
+    @Override
+    public <T> void runInBackground(Supplier<T> work, Consumer<T> callback) {
+        schedule(drawBackgroundDelay(), () -> {
+            T result = work.get();
+            schedule(drawBackgroundDelay(), () -> callback.accept(result));
+        });
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+        return monotonicOriginMillis + scheduler.getTimeMillis();
+    }
+
+    @Override
+    public long getWallClockMillis() {
+        return WALL_CLOCK_ORIGIN_MILLIS + scheduler.getTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    private Duration drawBackgroundDelay() {
+        return scheduler.drawDuration(MIN_BACKGROUND_DELAY, maxBackgroundDelay);
+    }
+
+    private void scheduleDispatch() {
+        if (!dispatchScheduled && !tasks.isEmpty()) {
+            dispatchScheduled = true;
+            scheduler.schedule(Duration.ZERO, this::dispatchTask);
+        }
+    }
+
+    /** Runs one task per event, so that a test can inject a fault between any two tasks. */
+    private void dispatchTask() {
+        dispatchScheduled = false;
+        if (isRunning()) {
+            tasks.remove().run();
+            scheduleDispatch();
+        }
+    }
+}
