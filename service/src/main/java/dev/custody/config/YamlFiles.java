@@ -1,0 +1,74 @@
+package dev.custody.config;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/**
+ * Reads and writes records as YAML or, for a file name ending in {@code .json}, as JSON. Keys are the record's
+ * components in snake_case. Unknown and duplicate keys are errors, and so is a missing key unless its component is
+ * {@code @Nullable}. An {@link IllegalArgumentException} from a record's constructor is reported with that record's line.
+ */
+public final class YamlFiles {
+    /** A group file with 30,000 servers and disks takes about 5 MiB. */
+    static final int MAX_FILE_BYTES = 32 << 20;
+
+    private YamlFiles() {}
+
+    /** Throws {@link InvalidFileException} if the file cannot be read or does not hold a valid {@code type}. */
+    public static <T> T read(Path file, Class<T> type) {
+        Document document = new Document(file.toString(), readBytes(file));
+        try (JsonParser parser = document.createParser()) {
+            T value = parser.nextToken() == null ? null : document.getMapper().readValue(parser, type);
+            if (value == null) {
+                throw new InvalidFileException(file + ": the file is empty", null);
+            }
+            if (parser.nextToken() != null) {
+                throw new InvalidFileException(
+                        "%s:%d: a second document starts here; keep one document per file"
+                                .formatted(file, parser.currentTokenLocation().getLineNr()),
+                        null);
+            }
+            return value;
+        } catch (JsonProcessingException exception) {
+            throw new InvalidFileException(ParseErrors.describeError(document, exception), exception);
+        } catch (IOException exception) {
+            throw new InvalidFileException(file + ": cannot be parsed: " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Replaces the file atomically, and leaves it accessible only to its owner. Null components are omitted. */
+    public static void write(Path file, Object value) {
+        ObjectMapper mapper = Mappers.selectMapper(file.toString());
+        try {
+            byte[] content = mapper.writeValueAsBytes(value);
+            Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".custody-", ".tmp");
+            Files.write(temporaryFile, content);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write " + file + ": " + exception, exception);
+        }
+    }
+
+    private static byte[] readBytes(Path file) {
+        try (InputStream input = Files.newInputStream(file)) {
+            byte[] content = input.readNBytes(MAX_FILE_BYTES + 1);
+            if (content.length > MAX_FILE_BYTES) {
+                throw new InvalidFileException(
+                        "%s: the file exceeds the limit of %d MiB".formatted(file, MAX_FILE_BYTES >> 20), null);
+            }
+            return content;
+        } catch (NoSuchFileException exception) {
+            throw new InvalidFileException(file + ": no such file", exception);
+        } catch (IOException exception) {
+            throw new InvalidFileException(file + ": cannot be read: " + exception, exception);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package dev.custody.control;
+
+import dev.custody.model.Placement;
+import dev.custody.model.RegionPair;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.curator.framework.CuratorFramework;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's access to its region's configuration store. All methods are thread-safe. Queries read a local cache, which
+ * may lag; they never block and keep answering while ZooKeeper has no quorum.
+ *
+ * <p>Changes report a {@link RegionException} if they are refused or the store does not answer.
+ */
+public interface Region {
+    String getName();
+
+    /** Returns the random ID that the region received when its configuration store was first started. */
+    UUID getId();
+
+    /** Returns the registered nodes, sorted by name. */
+    List<NodeStatus> listNodes();
+
+    /** Returns the name of the node that is the controller, or null during an election. */
+    @Nullable
+    String findControllerName();
+
+    /** Returns the placements of all groups, sorted by group name. */
+    List<Placement> listPlacements();
+
+    @Nullable
+    Placement findPlacement(String groupName);
+
+    /**
+     * Places those of the groups that have no placement yet, and completes once all are in the local cache. It is refused
+     * until the region is paired and has 3 storage nodes.
+     */
+    CompletableFuture<Void> createGroups(Collection<String> groupNames);
+
+    /** Returns what the peer region needs for {@link #pairWith}. */
+    RegionIdentity getIdentity();
+
+    /** Returns null until the region is paired. */
+    @Nullable
+    RegionPair findRegionPair();
+
+    /** Returns the peer region with its last known nodes, or null until the region is paired. */
+    @Nullable
+    RegionIdentity findPeerIdentity();
+
+    /**
+     * Pairs this region with {@code peer}, and blocks until that is durable. Repeating it only refreshes the peer's link
+     * addresses. It is refused for a peer with this region's name, and for another peer or parity than the stored one.
+     */
+    RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs);
+
+    /** Returns the started ZooKeeper client. Its operations fail after a few retries while there is no quorum. */
+    CuratorFramework getCurator();
+
+    /** Adds a listener, which is told at once if this node already is the controller. */
+    void addControllerListener(ControllerListener listener);
+}
