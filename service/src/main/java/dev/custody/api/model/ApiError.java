@@ -1,0 +1,33 @@
+package dev.custody.api.model;
+
+/** The body of every error response. {@code message} is written for the operator. */
+public record ApiError(Code error, String message) {
+    /** Only a request that failed with {@code UNAVAILABLE} or {@code INTERNAL_ERROR} may have taken effect. */
+    public enum Code {
+        INVALID_REQUEST(400),
+        UNAUTHORIZED(401),
+        NOT_FOUND(404),
+        UNKNOWN_GROUP(404),
+        EMPTY_SELECTION(404),
+        UNKNOWN_JOB(404),
+        UNKNOWN_BACKUP(404),
+        UNKNOWN_DISK(404),
+        REQUEST_ID_CONFLICT(409),
+        NOT_PAIRED(409),
+        PAIRING_CONFLICT(409),
+        REQUEST_TOO_LARGE(413),
+        INTERNAL_ERROR(500),
+        /** The node cannot reach its region's quorum or a group's primary. Send the same request to any node. */
+        UNAVAILABLE(503);
+
+        private final int httpStatus;
+
+        Code(int httpStatus) {
+            this.httpStatus = httpStatus;
+        }
+
+        public int getHttpStatus() {
+            return httpStatus;
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package dev.custody.api.model;
+
+import dev.custody.model.RefusalReason;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The response of {@code POST /v1/groups/apply}. Send the whole file to both regions: each changes the groups that are
+ * its own and skips the rest. A region that refuses one group changes none, so a dry run in both regions first makes
+ * the file all-or-nothing. Applying a file again is harmless.
+ */
+public record ApplyResult(String region, boolean dryRun, List<GroupChange> results) {
+    /** In a dry run, what would happen. */
+    public enum Change {
+        CREATED,
+        UPDATED,
+        UNCHANGED,
+        /** The group is the peer region's to change, or another group of the file was refused or failed its check. */
+        SKIPPED,
+        REFUSED,
+        /** The group's primary did not answer. The change may still take effect. */
+        FAILED
+    }
+
+    public record GroupChange(
+            String group, Change change, @Nullable RefusalReason reason, String message) {}
+}

@@ -1,0 +1,45 @@
+package dev.custody.api.model;
+
+import dev.custody.model.Backup;
+import dev.custody.model.GroupSpec;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The response of {@code GET /v1/backups/{id}}: the label of a divergence backup.
+ *
+ * @param differingBytes null until the diverged blocks have been compared with the fork
+ * @param spec the group at the seal; {@link GroupSpec#listDisks} lists the backup's disks
+ */
+public record BackupView(
+        String id,
+        String group,
+        String region,
+        long epoch,
+        List<Long> spannedEpochs,
+        UUID forkSnapshot,
+        long forkTimeMillis,
+        long sealTimeMillis,
+        long divergedBytes,
+        @Nullable Long differingBytes,
+        String requestId,
+        String operator,
+        GroupSpec spec) {
+    public static BackupView describeBackup(Backup backup) {
+        return new BackupView(
+                backup.id(),
+                backup.group(),
+                backup.region(),
+                backup.epoch(),
+                backup.spannedEpochs(),
+                backup.forkSnapshot(),
+                backup.forkTimeMillis(),
+                backup.sealTimeMillis(),
+                backup.divergedBytes(),
+                backup.differingBytes(),
+                backup.requestId(),
+                backup.operator(),
+                backup.spec());
+    }
+}

@@ -1,0 +1,13 @@
+package dev.custody.api.model;
+
+import dev.custody.model.GroupSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The response of {@code GET /v1/groups/{name}}.
+ *
+ * @param spec null if the group is unavailable or its definition has not reached this region
+ */
+public record GroupDetail(
+        String region, GroupView group, @Nullable GroupSpec spec, List<BackupView> backups) {}

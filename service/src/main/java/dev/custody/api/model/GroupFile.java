@@ -1,0 +1,34 @@
+package dev.custody.api.model;
+
+import dev.custody.model.GroupSpec;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group file, and the body of {@code POST /v1/groups/apply[?dry_run=true]}, whose response is {@link ApplyResult}.
+ * Nothing in it is checked, so any component may be null, until {@link GroupFileValidator} has accepted it.
+ */
+public record GroupFile(@Nullable List<Group> groups) {
+    /** {@code activeRegion} matters only at creation. {@code rpo} is a duration such as {@code 60s}. */
+    public record Group(
+            @Nullable String name,
+            @Nullable String activeRegion,
+            @Nullable Integer priority,
+            @Nullable String rpo,
+            GroupSpec.@Nullable RpoPolicy rpoPolicy,
+            @Nullable Map<String, String> labels,
+            @Nullable List<Server> servers) {}
+
+    /** {@code hosts} names the node that runs the server, by region. */
+    public record Server(
+            @Nullable String name,
+            @Nullable Integer bootOrder,
+            @Nullable String driver,
+            @Nullable Map<String, String> parameters,
+            @Nullable Map<String, String> hosts,
+            @Nullable List<Disk> disks) {}
+
+    /** {@code size} is a size such as {@code 64GiB}. */
+    public record Disk(@Nullable String name, @Nullable String size) {}
+}

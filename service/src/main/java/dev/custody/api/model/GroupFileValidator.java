@@ -1,0 +1,229 @@
+package dev.custody.api.model;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.custody.model.Blocks;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.Names;
+import dev.custody.model.ServerSpec;
+import dev.custody.model.Units;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a {@link GroupFile} into specs. The CLI and the server both call it, so they accept the same files. */
+public final class GroupFileValidator {
+    public static final int MAX_GROUP_COUNT = 40_000;
+    private static final int MAX_SERVER_COUNT = 1024;
+    private static final int MAX_ENTRY_COUNT = 64;
+    private static final int MAX_VALUE_LENGTH = 1024;
+    private static final int MAX_SPEC_TEXT_LENGTH = 256 * 1024;
+    private static final int MAX_RANK = 1_000_000;
+    private static final int SECTOR_BYTES = 512;
+    private static final int DEFAULT_PRIORITY = 5;
+    private static final int DEFAULT_BOOT_ORDER = 1;
+    private static final String DEFAULT_RPO = "60s";
+    private static final Duration MIN_RPO = Duration.ofSeconds(1);
+    private static final Duration MAX_RPO = Duration.ofHours(24);
+
+    /** {@code activeRegion} is null if the file omits it, which only an existing group may do. */
+    public record ValidGroup(GroupSpec spec, @Nullable String activeRegion) {}
+
+    private final Set<String> regionNames;
+
+    public GroupFileValidator(Collection<String> regionNames) {
+        this.regionNames = new TreeSet<>(regionNames);
+    }
+
+    /** Throws {@link IllegalArgumentException}, naming the group and the field, at the first fault in {@code file}. */
+    public List<ValidGroup> validateFile(GroupFile file) {
+        List<ValidGroup> groups =
+                convertList("group", file.groups(), MAX_GROUP_COUNT, GroupFile.Group::name, this::convertGroup);
+        checkArgument(!groups.isEmpty(), "groups: expected at least one group");
+        return groups;
+    }
+
+    private ValidGroup convertGroup(String name, GroupFile.Group group) {
+        String activeRegion = group.activeRegion();
+        if (activeRegion != null) {
+            checkRegion("active_region", activeRegion);
+        }
+        GroupSpec spec = new GroupSpec(
+                name,
+                checkRank("priority", requireNonNullElse(group.priority(), DEFAULT_PRIORITY), 1),
+                addLocation("rpo", () -> parseRpoMillis(requireNonNullElse(group.rpo(), DEFAULT_RPO))),
+                requireNonNullElse(group.rpoPolicy(), GroupSpec.RpoPolicy.ENFORCE),
+                convertMap("labels", group.labels()),
+                convertList("server", group.servers(), MAX_SERVER_COUNT, GroupFile.Server::name, this::convertServer));
+        checkGroupTotals(spec);
+        return new ValidGroup(spec, activeRegion);
+    }
+
+    private ServerSpec convertServer(String name, GroupFile.Server server) {
+        Map<String, String> hosts = convertMap("hosts", server.hosts());
+        hosts.forEach((region, node) -> {
+            checkRegion("hosts", region);
+            Names.checkName("hosts: node", node);
+        });
+        return new ServerSpec(
+                name,
+                checkRank("boot_order", requireNonNullElse(server.bootOrder(), DEFAULT_BOOT_ORDER), 0),
+                server.driver() == null ? null : Names.checkName("driver", server.driver()),
+                convertMap("parameters", server.parameters()),
+                hosts,
+                convertList(
+                        "disk",
+                        server.disks(),
+                        Blocks.MAX_DISK_COUNT,
+                        GroupFile.Disk::name,
+                        (diskName, disk) ->
+                                new DiskSpec(diskName, addLocation("size", () -> parseDiskBytes(disk.size())))));
+    }
+
+    private static void checkGroupTotals(GroupSpec spec) {
+        List<DiskSpec> disks = spec.listDisks();
+        checkArgument(
+                !disks.isEmpty() && disks.size() <= Blocks.MAX_DISK_COUNT,
+                "servers: the group has %d disks, expected 1 to %d",
+                disks.size(),
+                Blocks.MAX_DISK_COUNT);
+        Set<String> diskNames = new HashSet<>();
+        for (DiskSpec disk : disks) {
+            checkArgument(
+                    diskNames.add(disk.name()),
+                    "disk \"%s\" is defined twice: disk names are unique within a group",
+                    disk.name());
+        }
+        // The spec travels in single log records and status replies.
+        long textLength = spec.servers().stream()
+                .flatMap(server -> server.parameters().entrySet().stream())
+                .mapToLong(entry -> entry.getKey().length() + entry.getValue().length())
+                .sum();
+        checkArgument(
+                textLength <= MAX_SPEC_TEXT_LENGTH,
+                "parameters: %d characters in all servers exceed the limit of %d",
+                textLength,
+                MAX_SPEC_TEXT_LENGTH);
+    }
+
+    private static long parseRpoMillis(String text) {
+        Duration rpo = Units.parseDuration(text);
+        checkArgument(
+                rpo.compareTo(MIN_RPO) >= 0 && rpo.compareTo(MAX_RPO) <= 0,
+                "\"%s\" is outside the range %ds to %dh",
+                text,
+                MIN_RPO.toSeconds(),
+                MAX_RPO.toHours());
+        return rpo.toMillis();
+    }
+
+    private static long parseDiskBytes(@Nullable String text) {
+        if (text == null) {
+            throw new IllegalArgumentException("missing; expected a size such as 64GiB");
+        }
+        long sizeBytes = Units.parseBytes(text);
+        checkArgument(
+                sizeBytes > 0 && sizeBytes % SECTOR_BYTES == 0,
+                "\"%s\" (%d bytes) is not a positive multiple of %d bytes",
+                text,
+                sizeBytes,
+                SECTOR_BYTES);
+        checkArgument(
+                sizeBytes <= Blocks.MAX_DISK_BYTES,
+                "\"%s\" exceeds the limit of %s",
+                text,
+                Units.formatBytes(Blocks.MAX_DISK_BYTES));
+        return sizeBytes;
+    }
+
+    private void checkRegion(String field, String region) {
+        checkArgument(
+                regionNames.contains(region),
+                "%s: region \"%s\" is unknown, expected one of %s",
+                field,
+                region,
+                regionNames);
+    }
+
+    private static int checkRank(String field, int value, int minimum) {
+        checkArgument(
+                value >= minimum && value <= MAX_RANK,
+                "%s: %d is outside the range %d to %d",
+                field,
+                value,
+                minimum,
+                MAX_RANK);
+        return value;
+    }
+
+    private static Map<String, String> convertMap(String field, @Nullable Map<String, String> entries) {
+        Map<String, String> sorted = new TreeMap<>(requireNonNullElse(entries, Map.of()));
+        checkArgument(
+                sorted.size() <= MAX_ENTRY_COUNT,
+                "%s: %d entries exceed the limit of %d",
+                field,
+                sorted.size(),
+                MAX_ENTRY_COUNT);
+        sorted.forEach((key, value) -> {
+            Names.checkName(field + ": key", key);
+            checkArgument(
+                    value != null
+                            && value.length() <= MAX_VALUE_LENGTH
+                            && value.chars().noneMatch(Character::isISOControl),
+                    "%s: key \"%s\" needs a value of at most %d characters, without control characters",
+                    field,
+                    key,
+                    MAX_VALUE_LENGTH);
+        });
+        return Collections.unmodifiableMap(sorted);
+    }
+
+    /** Converts a list whose elements have unique names. */
+    private static <T, R> List<R> convertList(
+            String kind,
+            @Nullable List<T> input,
+            int maxCount,
+            Function<T, @Nullable String> getName,
+            BiFunction<String, T, R> convert) {
+        List<T> elements = requireNonNullElse(input, List.of());
+        checkArgument(
+                elements.size() <= maxCount, "%ss: %d entries exceed the limit of %d", kind, elements.size(), maxCount);
+        Set<String> names = new HashSet<>();
+        List<R> converted = new ArrayList<>();
+        for (T element : elements) {
+            String position = kind + "s[" + converted.size() + "]";
+            checkArgument(element != null && getName.apply(element) != null, "%s: name is missing", position);
+            String name = Names.checkName(position + ": " + kind, getName.apply(element));
+            checkArgument(names.add(name), "%s \"%s\" is defined twice", kind, name);
+            converted.add(addLocation(kind + " \"" + name + "\"", () -> convert.apply(name, element)));
+        }
+        return List.copyOf(converted);
+    }
+
+    private static <T> T addLocation(String location, Supplier<T> conversion) {
+        try {
+            return conversion.get();
+        } catch (IllegalArgumentException exception) {
+            throw new IllegalArgumentException(location + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation library is not a dependency.
+    private static void checkArgument(boolean condition, String format, Object... arguments) {
+        if (!condition) {
+            throw new IllegalArgumentException(format.formatted(arguments));
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package dev.custody.api.model;
+
+import dev.custody.model.CustodyState;
+import dev.custody.model.Protection;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group as one region sees it.
+ *
+ * @param status null if the group is unavailable: its primary did not answer in time
+ */
+public record GroupView(
+        String name,
+        @Nullable String primary,
+        List<String> replicas,
+        List<String> inSyncReplicas,
+        long term,
+        @Nullable Status status) {
+    /**
+     * The group's committed state.
+     *
+     * @param protection {@code unknown} on a standby; the active region's value is the authoritative one
+     * @param lagSeconds like {@code ageSeconds}, null on a standby
+     * @param remainingBytes the data of the current delta that the standby has not confirmed
+     * @param peer the last record seen from the peer region
+     * @param priority null, and {@code labels} empty, until the group's definition has reached this region
+     */
+    public record Status(
+            CustodyState state,
+            long epoch,
+            boolean splitBrainRisk,
+            Protection protection,
+            @Nullable Double lagSeconds,
+            @Nullable Double ageSeconds,
+            long divergedBytes,
+            long remainingBytes,
+            @Nullable UUID forkSnapshot,
+            @Nullable Peer peer,
+            @Nullable Integer priority,
+            Map<String, String> labels,
+            List<String> runningServers) {}
+
+    public record Peer(boolean reachable, CustodyState state, long epoch, Protection protection) {}
+}

@@ -1,0 +1,26 @@
+package dev.custody.api.model;
+
+import dev.custody.model.JobAction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code POST /v1/jobs}, sent to the region that is to change. The response is a {@link JobView}, at once.
+ * A known {@code requestId} joins its job if {@code action}, {@code groups} and {@code force} are the same, and is a
+ * {@code request_id_conflict} if not.
+ *
+ * @param requestId 1 to 128 letters, digits, '.', '_', ':' or '-', starting with a letter or digit
+ * @param force for a takeover only
+ * @param dryRun evaluates the groups and stores nothing; the response is finished, and {@code done} means "would be
+ *     accepted"
+ * @param attempt if it exceeds the job's {@link JobView#attempt}, or is null, the job's {@code interrupted} and
+ *     {@code peer_unreachable} groups are retried. Send 1 for a new request and the job's attempt plus 1 for a retry;
+ *     resending either after a node failure then starts no further attempt.
+ */
+public record JobRequest(
+        String requestId,
+        JobAction action,
+        GroupSelection groups,
+        boolean force,
+        boolean dryRun,
+        @Nullable String operator,
+        @Nullable Integer attempt) {}

@@ -1,0 +1,35 @@
+package dev.custody.api.model;
+
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The response of {@code POST /v1/jobs}, {@code POST /v1/jobs/{request_id}/cancel} and
+ * {@code GET /v1/jobs/{request_id}[?wait_seconds=N]}. The last returns when the job is finished or after N seconds,
+ * which is at most 60 and may be a fraction.
+ *
+ * @param finished no group is queued or running
+ */
+public record JobView(
+        String requestId,
+        String region,
+        JobAction action,
+        boolean force,
+        boolean dryRun,
+        String operator,
+        long submitTimeMillis,
+        int attempt,
+        boolean finished,
+        List<Result> results) {
+    /** {@code epoch} is the local epoch after the command or, until then, at submission; null if it is unknown. */
+    public record Result(
+            String group,
+            Outcome outcome,
+            @Nullable RefusalReason reason,
+            @Nullable String backupId,
+            @Nullable Long epoch,
+            String message) {}
+}

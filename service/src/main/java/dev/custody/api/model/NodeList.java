@@ -1,0 +1,16 @@
+package dev.custody.api.model;
+
+import java.util.List;
+
+/** The response of {@code GET /v1/nodes}: every node that has joined the region, sorted by name. */
+public record NodeList(String region, List<NodeView> nodes) {
+    public record NodeView(
+            String name,
+            boolean live,
+            boolean storage,
+            boolean controller,
+            String apiUrl,
+            String nbdUrl,
+            int replicaCount,
+            int primaryCount) {}
+}

@@ -1,0 +1,18 @@
+package dev.custody.api.model;
+
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The response of {@code GET /v1/region} and {@code POST /v1/region/pair}.
+ *
+ * @param linkAddresses the HOST:PORT at which the peer region reaches each storage node, by node name
+ * @param peerRegion like {@code issuesOddEpochs}, null until the region is paired
+ */
+public record RegionView(
+        String name,
+        UUID regionId,
+        Map<String, String> linkAddresses,
+        @Nullable String peerRegion,
+        @Nullable Boolean issuesOddEpochs) {}

@@ -1,0 +1,87 @@
+package dev.custody.api.model;
+
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes and verifies what {@link SparseStreamWriter} wrote. A truncated, corrupt or failed stream throws
+ * {@link IOException}; the download can then resume with {@code ?offset=} at the end of the last chunk.
+ */
+public final class SparseStreamReader {
+    /** The content of the disk at {@code offset}. */
+    public record Chunk(long offset, byte[] data) {}
+
+    private record Frame(byte type, long value, byte[] payload) {}
+
+    private final DataInputStream input;
+    private final long sizeBytes;
+    private long endOffset;
+    private long dataBytes;
+
+    public SparseStreamReader(InputStream input) throws IOException {
+        this.input = new DataInputStream(input);
+        if (ByteBuffer.wrap(readBytes(Long.BYTES)).getLong() != SparseStreamWriter.MAGIC) {
+            throw new IOException("the response is not a sparse stream of version 1");
+        }
+        Frame start = readFrame();
+        if (start.type() != SparseStreamWriter.START) {
+            throw new IOException("sparse stream begins with frame type=" + start.type());
+        }
+        sizeBytes = start.value();
+    }
+
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Returns the next chunk, or null at the end marker. */
+    public @Nullable Chunk readChunk() throws IOException {
+        Frame frame = readFrame();
+        if (frame.type() == SparseStreamWriter.ERROR) {
+            throw new IOException(new String(frame.payload(), StandardCharsets.UTF_8));
+        }
+        if (frame.type() == SparseStreamWriter.END && frame.value() == dataBytes) {
+            return null;
+        }
+        if (frame.type() != SparseStreamWriter.DATA
+                || frame.value() < endOffset
+                || frame.value() > sizeBytes - frame.payload().length) {
+            throw new IOException(
+                    "sparse stream has an unexpected frame (type=%d, value=%d) after offset=%d, data_bytes=%d"
+                            .formatted(frame.type(), frame.value(), endOffset, dataBytes));
+        }
+        endOffset = frame.value() + frame.payload().length;
+        dataBytes += frame.payload().length;
+        return new Chunk(frame.value(), frame.payload());
+    }
+
+    private Frame readFrame() throws IOException {
+        ByteBuffer header = ByteBuffer.wrap(readBytes(SparseStreamWriter.FRAME_HEADER_BYTES));
+        byte type = header.get();
+        long value = header.getLong();
+        int length = header.getInt();
+        if (length < 0 || length > SparseStreamWriter.MAX_PAYLOAD_BYTES) {
+            throw new IOException(
+                    "sparse stream has a frame of length=%d after offset=%d".formatted(length, endOffset));
+        }
+        byte[] payload = readBytes(length);
+        int checksum = ByteBuffer.wrap(readBytes(Integer.BYTES)).getInt();
+        if (checksum != SparseStreamWriter.computeChecksum(header.array(), payload, 0, length)) {
+            throw new IOException("sparse stream has a checksum mismatch after offset=" + endOffset);
+        }
+        return new Frame(type, value, payload);
+    }
+
+    private byte[] readBytes(int length) throws IOException {
+        byte[] bytes = new byte[length];
+        if (input.readNBytes(bytes, 0, length) < length) {
+            throw new EOFException("sparse stream ended without an end marker after offset=" + endOffset);
+        }
+        return bytes;
+    }
+}

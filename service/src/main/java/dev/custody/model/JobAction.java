@@ -1,0 +1,9 @@
+package dev.custody.model;
+
+/** What a job does to each of its groups, in the region that runs it. */
+public enum JobAction {
+    TAKEOVER,
+    RELEASE,
+    /** Stands the region down. A group is done at the seal; the reverse transfer follows unaided. */
+    RESYNC
+}
