@@ -4,6 +4,9 @@ import java.util.List;
 
 /** One group's part of the shard's write-ahead log. Changes become durable through {@link ShardStore#sync}. */
 public interface GroupLog {
+    /** The argument of {@link #retainFrom} that retains no applied entry, as for a new replica. */
+    long NO_RETENTION = Long.MAX_VALUE;
+
     /** Returns the lowest index that {@link #readEntries} can return, or {@code getLastIndex() + 1} if there is none. */
     long getFirstIndex();
 
@@ -27,4 +30,11 @@ public interface GroupLog {
 
     /** Stores replication's own state, such as the term, in order with the entries. */
     void saveReplicaState(byte[] state);
+
+    /**
+     * Makes checkpoints keep the entries from {@code index} on, even applied ones, until the next call. It is stored in
+     * order with the entries. The oldest entries are still discarded above a size limit or on a full volume, so check
+     * {@link #getFirstIndex} before reading.
+     */
+    void retainFrom(long index);
 }

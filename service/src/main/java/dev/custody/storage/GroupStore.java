@@ -1,5 +1,6 @@
 package dev.custody.storage;
 
+import dev.custody.model.BlockBatch;
 import java.util.function.Supplier;
 
 /**
@@ -21,4 +22,15 @@ public interface GroupStore {
 
     /** Sets how a checkpoint obtains the state machine's state at the applied index. */
     void setMachineStateSource(Supplier<byte[]> source);
+
+    /** Captures the replica at its applied index, for a copy. Not to be called while an entry is being applied. */
+    ReplicaExport startExport();
+
+    /**
+     * Overwrites damaged stored blocks with {@code blocks}: the data of {@code layerId} as read from another replica. A
+     * block is written only if it matches the checksum recorded here, so data from another state changes nothing.
+     *
+     * @return whether every data block in {@code blocks} can now be read; if not, the replica must be copied again
+     */
+    boolean repairBlocks(long layerId, BlockBatch blocks);
 }

@@ -2,6 +2,7 @@ package dev.custody.storage;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 
 /** The replicas of one shard, which share a write-ahead log. All calls and callbacks run on the shard's event loop. */
 public interface ShardStore {
@@ -21,4 +22,13 @@ public interface ShardStore {
 
     /** Returns the recently measured free space that block data may use, which excludes a reserve. */
     long getAvailableBytes();
+
+    /** Removes the group's replica, if any, whose {@link GroupStore} is then unusable. Durable through {@link #sync}. */
+    void deleteGroup(UUID groupId);
+
+    /** Starts receiving a copy. The group's present replica is unaffected until {@link ReplicaImport#install}. */
+    ReplicaImport startImport(UUID groupId, ReplicaHeader header);
+
+    /** Sets who is told, in a task of its own, about damage that a read, background work or the scrub finds. */
+    void setDamageListener(BiConsumer<UUID, CorruptDataException> listener);
 }

@@ -1,0 +1,19 @@
+package dev.custody.storage;
+
+/**
+ * A consistent image of a replica that stays readable while the group keeps running. Until it is closed, the log after
+ * the header's applied index is kept as by {@link GroupLog#retainFrom}, and the group's space is not reclaimed.
+ */
+public interface ReplicaExport {
+    ReplicaHeader getHeader();
+
+    /**
+     * Reads the next chunk, of at most {@code maxBlockCount} data blocks. Not to be called after the last chunk.
+     *
+     * @throws CorruptDataException if stored data fails its checksum
+     */
+    ReplicaChunk readChunk(int maxBlockCount);
+
+    /** Releases the image. Idempotent. */
+    void close();
+}

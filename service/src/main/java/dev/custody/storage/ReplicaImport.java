@@ -1,0 +1,21 @@
+package dev.custody.storage;
+
+/** A copy being received. A crash before {@link #install} is durable leaves the previous replica as it was. */
+public interface ReplicaImport {
+    /**
+     * Queues the export's next chunk, and runs {@code callback} once it is written; in order, never inside this call.
+     *
+     * @throws IllegalArgumentException if {@code chunk} is out of sequence or fails its checksums; nothing changes
+     */
+    void writeChunk(ReplicaChunk chunk, Runnable callback);
+
+    /**
+     * Replaces the group's replica, whose {@link GroupStore} is then unusable, once the callback of the last chunk has
+     * run. The new log is empty and follows the header's applied index. The replacement and {@code replicaState} become
+     * durable together, through {@link ShardStore#sync}.
+     */
+    GroupStore install(byte[] replicaState);
+
+    /** Discards the copy and drops pending callbacks. It does nothing after {@link #install} or a previous call. */
+    void abort();
+}
