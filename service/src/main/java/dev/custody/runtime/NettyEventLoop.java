@@ -1,0 +1,110 @@
+package dev.custody.runtime;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.IoEventLoop;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** An {@link EventLoop} on one Netty thread, which also serves the shard's sockets. */
+public final class NettyEventLoop implements EventLoop {
+    private final IoEventLoop thread;
+    private final Executor backgroundPool;
+    private final Consumer<Throwable> fatalHandler;
+
+    // Identifiers drawn on different nodes must not collide, so a generator seeded from the clock is not enough.
+    private final RandomGenerator random = new SecureRandom();
+
+    NettyEventLoop(IoEventLoop thread, Executor backgroundPool, Consumer<Throwable> fatalHandler) {
+        this.thread = thread;
+        this.backgroundPool = backgroundPool;
+        this.fatalHandler = fatalHandler;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        submitUnlessClosed(() -> thread.execute(() -> runGuarded(task)));
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+        submitUnlessClosed(() -> thread.schedule(() -> runGuarded(task), delay.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    @Override
+    public <T> void runInBackground(Supplier<T> work, Consumer<T> callback) {
+        submitUnlessClosed(() -> backgroundPool.execute(() -> runGuarded(() -> {
+            T result = work.get();
+            execute(() -> callback.accept(result));
+        })));
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    @Override
+    public long getWallClockMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    public boolean isCurrentThread() {
+        return thread.inEventLoop();
+    }
+
+    /** Runs {@code task} now, and passes an exception to the fatal handler. Netty would only log it and continue. */
+    public void runGuarded(Runnable task) {
+        try {
+            task.run();
+        } catch (Throwable failure) {
+            reportFatal(failure);
+        }
+    }
+
+    public void reportFatal(Throwable failure) {
+        fatalHandler.accept(failure);
+    }
+
+    /** Returns a bootstrap for outgoing connections that are served by this loop. */
+    public Bootstrap createBootstrap() {
+        return Sockets.createClientBootstrap(thread);
+    }
+
+    /**
+     * Moves {@code channel} from its current loop to this one, then runs {@code onMoved} on this loop. The channel must
+     * have no read or write in progress. If it closes meanwhile, {@code onMoved} does not run.
+     */
+    public void adoptChannel(Channel channel, Runnable onMoved) {
+        channel.deregister().addListener(_ -> {
+            ChannelFuture registration = thread.register(channel);
+            registration.addListener(_ -> {
+                if (registration.isSuccess() && channel.isActive()) {
+                    runGuarded(onMoved);
+                }
+            });
+        });
+    }
+
+    private void submitUnlessClosed(Runnable submission) {
+        try {
+            submission.run();
+        } catch (RejectedExecutionException exception) {
+            if (!thread.isShuttingDown()) {
+                throw exception;
+            }
+        }
+    }
+}

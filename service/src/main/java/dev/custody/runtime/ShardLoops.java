@@ -1,0 +1,82 @@
+package dev.custody.runtime;
+
+import dev.custody.model.Shards;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A node's threads: one event loop per shard, one that accepts connections, and a shared pool for blocking work. */
+public final class ShardLoops implements AutoCloseable {
+    // The pool has no queue, so a log sync never waits behind a fold. Callers bound the work they have in flight.
+    private final ExecutorService backgroundPool =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("background", true));
+
+    private final List<IoEventLoopGroup> threadGroups = new ArrayList<>();
+    private final IoEventLoop acceptorThread;
+    private final List<NettyEventLoop> shardLoops;
+
+    /** {@code fatalHandler} receives, on any thread, each exception that escapes a task. It should halt the node. */
+    public ShardLoops(Consumer<Throwable> fatalHandler) {
+        acceptorThread = createThread("acceptor");
+        shardLoops = IntStream.range(0, Shards.COUNT)
+                .mapToObj(index -> new NettyEventLoop(createThread("shard" + index), backgroundPool, fatalHandler))
+                .toList();
+    }
+
+    public NettyEventLoop getLoop(int shardIndex) {
+        return shardLoops.get(shardIndex);
+    }
+
+    /**
+     * Listens on {@code address}. Accepted channels start on the acceptor thread, where {@code initializer} runs, and
+     * move to a shard with {@link NettyEventLoop#adoptChannel}.
+     *
+     * @throws UncheckedIOException if the address cannot be bound
+     */
+    public Channel openListener(InetSocketAddress address, Consumer<Channel> initializer) {
+        ChannelFuture binding = Sockets.createServerBootstrap(acceptorThread)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        initializer.accept(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new UncheckedIOException(
+                    "cannot listen on %s:%d: %s".formatted(address.getHostString(), address.getPort(), binding.cause()),
+                    new IOException(binding.cause()));
+        }
+        return binding.channel();
+    }
+
+    /** Closes all channels, stops the loops and waits for running background work. Later tasks are dropped. */
+    @Override
+    public void close() {
+        threadGroups.forEach(group -> group.shutdownGracefully(0, 5, TimeUnit.SECONDS));
+        threadGroups.forEach(group -> group.terminationFuture().awaitUninterruptibly());
+        backgroundPool.close();
+    }
+
+    private IoEventLoop createThread(String name) {
+        var group =
+                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name), Sockets.createIoHandlerFactory());
+        threadGroups.add(group);
+        return group.next();
+    }
+}

@@ -1,0 +1,52 @@
+package dev.custody.runtime;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+
+/** Selects epoll or NIO, and sets the options that all of a node's sockets share. */
+final class Sockets {
+    private static final boolean USE_EPOLL = Epoll.isAvailable();
+
+    private Sockets() {}
+
+    static IoHandlerFactory createIoHandlerFactory() {
+        return USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    static Bootstrap createClientBootstrap(EventLoopGroup loop) {
+        return new Bootstrap()
+                .group(loop)
+                .channel(USE_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+                // Netty's default resolver blocks the event loop.
+                .disableResolver()
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, createReceiveAllocator());
+    }
+
+    static ServerBootstrap createServerBootstrap(EventLoopGroup loop) {
+        return new ServerBootstrap()
+                .group(loop)
+                .channel(USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, createReceiveAllocator());
+    }
+
+    /** Netty's default maximum of 64 KiB would take 16 system calls for each 1 MiB request. */
+    private static RecvByteBufAllocator createReceiveAllocator() {
+        return new AdaptiveRecvByteBufAllocator(1 << 10, 8 << 10, 1 << 20);
+    }
+}

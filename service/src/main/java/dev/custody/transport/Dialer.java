@@ -1,0 +1,132 @@
+package dev.custody.transport;
+
+import dev.custody.model.NodeId;
+import dev.custody.runtime.NettyEventLoop;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One outgoing connection, and the frames that wait for it.
+ *
+ * <p>Dial attempts overlap, and the first to finish its handshake wins. An attempt made during a silent cut never
+ * finishes, and waiting for its timeout would delay recovery; a shorter timeout would fail on a slow link.
+ */
+final class Dialer {
+    private final NettyEventLoop loop;
+    private final Runnable onEstablished;
+    private final Consumer<byte[]> onFrame;
+    private final List<Channel> attempts = new ArrayList<>();
+    private final List<byte[]> queuedBodies = new ArrayList<>();
+    private long queuedBytes;
+    private int queueAgeTicks;
+    private int ticksUntilDial;
+    private @Nullable Connection connection;
+
+    /** Whom to dial, and the handshake to send. */
+    record Target(InetSocketAddress address, RegionIds regionIds, Handshake handshake) {}
+
+    Dialer(NettyEventLoop loop, Runnable onEstablished, Consumer<byte[]> onFrame) {
+        this.loop = loop;
+        this.onEstablished = onEstablished;
+        this.onFrame = onFrame;
+    }
+
+    /** Returns the node at the other end, or null if there is no connection. */
+    @Nullable
+    NodeId findRemoteNode() {
+        return connection != null && connection.isOpen() ? connection.getRemoteNode() : null;
+    }
+
+    boolean isConnected() {
+        return findRemoteNode() != null;
+    }
+
+    void sendFrame(byte[] body) {
+        if (connection != null && connection.isOpen()) {
+            connection.sendFrame(body);
+            return;
+        }
+        if (queuedBytes + body.length > Connection.MAX_QUEUED_BYTES) {
+            clearQueue();
+        }
+        queuedBodies.add(body);
+        queuedBytes += body.length;
+    }
+
+    void handleTick() {
+        ticksUntilDial = Math.max(0, ticksUntilDial - 1);
+        if (connection != null && connection.isOpen()) {
+            connection.handleTick();
+        }
+        // The next connection raises the generation, which tells the protocols that messages were lost.
+        if (!queuedBodies.isEmpty() && ++queueAgeTicks > Ticks.TIMEOUT) {
+            clearQueue();
+        }
+    }
+
+    boolean isDialDue() {
+        return !isConnected() && ticksUntilDial == 0;
+    }
+
+    void dialTarget(Target target) {
+        ticksUntilDial = Ticks.DIAL_INTERVAL;
+        ChannelFuture connecting = loop.createBootstrap()
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        HandshakeReader.initializeChannel(channel, reply -> finishHandshake(channel, target, reply));
+                    }
+                })
+                .connect(target.address());
+        Channel channel = connecting.channel();
+        connecting.addListener(_ -> {
+            if (connecting.isSuccess()) {
+                channel.writeAndFlush(Frames.encodeFrame(target.handshake().encodeBody()));
+            }
+        });
+        // A socket that could not be created, for lack of descriptors, has no channel to track.
+        if (!connecting.isDone() || connecting.isSuccess()) {
+            attempts.add(channel);
+            channel.closeFuture().addListener(_ -> attempts.remove(channel));
+        }
+    }
+
+    /** Closes the connection and all attempts. Queued frames stay. */
+    void closeChannels() {
+        List.copyOf(attempts).forEach(Channel::close);
+        if (connection != null) {
+            connection.closeChannel();
+            connection = null;
+        }
+    }
+
+    private void finishHandshake(Channel channel, Target target, Handshake reply) {
+        Handshake request = target.handshake();
+        if (reply.findRefusal(target.regionIds(), request.sender().name()) != null
+                || !reply.sender().name().equals(request.receiverName())) {
+            channel.close();
+            return;
+        }
+        attempts.remove(channel);
+        closeChannels();
+        var established = new Connection(loop, channel, reply, onFrame);
+        connection = established;
+        established.startReading();
+        established.sendHeartbeat();
+        queuedBodies.forEach(established::sendFrame);
+        clearQueue();
+        onEstablished.run();
+    }
+
+    private void clearQueue() {
+        queuedBodies.clear();
+        queuedBytes = 0;
+        queueAgeTicks = 0;
+    }
+}

@@ -1,0 +1,68 @@
+package dev.custody.transport;
+
+import dev.custody.model.Cbor;
+import dev.custody.model.Names;
+import dev.custody.model.NodeId;
+import dev.custody.model.Shards;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The first frame in each direction. The dialing node sends nothing more until it has the accepting node's. */
+record Handshake(String regionId, NodeId sender, String receiverName, int shardIndex, boolean bulk) {
+    static final int MAX_BYTES = 1024;
+    static final int TIMEOUT_MILLIS = 3000;
+
+    /** "CUSTODY\0" in ASCII. */
+    private static final long MAGIC = 0x435553544f445900L;
+
+    private static final int PROTOCOL_VERSION = 1;
+    private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
+    private static final Cbor CBOR = new Cbor(List.of());
+
+    Handshake {
+        Names.checkName("sender", sender.name());
+        Names.checkName("receiver", receiverName);
+        if (shardIndex < 0 || shardIndex >= Shards.COUNT) {
+            throw new IllegalArgumentException("shardIndex=%d must be below %d".formatted(shardIndex, Shards.COUNT));
+        }
+    }
+
+    static Handshake decodeBody(byte[] body) {
+        ByteBuffer prefix = ByteBuffer.wrap(body);
+        if (body.length < PREFIX_BYTES || prefix.getLong() != MAGIC) {
+            throw new CorruptedFrameException("the first frame is not a Custody handshake");
+        }
+        int version = prefix.getInt();
+        if (version != PROTOCOL_VERSION) {
+            throw new CorruptedFrameException("protocol version=%d, expected %d".formatted(version, PROTOCOL_VERSION));
+        }
+        return CBOR.decode(Arrays.copyOfRange(body, PREFIX_BYTES, body.length), Handshake.class);
+    }
+
+    byte[] encodeBody() {
+        byte[] fields = CBOR.encode(this);
+        return ByteBuffer.allocate(PREFIX_BYTES + fields.length)
+                .putLong(MAGIC)
+                .putInt(PROTOCOL_VERSION)
+                .put(fields)
+                .array();
+    }
+
+    /** Returns why the node {@code localName} must refuse this handshake, or null if it may accept it. */
+    @Nullable
+    String findRefusal(@Nullable RegionIds regionIds, String localName) {
+        if (regionIds == null) {
+            return "this listener has no expected region yet";
+        }
+        if (!regionIds.remote().equals(regionId)) {
+            return "regionId=%s, expected %s".formatted(regionId, regionIds.remote());
+        }
+        if (!receiverName.equals(localName)) {
+            return "receiverName=%s, expected %s".formatted(receiverName, localName);
+        }
+        return null;
+    }
+}

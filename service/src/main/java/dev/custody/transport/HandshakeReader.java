@@ -1,0 +1,50 @@
+package dev.custody.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads a new channel's handshake, and closes the channel if that is malformed or late. */
+final class HandshakeReader extends SimpleChannelInboundHandler<byte[]> {
+    private static final Logger LOG = LoggerFactory.getLogger(HandshakeReader.class);
+
+    private final Consumer<Handshake> onHandshake;
+    private final Future<?> timeout;
+
+    private HandshakeReader(Channel channel, Consumer<Handshake> onHandshake) {
+        this.onHandshake = onHandshake;
+        Runnable closeChannel = channel::close;
+        timeout = channel.eventLoop().schedule(closeChannel, Handshake.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Builds the initial pipeline of a dialed or accepted channel. */
+    static void initializeChannel(Channel channel, Consumer<Handshake> onHandshake) {
+        channel.pipeline().addLast(new Frames.Decoder(Handshake.MAX_BYTES), new HandshakeReader(channel, onHandshake));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, byte[] body) {
+        // The timeout is done after the first frame. Another frame here was sent without waiting for the reply.
+        if (!timeout.cancel(false)) {
+            context.close();
+            return;
+        }
+        onHandshake.accept(Handshake.decodeBody(body));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        timeout.cancel(false);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("handshake with {} failed: {}", context.channel().remoteAddress(), cause.toString());
+        context.close();
+    }
+}

@@ -1,0 +1,151 @@
+package dev.custody.transport;
+
+import dev.custody.model.Cbor;
+import dev.custody.model.NodeId;
+import dev.custody.runtime.NettyEventLoop;
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One shard's part of a {@link Transport}. All its state is confined to the shard's loop. */
+final class NettyNetwork implements Network {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+
+    private final NettyEventLoop loop;
+    private final int shardIndex;
+    private final NodeId localNode;
+    private final Transport.Scope scope;
+    private final Cbor cbor;
+    private final List<Handler<?>> handlers = new ArrayList<>();
+    private final Map<String, RemoteNode> remoteNodes = new HashMap<>();
+    private Map<String, InetSocketAddress> addresses = Map.of();
+    private List<String> nodeNames;
+    private @Nullable RegionIds regionIds;
+
+    private record Handler<T extends Message>(Class<T> protocol, BiConsumer<NodeId, T> consumer) {
+        void handleMessage(NodeId sender, Message message) {
+            consumer.accept(sender, protocol.cast(message));
+        }
+    }
+
+    NettyNetwork(NettyEventLoop loop, int shardIndex, NodeId localNode, Transport.Scope scope, Cbor cbor) {
+        this.loop = loop;
+        this.shardIndex = shardIndex;
+        this.localNode = localNode;
+        this.scope = scope;
+        this.cbor = cbor;
+        nodeNames = scope == Transport.Scope.REGION ? List.of(localNode.name()) : List.of();
+    }
+
+    @Override
+    public NodeId getLocalNode() {
+        return localNode;
+    }
+
+    @Override
+    public void send(String nodeName, Message message) {
+        if (isLocal(nodeName)) {
+            loop.execute(() -> dispatchMessage(localNode, message));
+        } else if (addresses.containsKey(nodeName)) {
+            getRemoteNode(nodeName).sendFrame(encodeMessage(message), message.isBulk());
+        }
+    }
+
+    @Override
+    public <T extends Message> void registerHandler(Class<T> protocol, BiConsumer<NodeId, T> handler) {
+        if (handlers.stream().anyMatch(existing -> existing.protocol().equals(protocol))) {
+            throw new IllegalStateException("protocol=%s already has a handler".formatted(protocol.getName()));
+        }
+        handlers.add(new Handler<>(protocol, handler));
+    }
+
+    @Override
+    public List<String> listNodes() {
+        return nodeNames;
+    }
+
+    @Override
+    public boolean isReachable(String nodeName) {
+        RemoteNode node = remoteNodes.get(nodeName);
+        return isLocal(nodeName) || (node != null && node.isReachable());
+    }
+
+    @Override
+    public long getConnectionGeneration(String nodeName) {
+        RemoteNode node = remoteNodes.get(nodeName);
+        return node == null ? 0 : node.getGeneration();
+    }
+
+    void start() {
+        loop.scheduleRepeatedly(Ticks.DURATION, () -> remoteNodes.values().forEach(RemoteNode::handleTick));
+    }
+
+    void updateRoutes(Map<String, InetSocketAddress> newAddresses, @Nullable RegionIds newRegionIds) {
+        addresses = newAddresses;
+        regionIds = newRegionIds;
+        var names = new TreeSet<>(addresses.keySet());
+        names.stream().filter(name -> !isLocal(name)).forEach(this::getRemoteNode);
+        if (scope == Transport.Scope.REGION) {
+            names.add(localNode.name());
+        }
+        nodeNames = List.copyOf(names);
+        remoteNodes.forEach((name, node) -> node.updateRoute(addresses.get(name), regionIds));
+    }
+
+    /** Answers the handshake of a channel that has moved to this loop, and serves the channel. */
+    void acceptChannel(Channel channel, Handshake handshake) {
+        // The expected region may have changed while the channel moved.
+        if (regionIds == null || handshake.findRefusal(regionIds, localNode.name()) != null) {
+            channel.close();
+            return;
+        }
+        NodeId sender = handshake.sender();
+        var reply = new Handshake(regionIds.local(), localNode, sender.name(), shardIndex, handshake.bulk());
+        getRemoteNode(sender.name()).acceptChannel(channel, handshake, body -> {
+            Message message = Objects.requireNonNull(cbor.decode(body, Message.class), "the message is null");
+            loop.runGuarded(() -> dispatchMessage(sender, message));
+        });
+        channel.writeAndFlush(Frames.encodeFrame(reply.encodeBody()));
+    }
+
+    /** A node of the peer region may have the same name as this one. */
+    private boolean isLocal(String nodeName) {
+        return scope == Transport.Scope.REGION && nodeName.equals(localNode.name());
+    }
+
+    private RemoteNode getRemoteNode(String nodeName) {
+        return remoteNodes.computeIfAbsent(nodeName, name -> {
+            var node = new RemoteNode(loop, localNode, shardIndex, name);
+            node.updateRoute(addresses.get(name), regionIds);
+            return node;
+        });
+    }
+
+    private byte[] encodeMessage(Message message) {
+        byte[] body = cbor.encode(message);
+        if (body.length > Frames.MAX_BODY_BYTES) {
+            throw new IllegalArgumentException("message type=%s has %d bytes, above the limit of %d"
+                    .formatted(message.getClass().getName(), body.length, Frames.MAX_BODY_BYTES));
+        }
+        return body;
+    }
+
+    private void dispatchMessage(NodeId sender, Message message) {
+        for (Handler<?> handler : handlers) {
+            if (handler.protocol().isInstance(message)) {
+                handler.handleMessage(sender, message);
+                return;
+            }
+        }
+        LOG.debug("dropping {} from {}: no handler", message.getClass().getName(), sender);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.custody.transport;
+
+import dev.custody.model.NodeId;
+import dev.custody.runtime.NettyEventLoop;
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's connections with one other node: two that it dials (control and bulk) and those that it accepts. */
+final class RemoteNode {
+    private final NettyEventLoop loop;
+    private final NodeId localNode;
+    private final int shardIndex;
+    private final String name;
+    private final Dialer controlDialer;
+    private final Dialer bulkDialer;
+    private final List<Connection> acceptedConnections = new ArrayList<>();
+    private @Nullable InetSocketAddress address;
+    private @Nullable RegionIds regionIds;
+    private long generation;
+    private long ticksSinceReceive = Ticks.TIMEOUT;
+
+    RemoteNode(NettyEventLoop loop, NodeId localNode, int shardIndex, String name) {
+        this.loop = loop;
+        this.localNode = localNode;
+        this.shardIndex = shardIndex;
+        this.name = name;
+        controlDialer = new Dialer(loop, this::handleControlEstablished, _ -> recordReceive());
+        bulkDialer = new Dialer(loop, this::recordEstablished, _ -> recordReceive());
+    }
+
+    boolean isReachable() {
+        return ticksSinceReceive < Ticks.TIMEOUT;
+    }
+
+    long getGeneration() {
+        return generation;
+    }
+
+    void sendFrame(byte[] body, boolean bulk) {
+        (bulk ? bulkDialer : controlDialer).sendFrame(body);
+    }
+
+    void updateRoute(@Nullable InetSocketAddress newAddress, @Nullable RegionIds newRegionIds) {
+        boolean regionChanged = !Objects.equals(regionIds, newRegionIds);
+        if (!regionChanged && Objects.equals(address, newAddress)) {
+            return;
+        }
+        if (regionChanged) {
+            acceptedConnections.forEach(Connection::closeChannel);
+        }
+        address = newAddress;
+        regionIds = newRegionIds;
+        controlDialer.closeChannels();
+        dialControl();
+    }
+
+    /** Serves an accepted channel. {@code onMessage} receives each body that is not a heartbeat. */
+    void acceptChannel(Channel channel, Handshake handshake, Consumer<byte[]> onMessage) {
+        var connection = new Connection(loop, channel, handshake, new Consumer<>() {
+            private boolean confirmed;
+
+            @Override
+            public void accept(byte[] body) {
+                // Only the attempt that won sends a frame, so abandoned attempts never raise the generation.
+                if (!confirmed) {
+                    confirmed = true;
+                    handleAcceptedEstablished(handshake.sender());
+                }
+                recordReceive();
+                if (body.length > 0) {
+                    onMessage.accept(body);
+                }
+            }
+        });
+        acceptedConnections.add(connection);
+        connection.startReading();
+    }
+
+    void handleTick() {
+        ticksSinceReceive++;
+        acceptedConnections.removeIf(connection -> !connection.isOpen());
+        acceptedConnections.forEach(Connection::handleTick);
+        controlDialer.handleTick();
+        bulkDialer.handleTick();
+        if (controlDialer.isDialDue()) {
+            dialControl();
+        } else if (controlDialer.isConnected() && bulkDialer.isDialDue()) {
+            startDial(bulkDialer);
+        }
+    }
+
+    private void handleAcceptedEstablished(NodeId sender) {
+        recordEstablished();
+        // The node is up, so there is no reason to wait for the next dial or for a timeout on its previous run.
+        if (!sender.equals(controlDialer.findRemoteNode())) {
+            if (controlDialer.isConnected()) {
+                controlDialer.closeChannels();
+            }
+            dialControl();
+        }
+    }
+
+    /** The control connection is never congested, so its loss is what shows that the bulk connection is dead too. */
+    private void dialControl() {
+        bulkDialer.closeChannels();
+        startDial(controlDialer);
+    }
+
+    private void handleControlEstablished() {
+        recordEstablished();
+        startDial(bulkDialer);
+    }
+
+    private void startDial(Dialer dialer) {
+        if (address != null && regionIds != null) {
+            var handshake = new Handshake(regionIds.local(), localNode, name, shardIndex, dialer.equals(bulkDialer));
+            dialer.dialTarget(new Dialer.Target(address, regionIds, handshake));
+        }
+    }
+
+    private void recordEstablished() {
+        generation++;
+        recordReceive();
+    }
+
+    private void recordReceive() {
+        ticksSinceReceive = 0;
+    }
+}

@@ -1,0 +1,21 @@
+package dev.custody.transport;
+
+import java.time.Duration;
+
+/**
+ * The transport's intervals, counted in ticks of the shard's loop. Ticks stop while the loop is stalled or the process
+ * is paused, so a node never mistakes its own absence for the silence of others.
+ */
+final class Ticks {
+    static final Duration DURATION = Duration.ofMillis(250);
+    static final int DIAL_INTERVAL = 2;
+    static final int HEARTBEAT_INTERVAL = 3;
+    static final int TIMEOUT = 12;
+
+    /** A bulk connection is closed together with its control connection, so its own timeout is only a backstop. */
+    static final int BULK_TIMEOUT = 240;
+
+    static final int BULK_HEARTBEAT_INTERVAL = 20;
+
+    private Ticks() {}
+}

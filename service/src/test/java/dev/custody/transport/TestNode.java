@@ -1,0 +1,83 @@
+package dev.custody.transport;
+
+import dev.custody.model.NodeId;
+import dev.custody.runtime.ShardLoops;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+
+/** A transport on loopback that records what one of its shards receives. */
+final class TestNode implements AutoCloseable {
+    static final int SHARD_INDEX = 2;
+
+    sealed interface TestMessage extends Message {}
+
+    record Payload(int number, boolean bulk, byte[] data) implements TestMessage {
+        @Override
+        public boolean isBulk() {
+            return bulk;
+        }
+    }
+
+    record ThrowInHandler() implements TestMessage {}
+
+    record Delivery(NodeId sender, Payload payload, boolean onShardLoop) {}
+
+    final Queue<Throwable> fatalFailures = new ConcurrentLinkedQueue<>();
+    final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
+    final ShardLoops loops = new ShardLoops(fatalFailures::add);
+    final NodeId id;
+    final Transport transport;
+    final InetSocketAddress address;
+
+    TestNode(NodeId id, Transport.Scope scope, int port) {
+        this.id = id;
+        transport = new Transport(loops, scope, id, List.of(TestMessage.class));
+        transport.getNetwork(SHARD_INDEX).registerHandler(TestMessage.class, (sender, message) -> {
+            switch (message) {
+                case Payload payload ->
+                    deliveries.add(new Delivery(
+                            sender, payload, loops.getLoop(SHARD_INDEX).isCurrentThread()));
+                case ThrowInHandler _ -> throw new IllegalStateException("handler defect");
+            }
+        });
+        address = transport.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    }
+
+    void addRoute(String nodeName, InetSocketAddress nodeAddress) {
+        transport.setNodeAddresses(Map.of(nodeName, nodeAddress));
+    }
+
+    void sendMessage(String nodeName, Message message) {
+        loops.getLoop(SHARD_INDEX)
+                .execute(() -> transport.getNetwork(SHARD_INDEX).send(nodeName, message));
+    }
+
+    <T> T queryNetwork(Function<Network, T> query) {
+        return CompletableFuture.supplyAsync(
+                        () -> query.apply(transport.getNetwork(SHARD_INDEX)), loops.getLoop(SHARD_INDEX))
+                .join();
+    }
+
+    boolean isReachable(String nodeName) {
+        return queryNetwork(network -> network.isReachable(nodeName));
+    }
+
+    long getGeneration(String nodeName) {
+        return queryNetwork(network -> network.getConnectionGeneration(nodeName));
+    }
+
+    List<Integer> listReceivedNumbers() {
+        return deliveries.stream().map(delivery -> delivery.payload().number()).toList();
+    }
+
+    @Override
+    public void close() {
+        loops.close();
+    }
+}
