@@ -1,0 +1,115 @@
+package dev.custody.servers;
+
+import dev.custody.runtime.EventLoop;
+import dev.custody.servers.HostedServer.Target;
+import dev.custody.servers.ServerMessage.Action;
+import dev.custody.servers.ServerMessage.Assignment;
+import dev.custody.servers.ServerMessage.ServerDirective;
+import dev.custody.servers.ServerMessage.ServerReport;
+import dev.custody.transport.Network;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The host's side of one group: applies the newest directive to the group's servers here, and reports on them. */
+final class HostedGroup {
+    /** Servers that no primary has asked about for this long are announced to every node. */
+    private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 30_000;
+
+    private final EventLoop loop;
+    private final Network network;
+    private final ServerDriver driver;
+    private final UUID groupId;
+    private final Map<String, HostedServer> servers = new TreeMap<>();
+    private DirectiveVersion version;
+
+    /** The sender of directive {@code version}; null while that is only known from adopted instances. */
+    private @Nullable String primary;
+
+    private @Nullable ServerReport lastReport;
+    private long lastContactMillis;
+
+    HostedGroup(EventLoop loop, Network network, ServerDriver driver, UUID groupId, DirectiveVersion version) {
+        this.loop = loop;
+        this.network = network;
+        this.driver = driver;
+        this.groupId = groupId;
+        this.version = version;
+        lastContactMillis = loop.getMonotonicMillis();
+    }
+
+    void adoptInstance(ServerInstance instance) {
+        getServer(instance.groupName(), instance.serverName()).adoptInstance(instance);
+        if (instance.version().compareTo(version) > 0) {
+            version = instance.version();
+        }
+    }
+
+    void applyDirective(String sender, ServerDirective directive) {
+        if (directive.version().compareTo(version) < 0) {
+            return;
+        }
+        version = directive.version();
+        primary = sender;
+        lastContactMillis = loop.getMonotonicMillis();
+        Map<String, Assignment> assignments = new HashMap<>();
+        for (Assignment assignment : directive.assignments()) {
+            assignments.put(assignment.server().name(), assignment);
+            getServer(directive.groupName(), assignment.server().name());
+        }
+        servers.forEach((name, server) -> {
+            Assignment assignment = assignments.get(name);
+            if (assignment != null && assignment.action() == Action.RUN) {
+                server.setTarget(new Target.Run(assignment.server(), directive.epoch(), version));
+            } else {
+                Action action = assignment == null ? directive.unlistedAction() : assignment.action();
+                server.setTarget(action == Action.STOP ? new Target.Stop() : new Target.Observe());
+            }
+        });
+        lastReport = null;
+        reconcileServers();
+    }
+
+    void reconcileServers() {
+        servers.values().forEach(HostedServer::reconcileState);
+        servers.values().removeIf(HostedServer::isStoppedOnRequest);
+        reportChange();
+        announceUnclaimedServers();
+    }
+
+    private void reportChange() {
+        ServerReport report = createReport();
+        if (primary != null && !report.equals(lastReport)) {
+            lastReport = report;
+            network.send(primary, report);
+        }
+    }
+
+    /** A new primary knows only the hosts in the current spec, so any other host must make itself known. */
+    private void announceUnclaimedServers() {
+        if (loop.getMonotonicMillis() - lastContactMillis >= ANNOUNCEMENT_INTERVAL_MILLIS) {
+            lastContactMillis = loop.getMonotonicMillis();
+            ServerReport report = createReport();
+            if (!report.runningServers().isEmpty()) {
+                network.listNodes().forEach(node -> network.send(node, report));
+            }
+        }
+    }
+
+    private ServerReport createReport() {
+        List<String> runningServers = servers.entrySet().stream()
+                .filter(entry -> entry.getValue().hasInstance())
+                .map(Map.Entry::getKey)
+                .toList();
+        boolean settled = primary != null && servers.values().stream().allMatch(HostedServer::isSettled);
+        return new ServerReport(groupId, version, settled, runningServers);
+    }
+
+    private HostedServer getServer(String groupName, String serverName) {
+        return servers.computeIfAbsent(
+                serverName, _ -> new HostedServer(loop, driver, groupName, serverName, this::reconcileServers));
+    }
+}

@@ -1,0 +1,168 @@
+package dev.custody.servers;
+
+import dev.custody.group.ServerSupervisor.Goal;
+import dev.custody.group.ServerSupervisor.Plan;
+import dev.custody.model.ServerSpec;
+import dev.custody.runtime.EventLoop;
+import dev.custody.servers.ServerMessage.Action;
+import dev.custody.servers.ServerMessage.Assignment;
+import dev.custody.servers.ServerMessage.ServerDirective;
+import dev.custody.servers.ServerMessage.ServerReport;
+import dev.custody.transport.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * The primary's side of one plan. A stage is the set of servers with one boot order, and begins when the hosts of the
+ * previous stage have settled. Hosts time their own drivers out, so this side only times out hosts that do not answer.
+ */
+final class PlanExecution {
+    /** Long enough for the nodes of a region that restarts to come up one after the other. */
+    static final Duration START_RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+
+    static final Duration STOP_RESPONSE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final EventLoop loop;
+    private final Network network;
+    private final String region;
+    private final Plan plan;
+    private final List<Integer> stageBootOrders;
+    private final Map<String, HostSession> sessions = new TreeMap<>();
+    private final List<Consumer<List<String>>> stopCallbacks = new ArrayList<>();
+    private int stageIndex;
+
+    PlanExecution(EventLoop loop, Network network, String region, Plan plan, Consumer<List<String>> onStopped) {
+        this.loop = loop;
+        this.network = network;
+        this.region = region;
+        this.plan = plan;
+        List<Integer> bootOrders = plan.servers().stream()
+                .map(ServerSpec::bootOrder)
+                .distinct()
+                .sorted()
+                .toList();
+        stageBootOrders = plan.goal() == Goal.STOPPED ? bootOrders.reversed() : bootOrders;
+        if (plan.goal() == Goal.STOPPED) {
+            stopCallbacks.add(onStopped);
+        }
+        plan.servers().forEach(server -> getSession(getHost(server)));
+    }
+
+    /** Takes over the unanswered callbacks of the replaced plan, and the hosts on which it may have left servers. */
+    void inheritState(PlanExecution previous) {
+        stopCallbacks.addAll(0, previous.stopCallbacks);
+        if (previous.plan.equals(plan)) {
+            // Hosts would ignore the first stage of a repeated plan as stale.
+            stageIndex = previous.stageIndex;
+            sessions.putAll(previous.sessions);
+            return;
+        }
+        previous.sessions.forEach((host, session) -> {
+            if (sessions.containsKey(host)
+                    || !session.listPossiblyRunningServers().isEmpty()) {
+                getSession(host).inheritState(session);
+            }
+        });
+    }
+
+    UUID getGroupId() {
+        return plan.groupId();
+    }
+
+    boolean hasHosts() {
+        return !sessions.isEmpty();
+    }
+
+    /** A report from a host outside the plan names servers left by an earlier primary. It then gets a directive. */
+    void recordReport(String host, ServerReport report) {
+        getSession(host).recordReport(report);
+    }
+
+    /** Begins every stage that can begin, sends the directives that are due, and answers a finished stop. */
+    void advancePlan() {
+        while (stageIndex + 1 < stageBootOrders.size() && isStageFinished()) {
+            stageIndex++;
+            sessions.forEach((host, session) -> {
+                if (isHostInStage(host)) {
+                    session.replaceDirective(createDirective(host));
+                }
+            });
+        }
+        sessions.values().forEach(HostSession::sendDirectiveIfDue);
+        if (!stopCallbacks.isEmpty() && (plan.goal() != Goal.STOPPED || isStageFinished())) {
+            runStopCallbacks();
+        }
+    }
+
+    List<String> listRunningServers() {
+        return sessions.values().stream()
+                .flatMap(session -> session.listRunningServers().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private void runStopCallbacks() {
+        List<String> serversNotStopped = sessions.values().stream()
+                .flatMap(session -> session.listPossiblyRunningServers().stream())
+                .distinct()
+                .sorted()
+                .toList();
+        var callbacks = List.copyOf(stopCallbacks);
+        stopCallbacks.clear();
+        callbacks.forEach(callback -> callback.accept(serversNotStopped));
+    }
+
+    private boolean isStageFinished() {
+        Duration timeout = plan.goal() == Goal.STOPPED ? STOP_RESPONSE_TIMEOUT : START_RESPONSE_TIMEOUT;
+        return sessions.entrySet().stream()
+                .filter(entry ->
+                        isHostInStage(entry.getKey()) || entry.getValue().hasUnlistedServers())
+                .noneMatch(entry -> entry.getValue().isPending(timeout));
+    }
+
+    private boolean isHostInStage(String host) {
+        return listServersOnHost(host).stream().anyMatch(server -> getStageIndex(server) == stageIndex);
+    }
+
+    private HostSession getSession(String host) {
+        return sessions.computeIfAbsent(host, _ -> new HostSession(loop, network, host, createDirective(host)));
+    }
+
+    private ServerDirective createDirective(String host) {
+        Action action = switch (plan.goal()) {
+            case RUNNING -> Action.RUN;
+            case UNCHANGED -> Action.OBSERVE;
+            case STOPPED -> Action.STOP;
+        };
+        List<Assignment> assignments = listServersOnHost(host).stream()
+                .map(server -> new Assignment(server, getStageIndex(server) <= stageIndex ? action : Action.OBSERVE))
+                .toList();
+        return new ServerDirective(
+                plan.groupId(),
+                plan.groupName(),
+                new DirectiveVersion(plan.term(), plan.sequence(), stageIndex),
+                plan.epoch(),
+                assignments,
+                action == Action.OBSERVE ? Action.OBSERVE : Action.STOP);
+    }
+
+    private List<ServerSpec> listServersOnHost(String host) {
+        return plan.servers().stream()
+                .filter(server -> getHost(server).equals(host))
+                .toList();
+    }
+
+    private int getStageIndex(ServerSpec server) {
+        return stageBootOrders.indexOf(server.bootOrder());
+    }
+
+    private String getHost(ServerSpec server) {
+        return server.hosts().getOrDefault(region, plan.homeNode());
+    }
+}

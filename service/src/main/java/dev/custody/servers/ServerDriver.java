@@ -1,0 +1,37 @@
+package dev.custody.servers;
+
+import dev.custody.model.ServerSpec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Starts, stops and inspects servers on this host. The methods that throw {@link IOException} may block, and are
+ * called off the event loop: concurrently for different servers, but one at a time for each.
+ */
+public interface ServerDriver {
+    /** The state of an instance. */
+    enum State {
+        RUNNING,
+        /** The server has exited but left parts running, which must be stopped before it starts again. */
+        EXITING,
+        /** Nothing of it remains, and the driver has forgotten it. */
+        EXITED
+    }
+
+    /** Returns the instances that an earlier run of this node left running. */
+    List<ServerInstance> listAdoptedInstances();
+
+    /** Returns the time between {@link #requestStop} and {@link #killInstance}. */
+    Duration getStopGrace(String driverName);
+
+    /** If this throws, nothing has been started. */
+    void startInstance(ServerInstance instance, ServerSpec server) throws IOException;
+
+    State inspectInstance(ServerInstance instance) throws IOException;
+
+    /** Asks the server to flush and exit, without waiting for it. */
+    void requestStop(ServerInstance instance) throws IOException;
+
+    void killInstance(ServerInstance instance) throws IOException;
+}

@@ -1,0 +1,117 @@
+package dev.custody.servers;
+
+import dev.custody.group.ServerSupervisor;
+import dev.custody.model.Names;
+import dev.custody.model.NodeId;
+import dev.custody.model.Shards;
+import dev.custody.runtime.EventLoop;
+import dev.custody.servers.ServerMessage.ServerDirective;
+import dev.custody.servers.ServerMessage.ServerReport;
+import dev.custody.transport.Network;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * One shard's server supervision, in both roles: it executes the plans of the groups whose primary is this node, and
+ * it hosts the servers that any primary assigns to this node.
+ */
+public final class ShardSupervisor implements ServerSupervisor {
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    private final EventLoop loop;
+    private final Network network;
+    private final String region;
+    private final int shardIndex;
+    private final ServerDriver driver;
+    private final Map<UUID, PlanExecution> executions = new HashMap<>();
+    private final Map<UUID, HostedGroup> hostedGroups = new LinkedHashMap<>();
+
+    /** The executions that a tick visits. Those of groups without managed servers are absent. */
+    private final Set<PlanExecution> activeExecutions = new LinkedHashSet<>();
+
+    /** {@code network} is the region's, and must decode {@link ServerMessage}. A node's shards share one driver. */
+    public ShardSupervisor(EventLoop loop, Network network, String region, int shardIndex, ServerDriver driver) {
+        this.loop = loop;
+        this.network = network;
+        this.region = region;
+        this.shardIndex = shardIndex;
+        this.driver = driver;
+    }
+
+    /** Adopts this shard's running servers and starts to handle messages. Call it once, on the event loop. */
+    public void start() {
+        for (ServerInstance instance : driver.listAdoptedInstances()) {
+            UUID groupId = Names.deriveGroupId(instance.groupName());
+            if (Shards.getShardIndex(groupId) == shardIndex) {
+                getHostedGroup(groupId, instance.version()).adoptInstance(instance);
+            }
+        }
+        network.registerHandler(ServerMessage.class, this::handleMessage);
+        loop.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
+    }
+
+    @Override
+    public void applyPlan(Plan plan, Consumer<List<String>> onStopped) {
+        var execution = new PlanExecution(loop, network, region, plan, onStopped);
+        PlanExecution previous = executions.put(plan.groupId(), execution);
+        if (previous != null) {
+            activeExecutions.remove(previous);
+            execution.inheritState(previous);
+        }
+        // Deferred, so that onStopped never runs inside this call.
+        loop.execute(() -> advanceExecution(plan.groupId()));
+    }
+
+    @Override
+    public void withdrawPlan(UUID groupId) {
+        activeExecutions.remove(executions.remove(groupId));
+    }
+
+    @Override
+    public List<String> listRunningServers(UUID groupId) {
+        PlanExecution execution = executions.get(groupId);
+        return execution == null ? List.of() : execution.listRunningServers();
+    }
+
+    private void handleMessage(NodeId sender, ServerMessage message) {
+        switch (message) {
+            case ServerDirective directive ->
+                getHostedGroup(directive.groupId(), directive.version()).applyDirective(sender.name(), directive);
+            case ServerReport report -> {
+                PlanExecution execution = executions.get(report.groupId());
+                if (execution != null) {
+                    execution.recordReport(sender.name(), report);
+                    advanceExecution(report.groupId());
+                }
+            }
+        }
+    }
+
+    private HostedGroup getHostedGroup(UUID groupId, DirectiveVersion initialVersion) {
+        return hostedGroups.computeIfAbsent(
+                groupId, _ -> new HostedGroup(loop, network, driver, groupId, initialVersion));
+    }
+
+    private void runTick() {
+        hostedGroups.values().forEach(HostedGroup::reconcileServers);
+        // A callback may apply or withdraw plans, hence the copy.
+        List.copyOf(activeExecutions).forEach(execution -> advanceExecution(execution.getGroupId()));
+    }
+
+    private void advanceExecution(UUID groupId) {
+        PlanExecution execution = executions.get(groupId);
+        if (execution != null) {
+            if (execution.hasHosts()) {
+                activeExecutions.add(execution);
+            }
+            execution.advancePlan();
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package dev.custody.servers.process;
+
+import dev.custody.model.ServerSpec;
+import dev.custody.servers.ServerDriver;
+import dev.custody.servers.ServerInstance;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs each server as a Linux process in a session of its own, with no pipe to the node. It therefore outlives the
+ * node, and receives no signal sent to the node's process group.
+ */
+public final class ProcessDriver implements ServerDriver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProcessDriver.class);
+
+    private final ProcessRecordStore store;
+    private final String region;
+    private final String gatewayUrl;
+    private final Map<String, ProcessDefinition> definitions;
+    private final Map<UUID, ProcessRecord> records = new ConcurrentHashMap<>();
+    private final List<ServerInstance> adoptedInstances = new ArrayList<>();
+
+    private ProcessDriver(
+            Path dataDirectory, String region, String gatewayUrl, Map<String, ProcessDefinition> definitions) {
+        this.store = new ProcessRecordStore(dataDirectory);
+        this.region = region;
+        this.gatewayUrl = gatewayUrl;
+        this.definitions = Map.copyOf(definitions);
+    }
+
+    /**
+     * Opens the node's driver, and finds the processes that its earlier runs left.
+     *
+     * @param gatewayUrl this node's NBD server, as {@code nbd://HOST:PORT}
+     * @param definitions by the driver name that group files use
+     */
+    public static ProcessDriver open(
+            Path dataDirectory, String region, String gatewayUrl, Map<String, ProcessDefinition> definitions)
+            throws IOException {
+        var driver = new ProcessDriver(dataDirectory, region, gatewayUrl, definitions);
+        for (ProcessRecord record : driver.store.readRecords()) {
+            driver.adoptRecord(record);
+        }
+        return driver;
+    }
+
+    /**
+     * Lists the live processes of the servers recorded in {@code dataDirectory}, with their child processes after
+     * them. It changes nothing, and works whether or not the node runs.
+     */
+    public static List<ManagedProcess> listManagedProcesses(Path dataDirectory) throws IOException {
+        var store = new ProcessRecordStore(dataDirectory);
+        List<ManagedProcess> processes = new ArrayList<>();
+        for (ProcessRecord record : store.readRecords()) {
+            ServerInstance instance = record.instance();
+            for (ProcessStatus process : record.listProcesses()) {
+                processes.add(new ManagedProcess(
+                        instance.groupName(),
+                        instance.serverName(),
+                        instance.epoch(),
+                        process.pid(),
+                        store.getWorkingDirectory(instance)));
+            }
+        }
+        return processes;
+    }
+
+    @Override
+    public List<ServerInstance> listAdoptedInstances() {
+        return List.copyOf(adoptedInstances);
+    }
+
+    /** An adopted server can be stopped even if its driver is no longer defined. */
+    @Override
+    public Duration getStopGrace(String driverName) {
+        ProcessDefinition definition = definitions.get(driverName);
+        return definition == null ? ProcessDefinition.DEFAULT_STOP_GRACE : definition.stopGrace();
+    }
+
+    @Override
+    public void startInstance(ServerInstance instance, ServerSpec server) throws IOException {
+        ProcessBuilder builder = createProcessBuilder(instance, server);
+        ProcessRecord record = ProcessRecord.createRecord(instance);
+        store.writeRecord(record);
+        long pid = builder.start().pid();
+        records.put(instance.instanceId(), record);
+        try {
+            ProcessStatus leader = ProcessStatus.findProcess(pid);
+            if (leader != null) {
+                saveRecord(record.withLeader(leader));
+            }
+        } catch (IOException exception) {
+            // The process runs, so the start has succeeded. The first record still finds it by its instance ID.
+            LOGGER.warn(
+                    "group={} server={}: cannot record pid={}", instance.groupName(), server.name(), pid, exception);
+        }
+    }
+
+    @Override
+    public State inspectInstance(ServerInstance instance) throws IOException {
+        ProcessRecord record = getRecord(instance);
+        if (record.isLeaderAlive()) {
+            return State.RUNNING;
+        }
+        if (!record.listProcesses().isEmpty()) {
+            return State.EXITING;
+        }
+        store.deleteRecord(instance);
+        records.remove(instance.instanceId());
+        return State.EXITED;
+    }
+
+    @Override
+    public void requestStop(ServerInstance instance) throws IOException {
+        signalProcesses(instance, ProcessHandle::destroy);
+    }
+
+    @Override
+    public void killInstance(ServerInstance instance) throws IOException {
+        signalProcesses(instance, ProcessHandle::destroyForcibly);
+    }
+
+    private void adoptRecord(ProcessRecord record) throws IOException {
+        if (!record.isLeaderAlive()) {
+            List<ProcessStatus> processes = record.listProcesses();
+            if (processes.isEmpty()) {
+                store.deleteRecord(record.instance());
+                return;
+            }
+            ProcessStatus oldest = processes.getFirst();
+            if (record.leader() == null && oldest.pid() == oldest.sessionId()) {
+                saveRecord(record.withLeader(oldest));
+            }
+        }
+        records.putIfAbsent(record.instance().instanceId(), record);
+        adoptedInstances.add(record.instance());
+    }
+
+    private ProcessBuilder createProcessBuilder(ServerInstance instance, ServerSpec server) {
+        ProcessDefinition definition = definitions.get(instance.driverName());
+        if (definition == null) {
+            throw new IllegalArgumentException("driver=%s is not in this node's configuration, which defines %s"
+                    .formatted(instance.driverName(), new TreeSet<>(definitions.keySet())));
+        }
+        // setsid(1) forks only if it leads a process group. A new child does not, so the command keeps this pid.
+        List<String> command = new ArrayList<>(List.of("setsid", "--"));
+        command.addAll(definition.command());
+        var builder = new ProcessBuilder(command)
+                .directory(store.getWorkingDirectory(instance).toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(Redirect.appendTo(store.getLogFile(instance).toFile()))
+                .redirectErrorStream(true);
+        builder.environment().keySet().removeIf(name -> name.startsWith(ServerEnvironment.PREFIX));
+        builder.environment().putAll(ServerEnvironment.createVariables(instance, server, region, gatewayUrl));
+        return builder;
+    }
+
+    private void saveRecord(ProcessRecord record) throws IOException {
+        records.put(record.instance().instanceId(), record);
+        store.writeRecord(record);
+    }
+
+    private void signalProcesses(ServerInstance instance, Consumer<ProcessHandle> signal) throws IOException {
+        for (ProcessStatus process : getRecord(instance).listProcesses()) {
+            ProcessHandle.of(process.pid()).ifPresent(signal);
+        }
+    }
+
+    private ProcessRecord getRecord(ServerInstance instance) {
+        return Objects.requireNonNull(records.get(instance.instanceId()), () -> "unknown instance: " + instance);
+    }
+}

@@ -1,0 +1,66 @@
+package dev.custody.servers.process;
+
+import dev.custody.servers.ServerInstance;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies the processes of one instance across restarts of the node. It is stored before the process starts, and
+ * again with the {@code leader}. If the node dies in between, the instance ID in the process's environment finds it.
+ *
+ * @param leader the process that the driver started, which leads its own session
+ */
+record ProcessRecord(
+        int formatVersion,
+        ServerInstance instance,
+        String machineBootId,
+        @Nullable Leader leader) {
+    static final int FORMAT_VERSION = 1;
+
+    /** A pid is reused, but not with the same start time within one boot. */
+    record Leader(long pid, long startTicks) {}
+
+    static ProcessRecord createRecord(ServerInstance instance) throws IOException {
+        return new ProcessRecord(FORMAT_VERSION, instance, ProcessStatus.readMachineBootId(), null);
+    }
+
+    ProcessRecord withLeader(ProcessStatus process) {
+        return new ProcessRecord(
+                formatVersion, instance, machineBootId, new Leader(process.pid(), process.startTicks()));
+    }
+
+    boolean isLeaderAlive() throws IOException {
+        if (leader == null) {
+            return false;
+        }
+        ProcessStatus process = ProcessStatus.findProcess(leader.pid());
+        return process != null
+                && !process.zombie()
+                && process.startTicks() == leader.startTicks()
+                && machineBootId.equals(ProcessStatus.readMachineBootId());
+    }
+
+    /** Returns the live processes of the instance, oldest first. It scans the process table. */
+    List<ProcessStatus> listProcesses() throws IOException {
+        boolean leaderAlive = isLeaderAlive();
+        List<ProcessStatus> processes = new ArrayList<>();
+        for (ProcessStatus process : ProcessStatus.listLiveProcesses()) {
+            // The leader's pid is tested too, because it enters its own session only just after it starts.
+            boolean candidate = leader == null || process.sessionId() == leader.pid() || process.pid() == leader.pid();
+            // Without the leader, its pid may have been reused by the leader of an unrelated session.
+            if (candidate && (leaderAlive || hasInstanceId(process))) {
+                processes.add(process);
+            }
+        }
+        processes.sort(Comparator.comparingLong(ProcessStatus::startTicks).thenComparingLong(ProcessStatus::pid));
+        return processes;
+    }
+
+    private boolean hasInstanceId(ProcessStatus process) throws IOException {
+        return process.hasVariable(
+                ServerEnvironment.INSTANCE_ID, instance.instanceId().toString());
+    }
+}

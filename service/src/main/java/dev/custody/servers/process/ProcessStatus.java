@@ -1,0 +1,83 @@
+package dev.custody.servers.process;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A process as {@code /proc/PID/stat} describes it. {@link ProcessHandle} knows neither sessions nor zombies, and its
+ * start time moves with the wall clock.
+ *
+ * @param startTicks clock ticks from the machine's boot to the process's start
+ */
+record ProcessStatus(long pid, long sessionId, long startTicks, boolean zombie) {
+    private static final Path PROC_DIRECTORY = Path.of("/proc");
+
+    // Indexes among the fields after the command name, which are fields 3, 6 and 22 in proc_pid_stat(5).
+    private static final int STATE_INDEX = 0;
+    private static final int SESSION_INDEX = 3;
+    private static final int START_TIME_INDEX = 19;
+
+    /** Returns null if there is no such process. */
+    static @Nullable ProcessStatus findProcess(long pid) throws IOException {
+        String text = readProcessFile(pid, "stat");
+        if (text.isEmpty()) {
+            return null;
+        }
+        // The command name is in parentheses, and may itself contain spaces and parentheses.
+        String[] fields = text.substring(text.lastIndexOf(')') + 2).split(" ", -1);
+        return new ProcessStatus(
+                pid,
+                Long.parseLong(fields[SESSION_INDEX]),
+                Long.parseLong(fields[START_TIME_INDEX]),
+                fields[STATE_INDEX].equals("Z") || fields[STATE_INDEX].equals("X"));
+    }
+
+    static List<ProcessStatus> listLiveProcesses() throws IOException {
+        List<ProcessStatus> processes = new ArrayList<>();
+        try (DirectoryStream<Path> directories = Files.newDirectoryStream(PROC_DIRECTORY, "[0-9]*")) {
+            for (Path directory : directories) {
+                ProcessStatus process =
+                        findProcess(Long.parseLong(directory.getFileName().toString()));
+                if (process != null && !process.zombie()) {
+                    processes.add(process);
+                }
+            }
+        }
+        return processes;
+    }
+
+    /** Returns an ID that changes when the machine reboots. */
+    static String readMachineBootId() throws IOException {
+        return Files.readString(PROC_DIRECTORY.resolve("sys/kernel/random/boot_id"))
+                .strip();
+    }
+
+    /** Returns whether the environment that the process started with contains the variable with this value. */
+    boolean hasVariable(String name, String value) throws IOException {
+        return ("\0" + readProcessFile(pid, "environ")).contains("\0" + name + "=" + value + "\0");
+    }
+
+    /** Returns an empty string if the process has exited or belongs to another user. Any other failure throws. */
+    private static String readProcessFile(long pid, String fileName) throws IOException {
+        Path directory = PROC_DIRECTORY.resolve(Long.toString(pid));
+        try {
+            return Files.readString(directory.resolve(fileName), StandardCharsets.ISO_8859_1);
+        } catch (AccessDeniedException _) {
+            return "";
+        } catch (IOException exception) {
+            // ESRCH, from a process that is exiting, has no exception class of its own.
+            if (!Files.exists(directory)
+                    || String.valueOf(exception.getMessage()).endsWith("No such process")) {
+                return "";
+            }
+            throw exception;
+        }
+    }
+}

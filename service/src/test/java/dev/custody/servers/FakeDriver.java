@@ -1,0 +1,73 @@
+package dev.custody.servers;
+
+import dev.custody.model.ServerSpec;
+import dev.custody.simulation.Scheduler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The servers of one simulated host, which outlive its node. It appends each start and exit to a shared list. */
+final class FakeDriver implements ServerDriver {
+    static final String NAME = "fake";
+    static final Duration STOP_GRACE = Duration.ofSeconds(4);
+    private static final Duration SHUTDOWN_DURATION = Duration.ofMillis(700);
+
+    final List<ServerInstance> instances = new ArrayList<>();
+    final Set<String> serversIgnoringStop = new HashSet<>();
+    final Set<String> serversIgnoringKill = new HashSet<>();
+    private final Scheduler scheduler;
+    private final List<String> events;
+
+    FakeDriver(Scheduler scheduler, List<String> events) {
+        this.scheduler = scheduler;
+        this.events = events;
+    }
+
+    @Override
+    public List<ServerInstance> listAdoptedInstances() {
+        return List.copyOf(instances);
+    }
+
+    @Override
+    public Duration getStopGrace(String driverName) {
+        return STOP_GRACE;
+    }
+
+    @Override
+    public void startInstance(ServerInstance instance, ServerSpec server) throws IOException {
+        if (!instance.driverName().equals(NAME)) {
+            throw new IOException("unknown driver=" + instance.driverName());
+        }
+        instances.add(instance);
+        events.add("start %s@%d".formatted(instance.serverName(), instance.epoch()));
+    }
+
+    @Override
+    public State inspectInstance(ServerInstance instance) {
+        return instances.contains(instance) ? State.RUNNING : State.EXITED;
+    }
+
+    @Override
+    public void requestStop(ServerInstance instance) {
+        if (!serversIgnoringStop.contains(instance.serverName())) {
+            scheduler.schedule(
+                    scheduler.drawDuration(Duration.ZERO, SHUTDOWN_DURATION), () -> endInstance(instance, "stop"));
+        }
+    }
+
+    @Override
+    public void killInstance(ServerInstance instance) {
+        if (!serversIgnoringKill.contains(instance.serverName())) {
+            endInstance(instance, "kill");
+        }
+    }
+
+    private void endInstance(ServerInstance instance, String cause) {
+        if (instances.remove(instance)) {
+            events.add(cause + " " + instance.serverName());
+        }
+    }
+}

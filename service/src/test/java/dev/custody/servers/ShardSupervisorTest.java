@@ -1,0 +1,268 @@
+package dev.custody.servers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.ServerSupervisor.Goal;
+import dev.custody.group.ServerSupervisor.Plan;
+import dev.custody.model.Cbor;
+import dev.custody.model.Names;
+import dev.custody.model.NodeId;
+import dev.custody.model.ServerSpec;
+import dev.custody.model.Shards;
+import dev.custody.simulation.NetworkFabric;
+import dev.custody.simulation.Scheduler;
+import dev.custody.simulation.SimulatedEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ShardSupervisorTest {
+    private static final UUID GROUP_ID = Names.deriveGroupId("orders");
+    private static final List<String> NODES = List.of("a", "b", "c");
+    private static final Duration SETTLE_DURATION = Duration.ofSeconds(20);
+    private static final ServerSpec DB = createServer("db", 1, "b", FakeDriver.NAME);
+    private static final ServerSpec APP = createServer("app", 2, "c", FakeDriver.NAME);
+    private static final ServerSpec WEB = createServer("web", 3, "b", FakeDriver.NAME);
+    private static final List<ServerSpec> SERVERS = List.of(WEB, DB, APP);
+
+    private final List<String> events = new ArrayList<>();
+    private final List<List<String>> stopResults = new ArrayList<>();
+    private final Map<String, FakeDriver> drivers = new HashMap<>();
+    private final Map<String, SimulatedEventLoop> loops = new HashMap<>();
+    private final Map<String, ShardSupervisor> supervisors = new HashMap<>();
+    private Scheduler scheduler;
+    private NetworkFabric fabric;
+    private long sequence;
+
+    @BeforeEach
+    void startRegion() {
+        startRegion(1);
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, 30);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void followsBootOrderAcrossHostsDespiteMessageFaults(long seed) {
+        startRegion(seed);
+        fabric.setFaultProbabilities(0.1, 0.2, 0.2);
+
+        applyPlan("a", 1, 1, Goal.RUNNING, SERVERS);
+        assertThat(supervisors.get("a").listRunningServers(GROUP_ID)).containsExactly("app", "db", "web");
+        applyPlan("a", 1, 1, Goal.STOPPED, SERVERS);
+
+        assertThat(events)
+                .containsExactly("start db@1", "start app@1", "start web@1", "stop web", "stop app", "stop db");
+        assertThat(stopResults).containsExactly(List.of());
+        assertThat(supervisors.get("a").listRunningServers(GROUP_ID)).isEmpty();
+    }
+
+    @Test
+    void usesHomeNodeWithoutHostForThisRegion() {
+        var server = new ServerSpec("db", 1, FakeDriver.NAME, Map.of(), Map.of("south", "b"), List.of());
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(server));
+
+        assertThat(drivers.get("c").instances).hasSize(1);
+    }
+
+    @Test
+    void sendsNothingForGroupWithoutManagedServers() {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of());
+        applyPlan("a", 1, 1, Goal.STOPPED, List.of());
+
+        assertThat(stopResults).containsExactly(List.of());
+        assertThat(fabric.getSentMessageCount()).isZero();
+    }
+
+    @Test
+    void adoptsServersAfterEveryNodeRestarts() {
+        startServers();
+        NODES.forEach(this::startNode);
+        applyPlan("b", 2, 1, Goal.RUNNING, SERVERS);
+
+        assertThat(events).isEmpty();
+        assertThat(supervisors.get("b").listRunningServers(GROUP_ID)).containsExactly("app", "db", "web");
+    }
+
+    @Test
+    void restartsExitedServerAfterItsHostRestarts() {
+        startServers();
+        drivers.get("c").instances.clear();
+        startNode("c");
+        scheduler.runFor(SETTLE_DURATION);
+
+        assertThat(events).containsExactly("start app@1");
+    }
+
+    @Test
+    void restartsCrashingServerWithGrowingBackoff() {
+        startServers();
+        for (int secondCount = 0; secondCount < 120; secondCount++) {
+            drivers.get("c").instances.clear();
+            scheduler.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(events).containsOnly("start app@1").hasSizeBetween(5, 8);
+    }
+
+    @Test
+    void neitherStartsNorStopsWhileGoalIsUnchanged() {
+        startServers();
+        applyPlan("a", 1, 1, Goal.UNCHANGED, SERVERS);
+        drivers.get("c").instances.clear();
+        scheduler.runFor(SETTLE_DURATION);
+
+        assertThat(events).isEmpty();
+        assertThat(supervisors.get("a").listRunningServers(GROUP_ID)).containsExactly("db", "web");
+    }
+
+    @Test
+    void replacesServersOfLowerEpoch() {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB));
+        applyPlan("a", 1, 3, Goal.RUNNING, List.of(DB));
+
+        assertThat(events).containsExactly("start db@1", "stop db", "start db@3");
+    }
+
+    @Test
+    void ignoresStalePrimaryEvenAfterHostRestart() {
+        applyPlan("a", 2, 1, Goal.RUNNING, List.of(DB));
+        supervisors.get("a").withdrawPlan(GROUP_ID);
+        startNode("b");
+        applyPlan("c", 1, 1, Goal.STOPPED, List.of(DB));
+
+        assertThat(events).containsExactly("start db@1");
+        assertThat(stopResults).containsExactly(List.of("db"));
+    }
+
+    @Test
+    void killsAfterGraceAndReportsServerThatSurvives() {
+        startServers();
+        drivers.get("b").serversIgnoringStop.add("web");
+        drivers.get("b").serversIgnoringKill.add("web");
+        drivers.get("c").serversIgnoringStop.add("app");
+        applyPlan("a", 1, 1, Goal.STOPPED, SERVERS);
+
+        assertThat(events).containsExactly("kill app", "stop db");
+        assertThat(stopResults).containsExactly(List.of("web"));
+    }
+
+    @Test
+    void endsStopWithoutUnreachableHostWhichStopsOnReturn() {
+        startServers();
+        fabric.partitionNodes(List.of("b"), List.of("a", "c"));
+        submitPlan("a", 1, 1, Goal.STOPPED, SERVERS);
+        // The host has two stages, and is waited for once.
+        scheduler.runFor(PlanExecution.STOP_RESPONSE_TIMEOUT.plusSeconds(2));
+        assertThat(stopResults).containsExactly(List.of("db", "web"));
+
+        fabric.healPartitions();
+        scheduler.runFor(SETTLE_DURATION);
+        assertThat(events).containsExactlyInAnyOrder("stop app", "stop web", "stop db");
+        assertThat(stopResults).hasSize(1);
+    }
+
+    @Test
+    void startsOtherServersDespiteUnknownDriverAndHost() {
+        var unknownDriver = createServer("first", 0, "b", "absent");
+        var unknownHost = createServer("second", 1, "z", FakeDriver.NAME);
+        submitPlan("a", 1, 1, Goal.RUNNING, List.of(unknownDriver, unknownHost, APP));
+        scheduler.runFor(Duration.ofSeconds(2));
+
+        assertThat(events).containsExactly("start app@1");
+    }
+
+    @Test
+    void stopsMovedServerBeforeNextStage() {
+        startServers();
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB, createServer("app", 2, "a", FakeDriver.NAME)));
+
+        assertThat(events).containsExactlyInAnyOrder("stop web", "stop app", "start app@1");
+        assertThat(events).endsWith("start app@1");
+    }
+
+    @Test
+    void stopsRemovedServerOnHostUnknownToNewPrimary() {
+        startServers();
+        supervisors.get("a").withdrawPlan(GROUP_ID);
+        applyPlan("b", 2, 1, Goal.RUNNING, List.of(DB, WEB));
+        scheduler.runFor(Duration.ofMinutes(1));
+
+        assertThat(events).containsExactly("stop app");
+    }
+
+    @Test
+    void answersEveryRepeatedStop() {
+        startServers();
+        submitPlan("a", 1, 1, Goal.STOPPED, SERVERS);
+        scheduler.runUntil("two servers have stopped", () -> events.size() == 2, SETTLE_DURATION);
+        sequence--;
+        submitPlan("a", 1, 1, Goal.STOPPED, SERVERS);
+        applyPlan("a", 1, 1, Goal.STOPPED, SERVERS);
+
+        assertThat(stopResults).containsExactly(List.of(), List.of(), List.of());
+    }
+
+    @Test
+    void leavesServersAndDropsCallbackOfWithdrawnPlan() {
+        startServers();
+        submitPlan("a", 1, 1, Goal.STOPPED, SERVERS);
+        supervisors.get("a").withdrawPlan(GROUP_ID);
+        scheduler.runFor(Duration.ofMinutes(2));
+
+        assertThat(events).isEmpty();
+        assertThat(stopResults).isEmpty();
+    }
+
+    private void startRegion(long seed) {
+        scheduler = new Scheduler(seed);
+        fabric = new NetworkFabric(scheduler);
+        fabric.setCodec(new Cbor(List.of(ServerMessage.class)));
+        for (String node : NODES) {
+            drivers.put(node, new FakeDriver(scheduler, events));
+            startNode(node);
+        }
+    }
+
+    private void startNode(String node) {
+        var loop = new SimulatedEventLoop(scheduler);
+        SimulatedEventLoop previousLoop = loops.put(node, loop);
+        if (previousLoop != null) {
+            previousLoop.kill();
+        }
+        var network = fabric.attachNode(new NodeId(node, scheduler.getRandom().nextLong()), loop, NODES);
+        var supervisor = new ShardSupervisor(loop, network, "north", Shards.getShardIndex(GROUP_ID), drivers.get(node));
+        supervisor.start();
+        supervisors.put(node, supervisor);
+    }
+
+    private void startServers() {
+        applyPlan("a", 1, 1, Goal.RUNNING, SERVERS);
+        assertThat(events).hasSize(SERVERS.size());
+        events.clear();
+    }
+
+    private void applyPlan(String primary, long term, long epoch, Goal goal, List<ServerSpec> servers) {
+        submitPlan(primary, term, epoch, goal, servers);
+        scheduler.runFor(SETTLE_DURATION);
+    }
+
+    private void submitPlan(String primary, long term, long epoch, Goal goal, List<ServerSpec> servers) {
+        var plan = new Plan(GROUP_ID, "orders", term, ++sequence, epoch, goal, servers, "c");
+        supervisors.get(primary).applyPlan(plan, stopResults::add);
+    }
+
+    private static ServerSpec createServer(String name, int bootOrder, String host, String driver) {
+        return new ServerSpec(name, bootOrder, driver, Map.of(), Map.of("north", host), List.of());
+    }
+}

@@ -1,0 +1,166 @@
+package dev.custody.servers.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.custody.model.DiskSpec;
+import dev.custody.model.ServerSpec;
+import dev.custody.servers.DirectiveVersion;
+import dev.custody.servers.ServerDriver.State;
+import dev.custody.servers.ServerInstance;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProcessDriverTest {
+    private final ServerInstance instance =
+            new ServerInstance(UUID.randomUUID(), "orders", "db", "test", 7, new DirectiveVersion(1, 2, 0));
+
+    @TempDir
+    Path dataDirectory;
+
+    @AfterEach
+    void killRemainingProcesses() throws IOException {
+        for (long pid : listPids()) {
+            ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly);
+        }
+    }
+
+    @Test
+    void passesIdentityDisksAndParametersAsLiteralVariables() throws IOException {
+        ProcessDriver driver = openDriver("env");
+        driver.startInstance(instance, createServer(Map.of("LD_PRELOAD", "x", "a=b", "$(id) 'c' ; d")));
+        waitForState(driver, State.EXITED);
+
+        assertThat(Files.readAllLines(dataDirectory.resolve("servers/orders/db.log")))
+                .contains(
+                        "CUSTODY_GROUP=orders",
+                        "CUSTODY_SERVER=db",
+                        "CUSTODY_REGION=north",
+                        "CUSTODY_EPOCH=7",
+                        "CUSTODY_DISK_COUNT=1",
+                        "CUSTODY_DISK_0_NAME=data",
+                        "CUSTODY_DISK_0_URL=nbd://127.0.0.1:1/orders/data@7",
+                        "CUSTODY_PARAMETER_LD_PRELOAD=x",
+                        "CUSTODY_PARAMETER_A_B=$(id) 'c' ; d")
+                .doesNotContain("LD_PRELOAD=x");
+        assertThat(dataDirectory.resolve("servers/orders/db.process")).doesNotExist();
+    }
+
+    @Test
+    void startsNothingWithCollidingParametersOrUnknownDriver() throws IOException {
+        ProcessDriver driver = openDriver("sleep", "60");
+        ProcessDriver emptyDriver = ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", Map.of());
+
+        assertThatThrownBy(() -> driver.startInstance(instance, createServer(Map.of("a-b", "1", "a_b", "2"))))
+                .hasMessageContaining("CUSTODY_PARAMETER_A_B");
+        assertThatThrownBy(() -> emptyDriver.startInstance(instance, createServer(Map.of())))
+                .hasMessageContaining("driver=test");
+        assertThat(dataDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void adoptsAndStopsProcessInItsOwnSession() throws IOException {
+        long pid = startSessionLeader(openDriver("sleep", "60"));
+
+        ProcessDriver restartedDriver = openDriver("false");
+        assertThat(restartedDriver.listAdoptedInstances()).containsExactly(instance);
+        assertThat(restartedDriver.inspectInstance(instance)).isEqualTo(State.RUNNING);
+        assertThat(listPids()).containsExactly(pid);
+
+        restartedDriver.requestStop(instance);
+        waitForState(restartedDriver, State.EXITED);
+        assertThat(listPids()).isEmpty();
+    }
+
+    @Test
+    void adoptsProcessWhosePidWasNeverRecorded() throws IOException {
+        long pid = startSessionLeader(openDriver("sleep", "60"));
+        new ProcessRecordStore(dataDirectory).writeRecord(ProcessRecord.createRecord(instance));
+
+        assertThat(openDriver("false").inspectInstance(instance)).isEqualTo(State.RUNNING);
+        assertThat(listPids()).containsExactly(pid);
+    }
+
+    @Test
+    void forgetsRecordOfProcessThatNeverStarted() throws IOException {
+        new ProcessRecordStore(dataDirectory).writeRecord(ProcessRecord.createRecord(instance));
+
+        assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
+    }
+
+    @Test
+    void neverAdoptsAnotherProcessWithRecordedPid() throws IOException {
+        Process unrelated = new ProcessBuilder("setsid", "sleep", "60").start();
+        try {
+            ProcessStatus status = ProcessStatus.findProcess(unrelated.pid());
+            var earlierProcess = new ProcessStatus(status.pid(), status.pid(), status.startTicks() - 1, false);
+            new ProcessRecordStore(dataDirectory)
+                    .writeRecord(ProcessRecord.createRecord(instance).withLeader(earlierProcess));
+
+            assertThat(listPids()).isEmpty();
+            assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
+        } finally {
+            unrelated.destroyForcibly();
+        }
+    }
+
+    @Test
+    void ignoresRecordTornByPowerLoss() throws IOException {
+        Files.createFile(
+                Files.createDirectories(dataDirectory.resolve("servers/orders")).resolve("db.process"));
+
+        assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
+    }
+
+    @Test
+    void killsChildThatOutlivesLeaderAndIgnoresSigterm() throws IOException {
+        ProcessDriver driver = openDriver("sh", "-c", "trap '' TERM; sleep 60 &");
+        driver.startInstance(instance, createServer(Map.of()));
+        waitForState(driver, State.EXITING);
+
+        driver.requestStop(instance);
+        assertThat(listPids()).hasSize(1);
+        long childPid = listPids().getFirst();
+        driver.killInstance(instance);
+        waitForState(driver, State.EXITED);
+
+        assertThat(ProcessStatus.listLiveProcesses()).noneMatch(process -> process.pid() == childPid);
+    }
+
+    private long startSessionLeader(ProcessDriver driver) throws IOException {
+        driver.startInstance(instance, createServer(Map.of()));
+        long pid = listPids().getFirst();
+        await().until(() ->
+                ProcessHandle.of(pid).orElseThrow().info().command().orElse("").endsWith("sleep"));
+        assertThat(ProcessStatus.findProcess(pid).sessionId()).isEqualTo(pid);
+        return pid;
+    }
+
+    private ProcessDriver openDriver(String... command) throws IOException {
+        var definition = new ProcessDefinition(List.of(command), Duration.ofSeconds(1));
+        return ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", Map.of("test", definition));
+    }
+
+    private List<Long> listPids() throws IOException {
+        return ProcessDriver.listManagedProcesses(dataDirectory).stream()
+                .map(ManagedProcess::pid)
+                .toList();
+    }
+
+    private void waitForState(ProcessDriver driver, State expectedState) {
+        await().until(() -> driver.inspectInstance(instance) == expectedState);
+    }
+
+    private static ServerSpec createServer(Map<String, String> parameters) {
+        return new ServerSpec("db", 1, "test", parameters, Map.of(), List.of(new DiskSpec("data", 4096)));
+    }
+}
