@@ -1,5 +1,7 @@
 package dev.custody.cli;
 
+import dev.custody.cli.client.ApiException;
+import dev.custody.cli.client.IncompleteException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -37,9 +39,9 @@ final class ErrorReporter {
             case UncheckedIOException _
             when cause != null && cause.toString().equals(failure.getMessage()) -> reportFailure(cause);
             case CommandException exception -> printError(exception, exception.getExitCode());
-            case TimeoutException _ -> printError(failure, ExitCode.INCOMPLETE);
+            case IncompleteException _, TimeoutException _ -> printError(failure, ExitCode.INCOMPLETE);
             case InterruptedException _ -> printError("interrupted", ExitCode.INCOMPLETE);
-            case IllegalArgumentException _, IOException _, UncheckedIOException _ ->
+            case ApiException _, IllegalArgumentException _, IOException _, UncheckedIOException _ ->
                 printError(failure, ExitCode.ERROR);
             default -> {
                 stderr.print("error: unexpected failure: ");

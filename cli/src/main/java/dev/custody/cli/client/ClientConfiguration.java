@@ -1,7 +1,9 @@
 package dev.custody.cli.client;
 
+import dev.custody.config.InvalidFileException;
 import dev.custody.model.Names;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,15 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClientConfiguration(Map<String, Region> regions) {
     public ClientConfiguration {
-        if (regions == null || regions.size() != 2) {
+        if (regions.size() != 2) {
             throw new IllegalArgumentException("regions must have exactly 2 entries");
         }
-        regions.forEach((name, region) -> {
-            Names.checkName("region", name);
-            if (region == null) {
-                throw new IllegalArgumentException("region \"%s\" has no endpoints".formatted(name));
-            }
-        });
+        regions.keySet().forEach(name -> Names.checkName("region", name));
     }
 
     /**
@@ -34,8 +31,10 @@ public record ClientConfiguration(Map<String, Region> regions) {
             List<URI> endpoints,
             @Nullable String token,
             @Nullable String tokenFile) {
+        private static final int MAX_PORT = 65_535;
+
         public Region {
-            if (endpoints == null || endpoints.isEmpty()) {
+            if (endpoints.isEmpty()) {
                 throw new IllegalArgumentException("endpoints must list at least one URL");
             }
             endpoints.forEach(Region::checkEndpoint);
@@ -44,9 +43,20 @@ public record ClientConfiguration(Map<String, Region> regions) {
             }
         }
 
-        private static void checkEndpoint(@Nullable URI endpoint) {
-            if (endpoint == null
-                    || endpoint.getHost() == null
+        /** Returns the token, from {@code tokenFile} if the configuration does not hold it. */
+        String readToken(Path configurationFile) {
+            Path source = tokenFile == null ? configurationFile : configurationFile.resolveSibling(tokenFile);
+            String value = (token != null ? token : String.join("\n", TextFiles.readLines(source))).strip();
+            if (!value.matches("\\p{Graph}+")) {
+                throw new InvalidFileException(
+                        source + ": the token must be one line of ASCII characters without spaces", null);
+            }
+            return value;
+        }
+
+        private static void checkEndpoint(URI endpoint) {
+            if (endpoint.getHost() == null
+                    || endpoint.getPort() > MAX_PORT
                     || !("http".equalsIgnoreCase(endpoint.getScheme())
                             || "https".equalsIgnoreCase(endpoint.getScheme()))) {
                 throw new IllegalArgumentException(

@@ -1,0 +1,170 @@
+package dev.custody.cli.client;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ApplyResult;
+import dev.custody.api.model.BackupList;
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupDetail;
+import dev.custody.api.model.GroupDiff;
+import dev.custody.api.model.GroupFile;
+import dev.custody.api.model.GroupHistory;
+import dev.custody.api.model.GroupList;
+import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.JobList;
+import dev.custody.api.model.JobRequest;
+import dev.custody.api.model.JobView;
+import dev.custody.api.model.NodeList;
+import dev.custody.api.model.PairRequest;
+import dev.custody.api.model.RegionStatus;
+import dev.custody.api.model.RegionView;
+import dev.custody.model.Names;
+import java.io.InputStream;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP API of one region. Methods block, and throw {@link ApiException}. Thread-safe. */
+public final class ApiClient {
+    /** A backstop only: {@link EndpointPool} detects a frozen node within seconds. A diff reads all diverged data. */
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofHours(1);
+
+    private static final Duration STREAM_READ_TIMEOUT = Duration.ofSeconds(20);
+    private static final Pattern VALID_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
+
+    private final String regionName;
+    private final EndpointPool endpoints;
+
+    public ApiClient(String regionName, List<URI> endpointUrls, String token) {
+        this.regionName = regionName;
+        this.endpoints = new EndpointPool(
+                regionName,
+                endpointUrls.stream().map(url -> new NodeEndpoint(url, token)).toList());
+    }
+
+    /** Returns {@code id} if it is a well-formed request or backup ID, and therefore a single path segment. */
+    public static String checkId(String kind, String id) {
+        if (!VALID_ID.matcher(id).matches()) {
+            throw new IllegalArgumentException(
+                    "%s ID \"%s\" is invalid: use 1 to 128 letters, digits, '.', '_', ':' or '-', starting with a letter or digit"
+                            .formatted(kind, id));
+        }
+        return id;
+    }
+
+    public String getRegionName() {
+        return regionName;
+    }
+
+    public RegionStatus getStatus() {
+        return sendRequest("/v1/status", null, RegionStatus.class);
+    }
+
+    public RegionView getRegion() {
+        return sendRequest("/v1/region", null, RegionView.class);
+    }
+
+    public RegionView pairRegion(PairRequest request) {
+        return sendRequest("/v1/region/pair", request, RegionView.class);
+    }
+
+    public NodeList listNodes() {
+        return sendRequest("/v1/nodes", null, NodeList.class);
+    }
+
+    public ApplyResult applyGroups(GroupFile file, boolean dryRun) {
+        return sendRequest("/v1/groups/apply?dry_run=" + dryRun, file, ApplyResult.class);
+    }
+
+    /** Omits the groups that this region does not know. */
+    public GroupList queryGroups(GroupSelection selection) {
+        return sendRequest("/v1/groups/query?ignore_missing=true", selection, GroupList.class);
+    }
+
+    public Optional<GroupDetail> findGroup(String groupName) {
+        return findResource(formatGroupPath(groupName), GroupDetail.class);
+    }
+
+    public Optional<GroupHistory> findHistory(String groupName) {
+        return findResource(formatGroupPath(groupName) + "/history", GroupHistory.class);
+    }
+
+    public Optional<GroupDiff> findDiff(String groupName) {
+        return findResource(formatGroupPath(groupName) + "/diff", GroupDiff.class);
+    }
+
+    /** Omits the groups that this region does not know. */
+    public BackupList queryBackups(GroupSelection selection) {
+        return sendRequest("/v1/backups/query?ignore_missing=true", selection, BackupList.class);
+    }
+
+    public Optional<BackupView> findBackup(String backupId) {
+        return findResource(formatBackupPath(backupId), BackupView.class);
+    }
+
+    public JobView submitJob(JobRequest request) {
+        return sendRequest("/v1/jobs", request, JobView.class);
+    }
+
+    public JobList listJobs(int limit) {
+        return sendRequest("/v1/jobs?limit=" + limit, null, JobList.class);
+    }
+
+    public Optional<JobView> findJob(String requestId) {
+        return findResource(formatJobPath(requestId), JobView.class);
+    }
+
+    /** Returns the job once it is finished, or after {@code maxWait}. */
+    public JobView pollJob(String requestId, Duration maxWait) {
+        return sendRequest(
+                formatJobPath(requestId) + "?wait_seconds=" + maxWait.toMillis() / 1000.0, null, JobView.class);
+    }
+
+    public JobView cancelJob(String requestId) {
+        return sendRequest(formatJobPath(requestId) + "/cancel", Map.of(), JobView.class);
+    }
+
+    /** Opens the sparse stream of a backup's disk, from {@code offset} on. */
+    InputStream openBackupDisk(String backupId, String diskName, long offset) {
+        String path = "%s/disks/%s/content?offset=%s"
+                .formatted(formatBackupPath(backupId), Names.checkName("disk", diskName), offset);
+        return endpoints.runOnAnyNode(node -> node.openResponse(path, null, STREAM_READ_TIMEOUT));
+    }
+
+    /** Call it when a stream has failed, so that the next request does not return to a frozen node. */
+    void deselectEndpoint() {
+        endpoints.deselectEndpoint();
+    }
+
+    private <T> Optional<T> findResource(String path, Class<T> responseType) {
+        try {
+            return Optional.of(sendRequest(path, null, responseType));
+        } catch (ApiException exception) {
+            if (exception.getCode() == ApiError.Code.UNKNOWN_GROUP
+                    || exception.getCode() == ApiError.Code.UNKNOWN_BACKUP
+                    || exception.getCode() == ApiError.Code.UNKNOWN_JOB) {
+                return Optional.empty();
+            }
+            throw exception;
+        }
+    }
+
+    private <T> T sendRequest(String path, @Nullable Object body, Class<T> responseType) {
+        return endpoints.runOnAnyNode(node -> node.sendRequest(path, body, responseType, RESPONSE_TIMEOUT));
+    }
+
+    private static String formatGroupPath(String groupName) {
+        return "/v1/groups/" + Names.checkName("group", groupName);
+    }
+
+    private static String formatBackupPath(String backupId) {
+        return "/v1/backups/" + checkId("backup", backupId);
+    }
+
+    private static String formatJobPath(String requestId) {
+        return "/v1/jobs/" + checkId("request", requestId);
+    }
+}

@@ -1,0 +1,104 @@
+package dev.custody.cli.client;
+
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.Json;
+import dev.custody.api.model.SparseStreamReader;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.Names;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Exports a backup as sparse raw files and a manifest. The files are written in a hidden staging directory and get their
+ * names only when all are durable, the manifest last, so no failure leaves a partial file under a final name.
+ */
+public final class BackupExporter {
+    public static final String MANIFEST_FILE_NAME = "manifest.json";
+
+    private final ClusterClient cluster;
+    private final Consumer<String> warningListener;
+    private final LongConsumer progressListener;
+    private long receivedBytes;
+
+    /** {@code progressListener} receives the total number of bytes received. */
+    public BackupExporter(ClusterClient cluster, Consumer<String> warningListener, LongConsumer progressListener) {
+        this.cluster = cluster;
+        this.warningListener = warningListener;
+        this.progressListener = progressListener;
+    }
+
+    /** Creates {@code outputDirectory} if it is missing, and never replaces a file in it. */
+    public ExportManifest exportBackup(String backupId, Path outputDirectory) throws IOException {
+        Map.Entry<String, BackupView> location = cluster.locateBackup(backupId);
+        BackupView backup = location.getValue();
+        List<String> fileNames = new ArrayList<>();
+        backup.spec().listDisks().forEach(disk -> fileNames.add(formatFileName(disk)));
+        fileNames.add(MANIFEST_FILE_NAME);
+        for (String fileName : fileNames) {
+            if (Files.exists(outputDirectory.resolve(fileName), LinkOption.NOFOLLOW_LINKS)) {
+                throw new IOException(outputDirectory.resolve(fileName)
+                        + " already exists; choose another --output-directory or remove the file");
+            }
+        }
+        Path stagingDirectory = Files.createTempDirectory(Files.createDirectories(outputDirectory), ".partial-export-");
+        try {
+            ExportManifest manifest = writeFiles(cluster.getRegion(location.getKey()), backup, stagingDirectory);
+            for (String fileName : fileNames) {
+                Files.move(stagingDirectory.resolve(fileName), outputDirectory.resolve(fileName));
+                syncPath(outputDirectory);
+            }
+            return manifest;
+        } finally {
+            for (String fileName : fileNames) {
+                Files.deleteIfExists(stagingDirectory.resolve(fileName));
+            }
+            Files.delete(stagingDirectory);
+        }
+    }
+
+    private ExportManifest writeFiles(ApiClient region, BackupView backup, Path directory) throws IOException {
+        List<ExportManifest.Disk> disks = new ArrayList<>();
+        for (DiskSpec disk : backup.spec().listDisks()) {
+            try (DiskDownload download = new DiskDownload(region, backup.id(), disk, warningListener);
+                    SparseFileWriter writer = new SparseFileWriter(directory.resolve(formatFileName(disk)), disk)) {
+                copyChunks(download, writer);
+                disks.add(writer.finishFile());
+            }
+        }
+        ExportManifest manifest = new ExportManifest(ExportManifest.FORMAT_VERSION, backup, disks);
+        Path manifestFile = directory.resolve(MANIFEST_FILE_NAME);
+        Files.writeString(
+                manifestFile, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(manifest) + "\n");
+        syncPath(manifestFile);
+        return manifest;
+    }
+
+    private void copyChunks(DiskDownload download, SparseFileWriter writer) throws IOException {
+        for (SparseStreamReader.Chunk chunk = download.readChunk(); chunk != null; chunk = download.readChunk()) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw IncompleteException.createForInterrupt();
+            }
+            writer.writeData(chunk.offset(), chunk.data());
+            receivedBytes += chunk.data().length;
+            progressListener.accept(receivedBytes);
+        }
+    }
+
+    private static String formatFileName(DiskSpec disk) {
+        return Names.checkName("disk", disk.name()) + ".raw";
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}

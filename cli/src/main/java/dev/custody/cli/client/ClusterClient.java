@@ -1,0 +1,195 @@
+package dev.custody.cli.client;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.BackupList;
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupList;
+import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.GroupView;
+import dev.custody.api.model.PairRequest;
+import dev.custody.api.model.RegionView;
+import dev.custody.config.YamlFiles;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Both regions. A query goes to both at once and succeeds if either answers. {@link JobRunner}, {@link GroupWaiter},
+ * {@link GroupApplier} and {@link BackupExporter} build the longer operations on it. Thread-safe.
+ */
+public final class ClusterClient {
+    /** The selected groups, sorted by name, and the responses that they were merged from. */
+    public record GroupListing(List<MergedGroup> groups, RegionResponses<GroupList> source) {}
+
+    private final Map<String, ApiClient> regions = new LinkedHashMap<>();
+
+    public ClusterClient(List<ApiClient> regionClients) {
+        regionClients.forEach(client -> regions.put(client.getRegionName(), client));
+    }
+
+    /** Reads a {@link ClientConfiguration} file. It contacts no node. */
+    public static ClusterClient createFromFile(Path configurationFile) {
+        List<ApiClient> clients = new ArrayList<>();
+        YamlFiles.read(configurationFile, ClientConfiguration.class)
+                .regions()
+                .forEach((name, region) ->
+                        clients.add(new ApiClient(name, region.endpoints(), region.readToken(configurationFile))));
+        return new ClusterClient(clients);
+    }
+
+    public List<String> listRegionNames() {
+        return List.copyOf(regions.keySet());
+    }
+
+    public ApiClient getRegion(String regionName) {
+        ApiClient client = regions.get(regionName);
+        if (client == null) {
+            throw new IllegalArgumentException("region \"%s\" is unknown, expected %s"
+                    .formatted(regionName, String.join(" or ", regions.keySet())));
+        }
+        return client;
+    }
+
+    /** Returns a client that asks only {@code regionName}, or this one if that is null. */
+    public ClusterClient restrictToRegion(@Nullable String regionName) {
+        return regionName == null ? this : new ClusterClient(List.of(getRegion(regionName)));
+    }
+
+    /** Throws an {@link ApiException} if a region responds with an error, or if none answers. */
+    public <T> RegionResponses<T> queryRegions(Function<ApiClient, T> query) {
+        Map<String, Future<T>> tasks = new LinkedHashMap<>();
+        regions.forEach((name, client) -> tasks.put(name, BackgroundTasks.EXECUTOR.submit(() -> query.apply(client))));
+        Map<String, T> responses = new LinkedHashMap<>();
+        Map<String, String> failures = new LinkedHashMap<>();
+        tasks.forEach((name, task) -> {
+            try {
+                responses.put(name, BackgroundTasks.awaitResult(task));
+            } catch (ApiException exception) {
+                if (!exception.isUnavailable()) {
+                    throw exception;
+                }
+                failures.put(name, String.valueOf(exception.getMessage()));
+            }
+        });
+        if (responses.isEmpty()) {
+            throw new ApiException(ApiError.Code.UNAVAILABLE, String.join("; ", failures.values()));
+        }
+        return new RegionResponses<>(listRegionNames(), responses, failures);
+    }
+
+    /** Returns the responses of the regions that hold {@code subject}, and throws if none does. */
+    public <T> RegionResponses<T> findInRegions(String subject, Function<ApiClient, Optional<T>> query) {
+        RegionResponses<Optional<T>> answers = queryRegions(query);
+        Map<String, T> found = new LinkedHashMap<>();
+        answers.responses().forEach((name, answer) -> answer.ifPresent(value -> found.put(name, value)));
+        if (found.isEmpty()) {
+            throw answers.createNotFoundError(ApiError.Code.NOT_FOUND, subject);
+        }
+        return new RegionResponses<>(answers.regionNames(), found, answers.failures());
+    }
+
+    /** Like {@link #queryGroups}, but an unknown name or an empty match is an error. */
+    public GroupListing selectGroups(GroupSelection selection) {
+        GroupListing listing = queryGroups(selection);
+        Set<String> knownNames = listing.source().responses().values().stream()
+                .flatMap(list -> list.groups().stream())
+                .map(GroupView::name)
+                .collect(Collectors.toSet());
+        List<String> unknownNames = selection.names().stream()
+                .filter(name -> !knownNames.contains(name))
+                .toList();
+        if (!unknownNames.isEmpty()) {
+            throw listing.source()
+                    .createNotFoundError(ApiError.Code.UNKNOWN_GROUP, "group " + NameLists.abbreviate(unknownNames));
+        }
+        if (listing.groups().isEmpty()) {
+            throw new ApiException(ApiError.Code.EMPTY_SELECTION, "no group matches the selection");
+        }
+        return listing;
+    }
+
+    /**
+     * Returns the groups that match in either region. The labels and the flag are matched here, because a group that
+     * matches in one region must be shown with its state in both.
+     */
+    public GroupListing queryGroups(GroupSelection selection) {
+        GroupSelection candidates =
+                selection.names().isEmpty() ? GroupSelection.ALL : GroupSelection.selectNames(selection.names());
+        RegionResponses<GroupList> source = queryRegions(client -> client.queryGroups(candidates));
+        Map<String, Map<String, @Nullable GroupView>> viewsByGroup = new TreeMap<>();
+        source.responses()
+                .forEach((regionName, list) -> list.groups()
+                        .forEach(view -> viewsByGroup
+                                .computeIfAbsent(view.name(), _ -> createEmptyViews())
+                                .put(regionName, view)));
+        List<MergedGroup> groups = viewsByGroup.entrySet().stream()
+                .filter(entry -> mayMatch(selection, entry.getValue()))
+                .map(entry -> MergedGroup.mergeViews(entry.getKey(), entry.getValue()))
+                .toList();
+        return new GroupListing(groups, source);
+    }
+
+    /** Lists the backups of the named groups or, if {@code groupNames} is empty, of all. */
+    public RegionResponses<BackupList> listBackups(List<String> groupNames) {
+        GroupSelection selection = groupNames.isEmpty() ? GroupSelection.ALL : GroupSelection.selectNames(groupNames);
+        return queryRegions(client -> client.queryBackups(selection));
+    }
+
+    /** Returns the backup's label by the name of a region that holds it. */
+    public Map.Entry<String, BackupView> locateBackup(String backupId) {
+        return findInRegions("backup " + backupId, client -> client.findBackup(backupId))
+                .responses()
+                .entrySet()
+                .iterator()
+                .next();
+    }
+
+    /** Introduces each region to the other. Repeating it, also after a failure halfway, is harmless. */
+    public List<RegionView> pairRegions() {
+        List<RegionView> views = describeRegions();
+        RegionView first = views.getFirst();
+        RegionView second = views.getLast();
+        return List.of(
+                getRegion(first.name()).pairRegion(PairRequest.describePeer(second)),
+                getRegion(second.name()).pairRegion(PairRequest.describePeer(first)));
+    }
+
+    /** Needs an answer from both regions. */
+    public List<RegionView> describeRegions() {
+        return regions.values().stream().map(ApiClient::getRegion).toList();
+    }
+
+    private Map<String, @Nullable GroupView> createEmptyViews() {
+        Map<String, @Nullable GroupView> views = new LinkedHashMap<>();
+        regions.keySet().forEach(regionName -> views.put(regionName, null));
+        return views;
+    }
+
+    /** A group whose state no region could read is included, so that it is reported instead of silently left out. */
+    private static boolean mayMatch(GroupSelection selection, Map<String, @Nullable GroupView> viewsByRegion) {
+        boolean anyStatusKnown = false;
+        for (GroupView view : viewsByRegion.values()) {
+            GroupView.Status status = view == null ? null : view.status();
+            if (status == null) {
+                continue;
+            }
+            if ((!selection.split() || status.splitBrainRisk())
+                    && status.labels()
+                            .entrySet()
+                            .containsAll(selection.selector().entrySet())) {
+                return true;
+            }
+            anyStatusKnown = true;
+        }
+        return !anyStatusKnown;
+    }
+}

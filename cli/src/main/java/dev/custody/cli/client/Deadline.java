@@ -1,0 +1,39 @@
+package dev.custody.cli.client;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** A timeout that is running, on the monotonic clock. */
+public final class Deadline {
+    private static final Duration UNLIMITED = Duration.ofMillis(Long.MAX_VALUE);
+
+    private final long startNanos = System.nanoTime();
+    private final Duration timeout;
+
+    /** With a null {@code timeout}, the deadline never expires. */
+    public Deadline(@Nullable Duration timeout) {
+        this.timeout = timeout == null ? UNLIMITED : timeout;
+    }
+
+    public Duration getElapsed() {
+        return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
+    public boolean hasExpired() {
+        return getElapsed().compareTo(timeout) >= 0;
+    }
+
+    /** Returns {@code duration}, or the remaining time if that is shorter. */
+    Duration limitDuration(Duration duration) {
+        return Duration.ofMillis(Math.clamp(timeout.minus(getElapsed()).toMillis(), 0, duration.toMillis()));
+    }
+
+    /** Sleeps for {@code duration}, or until the deadline. */
+    void sleepFor(Duration duration) {
+        try {
+            Thread.sleep(limitDuration(duration));
+        } catch (InterruptedException exception) {
+            throw IncompleteException.createForInterrupt();
+        }
+    }
+}

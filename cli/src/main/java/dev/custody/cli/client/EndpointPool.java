@@ -1,0 +1,158 @@
+package dev.custody.cli.client;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.RegionView;
+import dev.custody.cli.client.NodeEndpoint.Health;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes of one region. Requests stay with one node while it works, and move to another when it is down, frozen or
+ * cut off. Every API request is safe to resend. Thread-safe.
+ */
+final class EndpointPool {
+    /** A request to the given node. */
+    interface Exchange<T> {
+        T runExchange(NodeEndpoint endpoint) throws IOException;
+    }
+
+    private record Probe(NodeEndpoint endpoint, Health health) {}
+
+    /** When this many responsive nodes have failed one request, the cause is not the choice of node. */
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    private static final Duration PROBE_STAGGER = Duration.ofMillis(200);
+    private static final Duration LIVENESS_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration IDENTITY_TIMEOUT = Duration.ofSeconds(10);
+
+    private final String regionName;
+    private final List<NodeEndpoint> endpoints;
+    private volatile @Nullable NodeEndpoint currentEndpoint;
+
+    EndpointPool(String regionName, List<NodeEndpoint> endpoints) {
+        this.regionName = regionName;
+        this.endpoints = endpoints;
+    }
+
+    /** Throws an {@link ApiException} with the code {@code UNAVAILABLE} if no node completes {@code exchange}. */
+    <T> T runOnAnyNode(Exchange<T> exchange) {
+        List<NodeEndpoint> candidates = new ArrayList<>(endpoints);
+        String lastFailure = "no node responds at " + endpoints.getFirst()
+                + (endpoints.size() > 1 ? " or the other %d endpoints".formatted(endpoints.size() - 1) : "");
+        for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
+            NodeEndpoint knownEndpoint = attemptIndex == 0 ? currentEndpoint : null;
+            NodeEndpoint endpoint = knownEndpoint != null ? knownEndpoint : selectEndpoint(candidates);
+            if (endpoint == null) {
+                break;
+            }
+            try {
+                if (knownEndpoint == null) {
+                    checkRegionName(endpoint);
+                    currentEndpoint = endpoint;
+                }
+                return runWhileAlive(endpoint, exchange);
+            } catch (IOException exception) {
+                lastFailure = endpoint + ": " + exception.getMessage();
+            } catch (ApiException exception) {
+                if (!exception.isUnavailable()) {
+                    throw exception;
+                }
+                lastFailure = endpoint + ": " + exception.getMessage();
+            }
+            deselectEndpoint();
+            candidates.remove(endpoint);
+        }
+        throw new ApiException(
+                ApiError.Code.UNAVAILABLE, "region %s did not answer (%s)".formatted(regionName, lastFailure));
+    }
+
+    /** Makes the next request probe the nodes again. */
+    void deselectEndpoint() {
+        currentEndpoint = null;
+    }
+
+    /**
+     * Returns the first node to report that it is ready or, failing that, one that responds at all. Probes overlap, so a
+     * frozen node costs {@link #PROBE_STAGGER} and not a timeout.
+     */
+    private static @Nullable NodeEndpoint selectEndpoint(List<NodeEndpoint> candidates) {
+        CompletionService<Probe> probes = new ExecutorCompletionService<>(BackgroundTasks.EXECUTOR);
+        NodeEndpoint notReadyEndpoint = null;
+        int startedCount = 0;
+        int finishedCount = 0;
+        while (finishedCount < candidates.size()) {
+            if (startedCount < candidates.size()) {
+                NodeEndpoint endpoint = candidates.get(startedCount++);
+                probes.submit(() -> new Probe(endpoint, endpoint.probeHealth()));
+            }
+            Probe probe = pollProbe(probes);
+            if (probe == null) {
+                continue;
+            }
+            finishedCount++;
+            if (probe.health() == Health.READY) {
+                return probe.endpoint();
+            } else if (probe.health() == Health.NOT_READY) {
+                notReadyEndpoint = probe.endpoint();
+            }
+        }
+        return notReadyEndpoint;
+    }
+
+    private static @Nullable Probe pollProbe(CompletionService<Probe> probes) {
+        try {
+            Future<Probe> probe = probes.poll(PROBE_STAGGER.toMillis(), TimeUnit.MILLISECONDS);
+            return probe == null ? null : BackgroundTasks.awaitResult(probe);
+        } catch (InterruptedException exception) {
+            throw IncompleteException.createForInterrupt();
+        }
+    }
+
+    /** An endpoint listed under the wrong region would make a resync stand down the side that should survive. */
+    private void checkRegionName(NodeEndpoint endpoint) throws IOException {
+        String actualName = runWhileAlive(
+                        endpoint, node -> node.sendRequest("/v1/region", null, RegionView.class, IDENTITY_TIMEOUT))
+                .name();
+        if (!regionName.equals(actualName)) {
+            throw new IllegalArgumentException(
+                    "the client configuration lists %s under region %s, but that node belongs to region %s"
+                            .formatted(endpoint, regionName, actualName));
+        }
+    }
+
+    /** A slow response is awaited for as long as the node answers probes, so no timeout has to suit every request. */
+    private <T> T runWhileAlive(NodeEndpoint endpoint, Exchange<T> exchange) throws IOException {
+        Future<T> response = BackgroundTasks.EXECUTOR.submit(() -> exchange.runExchange(endpoint));
+        while (true) {
+            try {
+                return response.get(LIVENESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            } catch (TimeoutException exception) {
+                if (endpoint.probeHealth() == Health.DOWN && !response.isDone()) {
+                    throw new IOException("the node stopped responding", exception);
+                }
+            } catch (InterruptedException exception) {
+                throw IncompleteException.createForInterrupt();
+            } catch (ExecutionException exception) {
+                if (exception.getCause() instanceof IOException failure) {
+                    throw failure;
+                } else if (exception.getCause() instanceof ApiException failure
+                        && failure.getCode() == ApiError.Code.UNAUTHORIZED) {
+                    throw new ApiException(
+                            failure.getCode(),
+                            "%s rejected the token of region %s; check the client configuration"
+                                    .formatted(endpoint, regionName));
+                }
+                return BackgroundTasks.awaitResult(response);
+            }
+        }
+    }
+}

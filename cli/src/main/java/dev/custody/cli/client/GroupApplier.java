@@ -1,0 +1,119 @@
+package dev.custody.cli.client;
+
+import dev.custody.api.model.ApplyResult;
+import dev.custody.api.model.ApplyResult.Change;
+import dev.custody.api.model.GroupFile;
+import dev.custody.api.model.GroupFileValidator;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a group file in both regions, or in neither if a dry run finds a group that cannot be applied. */
+public final class GroupApplier {
+    /**
+     * What one region did with one group. A split group has a result from each region.
+     *
+     * @param region null if no region took the group as its own
+     */
+    public record Result(
+            String group,
+            @Nullable String region,
+            Outcome outcome,
+            Change change,
+            @Nullable RefusalReason reason,
+            String message) {}
+
+    private final ClusterClient cluster;
+    private final OutageRetrier retrier;
+
+    public GroupApplier(ClusterClient cluster, Deadline deadline, Consumer<String> warningListener) {
+        this.cluster = cluster;
+        this.retrier = new OutageRetrier(deadline, warningListener);
+    }
+
+    /** Throws {@link IllegalArgumentException}, before it contacts any node, if {@code file} is invalid. */
+    public List<Result> applyFile(GroupFile file, boolean dryRun) {
+        List<String> groupNames = new GroupFileValidator(cluster.listRegionNames())
+                .validateFile(file).stream().map(group -> group.spec().name()).toList();
+        RegionResponses<ApplyResult> checks = cluster.queryRegions(region -> region.applyGroups(file, true));
+        List<Result> plan = mergeResults(groupNames, checks);
+        if (!plan.stream().allMatch(result -> result.outcome() == Outcome.DONE)) {
+            return plan.stream().map(GroupApplier::cancelIfAccepted).toList();
+        }
+        if (dryRun) {
+            return plan;
+        }
+        ClusterClient checkedRegions = new ClusterClient(
+                checks.responses().keySet().stream().map(cluster::getRegion).toList());
+        return mergeResults(
+                groupNames,
+                checkedRegions.queryRegions(region -> retrier.retryRequest(() -> region.applyGroups(file, false))));
+    }
+
+    private static List<Result> mergeResults(List<String> groupNames, RegionResponses<ApplyResult> responses) {
+        Map<String, List<Result>> resultsByGroup = new LinkedHashMap<>();
+        groupNames.forEach(name -> resultsByGroup.put(name, new ArrayList<>()));
+        responses
+                .responses()
+                .forEach((regionName, response) -> response.results().stream()
+                        .filter(change -> change.change() != Change.SKIPPED)
+                        .forEach(change -> resultsByGroup
+                                .computeIfAbsent(change.group(), _ -> new ArrayList<>())
+                                .add(convertChange(regionName, change))));
+        boolean anyRejected = resultsByGroup.values().stream()
+                .flatMap(List::stream)
+                .anyMatch(result -> result.outcome() != Outcome.DONE);
+        List<Result> merged = new ArrayList<>();
+        resultsByGroup.forEach((name, results) -> merged.addAll(
+                results.isEmpty() ? List.of(explainSkip(name, anyRejected, responses.failures())) : results));
+        return merged;
+    }
+
+    private static Result convertChange(String regionName, ApplyResult.GroupChange change) {
+        Outcome outcome = switch (change.change()) {
+            case CREATED, UPDATED, UNCHANGED -> Outcome.DONE;
+            case SKIPPED -> Outcome.CANCELLED;
+            case REFUSED -> Outcome.REFUSED;
+            case FAILED -> Outcome.FAILED;
+        };
+        return new Result(change.group(), regionName, outcome, change.change(), change.reason(), change.message());
+    }
+
+    /** Explains why every region that answered skipped a group. */
+    private static Result explainSkip(String groupName, boolean anyRejected, Map<String, String> regionFailures) {
+        if (anyRejected) {
+            return createCancelledResult(groupName);
+        }
+        if (!regionFailures.isEmpty()) {
+            return new Result(
+                    groupName, null, Outcome.FAILED, Change.FAILED, null, String.join("; ", regionFailures.values()));
+        }
+        return new Result(
+                groupName,
+                null,
+                Outcome.REFUSED,
+                Change.REFUSED,
+                RefusalReason.NOT_ACTIVE,
+                "no region is active for group %s; set active_region if it is new, or run: custody takeover %s --region REGION"
+                        .formatted(groupName, groupName));
+    }
+
+    private static Result cancelIfAccepted(Result result) {
+        return result.outcome() == Outcome.DONE ? createCancelledResult(result.group()) : result;
+    }
+
+    private static Result createCancelledResult(String groupName) {
+        return new Result(
+                groupName,
+                null,
+                Outcome.CANCELLED,
+                Change.SKIPPED,
+                null,
+                "not applied, because another group in the file cannot be applied");
+    }
+}

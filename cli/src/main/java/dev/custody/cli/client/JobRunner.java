@@ -1,0 +1,56 @@
+package dev.custody.cli.client;
+
+import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.JobRequest;
+import dev.custody.api.model.JobView;
+import dev.custody.model.JobAction;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Submits jobs to one region and waits for them, through failures of its nodes. */
+public final class JobRunner {
+    /** What an operator asks of a region. */
+    public record Order(String requestId, JobAction action, GroupSelection groups, boolean force, boolean dryRun) {}
+
+    private static final Duration POLL_DURATION = Duration.ofSeconds(1);
+
+    private final ApiClient region;
+    private final Deadline deadline;
+    private final OutageRetrier retrier;
+
+    public JobRunner(ApiClient region, Deadline deadline, Consumer<String> warningListener) {
+        this.region = region;
+        this.deadline = deadline;
+        this.retrier = new OutageRetrier(deadline, warningListener);
+    }
+
+    /**
+     * Submits {@code order} as one attempt: the first, or the next if its request ID is known. The attempt's number is
+     * fixed before the first send, so a resend after a node failure never retries an interrupted group, which is the
+     * operator's decision. A region that does not answer at the start fails the call at once, with nothing submitted.
+     */
+    public JobView submitJob(Order order) {
+        int attempt =
+                region.findJob(order.requestId()).map(job -> job.attempt() + 1).orElse(1);
+        JobRequest request = new JobRequest(
+                order.requestId(),
+                order.action(),
+                order.groups(),
+                order.force(),
+                order.dryRun(),
+                System.getProperty("user.name"),
+                attempt);
+        return retrier.retryRequest(() -> region.submitJob(request));
+    }
+
+    /** Returns the job when it is finished or, unfinished, at the deadline. */
+    public JobView awaitJob(JobView submittedJob, Consumer<JobView> progressListener) {
+        JobView job = submittedJob;
+        while (!job.finished() && !deadline.hasExpired()) {
+            progressListener.accept(job);
+            job = retrier.retryRequest(
+                    () -> region.pollJob(submittedJob.requestId(), deadline.limitDuration(POLL_DURATION)));
+        }
+        return job;
+    }
+}

@@ -1,0 +1,106 @@
+package dev.custody.cli.client;
+
+import dev.custody.api.model.GroupView;
+import dev.custody.model.CustodyState;
+import dev.custody.model.Protection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group across both regions, as {@code group list} prints it. Only the sending side knows which writes the standby
+ * lacks, so the protection, lag and age are its own.
+ *
+ * @param lagSeconds like {@code ageSeconds}, null if no sending side answered
+ * @param remainingBytes the data of the current delta that the standby has not confirmed
+ * @param regions null for a region that did not answer for this group, or does not hold it yet
+ */
+public record MergedGroup(
+        String name,
+        Protection protection,
+        @Nullable Double lagSeconds,
+        @Nullable Double ageSeconds,
+        long remainingBytes,
+        Map<String, @Nullable Side> regions) {
+    /** The group in one region. */
+    public record Side(
+            CustodyState state,
+            long epoch,
+            boolean splitBrainRisk,
+            long divergedBytes,
+            @Nullable UUID forkSnapshot,
+            @Nullable String primary,
+            List<String> replicas,
+            List<String> inSyncReplicas,
+            List<String> runningServers) {}
+
+    /** {@code viewsByRegion} has an entry for every region that was asked. */
+    public static MergedGroup mergeViews(String name, Map<String, @Nullable GroupView> viewsByRegion) {
+        Map<String, @Nullable Side> sides = new LinkedHashMap<>();
+        viewsByRegion.forEach((regionName, view) -> sides.put(regionName, describeSide(view)));
+        List<GroupView.Status> statuses = viewsByRegion.values().stream()
+                .filter(Objects::nonNull)
+                .map(GroupView::status)
+                .filter(Objects::nonNull)
+                .toList();
+        List<GroupView.Status> senders = statuses.stream()
+                .filter(status -> status.state() != CustodyState.STANDBY)
+                .sorted(Comparator.comparingLong(GroupView.Status::epoch))
+                .toList();
+        if (senders.isEmpty()) {
+            boolean peerUnreachable =
+                    statuses.stream().map(GroupView.Status::peer).anyMatch(peer -> peer != null && !peer.reachable());
+            return new MergedGroup(
+                    name, peerUnreachable ? Protection.PEER_UNREACHABLE : Protection.UNKNOWN, null, null, 0, sides);
+        }
+        if (senders.size() > 1 && senders.stream().anyMatch(GroupView.Status::splitBrainRisk)) {
+            return new MergedGroup(
+                    name,
+                    Protection.SPLIT,
+                    findLargestPositive(senders, GroupView.Status::lagSeconds),
+                    findLargestPositive(senders, GroupView.Status::ageSeconds),
+                    0,
+                    sides);
+        }
+        // Two senders without a flag are a handover from a release, in which the higher epoch holds custody.
+        GroupView.Status sender = senders.getLast();
+        return new MergedGroup(
+                name, sender.protection(), sender.lagSeconds(), sender.ageSeconds(), sender.remainingBytes(), sides);
+    }
+
+    public boolean hasSplitBrainRisk() {
+        return regions.values().stream().anyMatch(side -> side != null && side.splitBrainRisk());
+    }
+
+    /** A split group has no standby, so it must not report 0, which means that the standby holds every write. */
+    private static @Nullable Double findLargestPositive(
+            List<GroupView.Status> statuses, Function<GroupView.Status, @Nullable Double> getSeconds) {
+        return statuses.stream()
+                .map(getSeconds)
+                .filter(seconds -> seconds != null && seconds > 0)
+                .max(Comparator.naturalOrder())
+                .orElse(null);
+    }
+
+    private static @Nullable Side describeSide(@Nullable GroupView view) {
+        if (view == null || view.status() == null) {
+            return null;
+        }
+        GroupView.Status status = view.status();
+        return new Side(
+                status.state(),
+                status.epoch(),
+                status.splitBrainRisk(),
+                status.divergedBytes(),
+                status.forkSnapshot(),
+                view.primary(),
+                view.replicas(),
+                view.inSyncReplicas(),
+                status.runningServers());
+    }
+}

@@ -1,0 +1,18 @@
+package dev.custody.cli.client;
+
+import java.util.List;
+
+/** Keeps a message short when it concerns thousands of groups. */
+public final class NameLists {
+    private static final int MAX_NAME_COUNT = 5;
+
+    private NameLists() {}
+
+    /** Returns text such as {@code a, b, c, d, e and 595 more}. */
+    public static String abbreviate(List<String> names) {
+        return names.size() <= MAX_NAME_COUNT
+                ? String.join(", ", names)
+                : "%s and %d more"
+                        .formatted(String.join(", ", names.subList(0, MAX_NAME_COUNT)), names.size() - MAX_NAME_COUNT);
+    }
+}

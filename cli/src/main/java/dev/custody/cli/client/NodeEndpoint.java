@@ -1,0 +1,99 @@
+package dev.custody.cli.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * HTTP requests to one node. An error response throws {@link ApiException}, and any other failure {@link IOException}.
+ * It uses {@link HttpURLConnection}, which starts faster than {@code java.net.http} and can time out a stalled response
+ * body (journal/cli-start-up.md).
+ */
+final class NodeEndpoint {
+    /** The result of a probe of {@code /v1/ready}, which a node answers without waiting for any other. */
+    enum Health {
+        READY,
+        NOT_READY,
+        DOWN
+    }
+
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
+
+    /** A newer node may add fields. */
+    private static final ObjectReader RESPONSE_READER =
+            Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    private final URI url;
+    private final String token;
+
+    NodeEndpoint(URI url, String token) {
+        this.url = url;
+        this.token = token;
+    }
+
+    Health probeHealth() {
+        try {
+            openResponse("/v1/ready", null, PROBE_TIMEOUT).close();
+            return Health.READY;
+        } catch (ApiException exception) {
+            return Health.NOT_READY;
+        } catch (IOException exception) {
+            return Health.DOWN;
+        }
+    }
+
+    /** Sends a POST with the JSON of {@code body} or, if that is null, a GET. */
+    <T> T sendRequest(String path, @Nullable Object body, Class<T> responseType, Duration readTimeout)
+            throws IOException {
+        try (InputStream response = openResponse(path, body, readTimeout)) {
+            return RESPONSE_READER.readValue(response, responseType);
+        }
+    }
+
+    InputStream openResponse(String path, @Nullable Object body, Duration readTimeout) throws IOException {
+        HttpURLConnection connection =
+                (HttpURLConnection) url.resolve(path).toURL().openConnection();
+        connection.setConnectTimeout((int) PROBE_TIMEOUT.toMillis());
+        connection.setReadTimeout((int) readTimeout.toMillis());
+        connection.setInstanceFollowRedirects(false);
+        connection.setRequestProperty("Authorization", "Bearer " + token);
+        connection.setRequestProperty("Accept", "*/*");
+        if (body != null) {
+            connection.setDoOutput(true);
+            connection.setRequestProperty("Content-Type", "application/json");
+            try (OutputStream request = connection.getOutputStream()) {
+                request.write(Json.MAPPER.writeValueAsBytes(body));
+            }
+        }
+        if (connection.getResponseCode() / 100 != 2) {
+            throw readError(connection);
+        }
+        return connection.getInputStream();
+    }
+
+    private static ApiException readError(HttpURLConnection connection) throws IOException {
+        String statusText = "HTTP status " + connection.getResponseCode();
+        try (InputStream body = connection.getErrorStream()) {
+            ApiError error = body == null ? null : RESPONSE_READER.readValue(body, ApiError.class);
+            return error == null || error.error() == null
+                    ? new ApiException(ApiError.Code.UNAVAILABLE, statusText)
+                    : new ApiException(error.error(), error.message());
+        } catch (JsonProcessingException exception) {
+            return new ApiException(ApiError.Code.UNAVAILABLE, statusText + " without an API error in the body");
+        }
+    }
+
+    @Override
+    public String toString() {
+        return url.toString();
+    }
+}
