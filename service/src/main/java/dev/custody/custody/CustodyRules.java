@@ -1,0 +1,169 @@
+package dev.custody.custody;
+
+import static dev.custody.model.RefusalReason.ALREADY_STANDBY;
+import static dev.custody.model.RefusalReason.EPOCH_CHANGED;
+import static dev.custody.model.RefusalReason.INSUFFICIENT_SPACE;
+import static dev.custody.model.RefusalReason.NOT_ACTIVE;
+import static dev.custody.model.RefusalReason.NO_COMMON_SNAPSHOT;
+import static dev.custody.model.RefusalReason.NO_COMPLETE_SNAPSHOT;
+import static dev.custody.model.RefusalReason.NO_NEWER_CUSTODY;
+import static dev.custody.model.RefusalReason.PEER_ACTIVE;
+import static dev.custody.model.RefusalReason.PEER_UNREACHABLE;
+import static dev.custody.model.RefusalReason.RESYNC_INCOMPLETE;
+import static dev.custody.model.RefusalReason.STAND_DOWN_IN_PROGRESS;
+
+import dev.custody.model.RefusalReason;
+import dev.custody.model.RegionPair;
+import dev.custody.model.Units;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The preconditions of custody changes. Each check returns a refusal, or null if the change is allowed. */
+public record CustodyRules(String groupName, RegionPair regions) {
+    /**
+     * Checks a takeover. A region that already holds custody may always raise its epoch.
+     *
+     * @param hasCompleteSnapshot whether a standby has received at least one snapshot
+     * @param reachablePeer the record that the peer gave just now, or null if it did not answer
+     */
+    public @Nullable Refusal checkTakeover(
+            RegionCustody local,
+            long expectedEpoch,
+            boolean hasCompleteSnapshot,
+            @Nullable PeerRecord reachablePeer,
+            boolean force) {
+        if (local.demotion() != null) {
+            return refuseDuringStandDown();
+        }
+        if (!local.current().isStandby()) {
+            return checkEpoch(local, expectedEpoch);
+        }
+        if (!hasCompleteSnapshot) {
+            return refuse(
+                    NO_COMPLETE_SNAPSHOT,
+                    "{local} has not received a complete snapshot. Next: custody group wait {group} --for protected");
+        }
+        if (!force && local.atFork()) {
+            return refuse(
+                    RESYNC_INCOMPLETE,
+                    "{local} has stood down and is still at the fork, without the writes of {peer}. Next: custody group"
+                            + " wait {group} --for protected, or custody takeover {group} --region {local} --force");
+        }
+        if (!force && reachablePeer != null && reachablePeer.custody().isActive()) {
+            return refuse(
+                    PEER_ACTIVE,
+                    "{peer} is reachable and active at epoch "
+                            + reachablePeer.custody().epoch()
+                            + ", so a takeover would split the group. Next: custody release {group} --region {peer},"
+                            + " or custody takeover {group} --region {local} --force");
+        }
+        return checkEpoch(local, expectedEpoch);
+    }
+
+    public @Nullable Refusal checkRelease(RegionCustody local, long expectedEpoch) {
+        Refusal refusal = checkActive(local);
+        return refusal != null ? refusal : checkEpoch(local, expectedEpoch);
+    }
+
+    /** Checks that the region is active and is not standing down. */
+    public @Nullable Refusal checkActive(RegionCustody local) {
+        if (local.demotion() != null) {
+            return refuseDuringStandDown();
+        }
+        if (!local.current().isActive()) {
+            return refuse(NOT_ACTIVE, "{local} is " + describe(local.current()) + ". Next: custody group show {group}");
+        }
+        return null;
+    }
+
+    /** Checks the part of a stand-down that needs no answer from the peer. */
+    public @Nullable Refusal checkStandDownLocally(RegionCustody local, long expectedEpoch) {
+        if (local.demotion() != null) {
+            return refuseDuringStandDown();
+        }
+        if (local.current().isStandby()) {
+            return refuse(
+                    ALREADY_STANDBY,
+                    "{local} is already " + describe(local.current())
+                            + ". Next: custody group wait {group} --for protected");
+        }
+        return checkEpoch(local, expectedEpoch);
+    }
+
+    public Refusal refuseUnreachablePeer() {
+        return refuse(
+                PEER_UNREACHABLE,
+                "{peer} did not answer, and {local} stands down only after seeing newer custody there. Next: restore"
+                        + " the link and repeat this command, or stop {local} now with custody release {group} --region {local}");
+    }
+
+    /** Checks a stand-down against the record that the peer gave just now. */
+    public @Nullable Refusal checkStandDownAgainstPeer(
+            RegionCustody local, List<UUID> localSnapshotIds, PeerRecord peer, @Nullable UUID expectedPeerTakeoverId) {
+        CustodyRecord peerCustody = peer.custody();
+        if (expectedPeerTakeoverId != null && !expectedPeerTakeoverId.equals(peerCustody.takeoverId())) {
+            return refuseChangedCustody("{peer} is now " + describe(peerCustody));
+        }
+        if (!peerCustody.isActive() || peerCustody.epoch() <= local.current().epoch()) {
+            String nextStep = peerCustody.isStandby()
+                    ? "Next: custody group show {group}"
+                    : "Next, to keep {peer}: custody takeover {group} --region {peer}, then a new resync. To keep"
+                            + " {local}: custody resync {group} --stand-down {peer}";
+            return refuse(
+                    NO_NEWER_CUSTODY,
+                    "{peer} is %s, but must be active above epoch %d of {local}. %s"
+                            .formatted(describe(peerCustody), local.current().epoch(), nextStep));
+        }
+        if (peer.findFork(localSnapshotIds) == null) {
+            return refuse(
+                    NO_COMMON_SNAPSHOT,
+                    "{local} and {peer} retain no common snapshot, so their divergence is unknown. Next: custody group show {group}");
+        }
+        return null;
+    }
+
+    public @Nullable Refusal checkSpace(long requiredBytes, long availableBytes) {
+        if (requiredBytes <= availableBytes) {
+            return null;
+        }
+        return refuse(
+                INSUFFICIENT_SPACE,
+                "the changes of {peer} need %s, but %s is free in {local}. Next: free space on the nodes listed by"
+                                .formatted(Units.formatBytes(requiredBytes), Units.formatBytes(availableBytes))
+                        + " custody group show {group}, then run a new resync");
+    }
+
+    private @Nullable Refusal checkEpoch(RegionCustody local, long expectedEpoch) {
+        return local.current().epoch() == expectedEpoch
+                ? null
+                : refuseChangedCustody(
+                        "{local} was at epoch " + expectedEpoch + " and is now " + describe(local.current()));
+    }
+
+    private Refusal refuseChangedCustody(String change) {
+        return refuse(
+                EPOCH_CHANGED,
+                "custody has changed since this request was submitted: " + change
+                        + ". Next: custody group show {group}, then repeat the command with a new request ID");
+    }
+
+    private Refusal refuseDuringStandDown() {
+        return refuse(
+                STAND_DOWN_IN_PROGRESS,
+                "{local} is past the point of no return of a resync. Next: custody group wait {group} --for protected");
+    }
+
+    private Refusal refuse(RefusalReason reason, String template) {
+        return new Refusal(
+                reason,
+                template.replace("{group}", groupName)
+                        .replace("{local}", regions.localRegion())
+                        .replace("{peer}", regions.peerRegion()));
+    }
+
+    private static String describe(CustodyRecord custody) {
+        return custody.state().name().toLowerCase(Locale.ROOT) + " at epoch " + custody.epoch();
+    }
+}

@@ -1,0 +1,29 @@
+package dev.custody.custody;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a region tells its peer about a group.
+ *
+ * @param logIndex the position in the sender's log, which orders its records
+ * @param snapshotIds the snapshots retained on its live history, oldest first; after a release the last is final
+ * @param atFork whether it has stood down and not yet received the survivor's delta
+ */
+public record PeerRecord(long logIndex, CustodyRecord custody, List<UUID> snapshotIds, boolean atFork) {
+    /** Returns whether this record is later than {@code known} and says something else. */
+    public boolean supersedes(@Nullable PeerRecord known) {
+        return known == null
+                || (logIndex > known.logIndex
+                        && !known.equals(new PeerRecord(known.logIndex, custody, snapshotIds, atFork)));
+    }
+
+    /** Returns the newest snapshot that both regions retain, or null if there is none. */
+    public @Nullable UUID findFork(List<UUID> localSnapshotIds) {
+        return localSnapshotIds.reversed().stream()
+                .filter(snapshotIds::contains)
+                .findFirst()
+                .orElse(null);
+    }
+}

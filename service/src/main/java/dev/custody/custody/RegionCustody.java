@@ -1,0 +1,117 @@
+package dev.custody.custody;
+
+import dev.custody.model.CustodyState;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One region's custody of a group, and its transitions. {@link CustodyRules} decides whether a transition is allowed.
+ *
+ * @param activeSinceEpoch the first epoch of the current uninterrupted active period; 0 unless active
+ * @param heldEpochs the epochs that the region has issued since it was last standby
+ * @param atFork whether it has stood down and not yet received the survivor's delta
+ * @param peer the last record seen from the peer region
+ */
+public record RegionCustody(
+        CustodyRecord current,
+        boolean splitBrainRisk,
+        long activeSinceEpoch,
+        List<Long> heldEpochs,
+        @Nullable Demotion demotion,
+        boolean atFork,
+        @Nullable PeerRecord peer) {
+    public static final RegionCustody UNCREATED =
+            new RegionCustody(CustodyRecord.UNCREATED, false, 0, List.of(), null, false, null);
+
+    /** Returns the region's next epoch: above every epoch held or seen, and never one that the peer could issue. */
+    public long computeNextEpoch(boolean issuesOddEpochs) {
+        long epoch = Math.max(current.epoch(), getPeerEpoch()) + 1;
+        return (epoch % 2 == 1) == issuesOddEpochs ? epoch : epoch + 1;
+    }
+
+    public long getPeerEpoch() {
+        return peer == null ? 0 : peer.custody().epoch();
+    }
+
+    /** Returns whether both regions are known to hold custody of histories that may differ. */
+    public boolean isSplit() {
+        return splitBrainRisk && peer != null && !peer.custody().isStandby();
+    }
+
+    /** Returns whether {@code epoch} is one of this region's, and it has been active ever since. */
+    public boolean isActiveSince(long epoch) {
+        return current.isActive() && epoch >= activeSinceEpoch && heldEpochs.contains(epoch);
+    }
+
+    public RegionCustody create(long epoch, UUID takeoverId) {
+        return activate(new CustodyRecord(CustodyState.ACTIVE, epoch, takeoverId, null, ""), false);
+    }
+
+    public RegionCustody takeOver(long epoch, UUID takeoverId, String requestId, UUID newestSnapshotId) {
+        boolean recoversFromFinalSnapshot = current.isStandby()
+                && peer != null
+                && peer.custody().isReleased()
+                && peer.snapshotIds().getLast().equals(newestSnapshotId);
+        UUID recoveredFrom = current.isStandby() ? newestSnapshotId : current.recoveredFrom();
+        return activate(
+                new CustodyRecord(CustodyState.ACTIVE, epoch, takeoverId, recoveredFrom, requestId),
+                !recoversFromFinalSnapshot);
+    }
+
+    public RegionCustody release(String requestId) {
+        CustodyRecord released = new CustodyRecord(
+                CustodyState.RELEASED, current.epoch(), current.takeoverId(), current.recoveredFrom(), requestId);
+        return new RegionCustody(released, splitBrainRisk, 0, heldEpochs, null, false, peer);
+    }
+
+    public RegionCustody beginDemotion(Demotion newDemotion) {
+        checkEpochIncreases(newDemotion.peerEpoch());
+        return new RegionCustody(current, splitBrainRisk, activeSinceEpoch, heldEpochs, newDemotion, false, peer);
+    }
+
+    /** Becomes standby at {@code epoch}: at a seal, after a planned handover, or with each delta committed. */
+    public RegionCustody follow(long epoch, boolean isAtFork) {
+        return new RegionCustody(CustodyRecord.createStandby(epoch), false, 0, List.of(), null, isAtFork, peer);
+    }
+
+    /** Records a newer peer record, which may set or clear the flag, or complete a planned handover. */
+    public RegionCustody observePeer(PeerRecord newPeer, List<UUID> localSnapshotIds) {
+        CustodyRecord peerCustody = newPeer.custody();
+        boolean flagged = splitBrainRisk;
+        if (peerCustody.isStandby()) {
+            flagged &= peerCustody.epoch() != current.epoch();
+        } else if (!current.isStandby()) {
+            flagged |= !isHandover(peerCustody, newPeer.snapshotIds(), current, localSnapshotIds);
+        }
+        RegionCustody observed =
+                new RegionCustody(current, flagged, activeSinceEpoch, heldEpochs, demotion, atFork, newPeer);
+        return demotion == null && isHandover(current, localSnapshotIds, peerCustody, newPeer.snapshotIds())
+                ? observed.follow(peerCustody.epoch(), false)
+                : observed;
+    }
+
+    /** Returns whether the target holds newer custody of a history that contains the source's final snapshot. */
+    private static boolean isHandover(
+            CustodyRecord source, List<UUID> sourceSnapshotIds, CustodyRecord target, List<UUID> targetSnapshotIds) {
+        return source.isReleased()
+                && !target.isStandby()
+                && target.epoch() > source.epoch()
+                && targetSnapshotIds.contains(sourceSnapshotIds.getLast());
+    }
+
+    private RegionCustody activate(CustodyRecord active, boolean flagged) {
+        checkEpochIncreases(active.epoch());
+        List<Long> epochs =
+                Stream.concat(heldEpochs.stream(), Stream.of(active.epoch())).toList();
+        return new RegionCustody(
+                active, flagged, current.isActive() ? activeSinceEpoch : active.epoch(), epochs, null, false, peer);
+    }
+
+    private void checkEpochIncreases(long newEpoch) {
+        if (newEpoch <= current.epoch()) {
+            throw new IllegalStateException("newEpoch=%d must exceed epoch=%d".formatted(newEpoch, current.epoch()));
+        }
+    }
+}

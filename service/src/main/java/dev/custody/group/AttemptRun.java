@@ -1,0 +1,77 @@
+package dev.custody.group;
+
+import dev.custody.custody.Refusal;
+import dev.custody.group.GroupRequest.Attempt;
+import dev.custody.group.RequestTable.Action;
+import dev.custody.model.CommandResult;
+import dev.custody.model.RefusalReason;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of an operator's request on its way through the primary. Unless it is a dry run, it ends with an entry in
+ * the request table, and the answer is always read from there. A copy of it, however late, gets the same answer.
+ *
+ * @param answerFromTable responds with the request table's entry, once that is committed and no longer running
+ */
+record AttemptRun(
+        PrimaryContext context,
+        Attempt attempt,
+        Action action,
+        Consumer<GroupReply> respond,
+        Runnable answerFromTable) {
+    /**
+     * Answers if the attempt must not be evaluated, and returns whether it did. Call it again after every wait: an
+     * abort or a copy of the attempt may have been logged meanwhile.
+     */
+    boolean answerIfClosed() {
+        if (attempt.dryRun()) {
+            return false;
+        }
+        RequestTable.Entry entry = context.getProposed().getRequests().findEntry(attempt.requestId());
+        if (entry != null && entry.action() != action && entry.action() != Action.ABORT) {
+            Refusal conflict = new Refusal(
+                    RefusalReason.REQUEST_ID_CONFLICT,
+                    "request ID %s was used for another command. Next: repeat this one with a new ID"
+                            .formatted(attempt.requestId()));
+            publishResult(CommandResults.createRefused(conflict, getEpoch(), null));
+        } else if (entry != null && entry.answersAttempt(attempt.number())) {
+            answerFromTable.run();
+        } else if (attempt.term() != context.getLog().getTerm()) {
+            finish(CommandResults.createInterrupted(attempt.requestId(), getEpoch()), GroupCommand.CloseAttempt::new);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    /** Ends the attempt if {@code refusal} is not null, and returns whether it did. */
+    boolean refuseIfPresent(@Nullable Refusal refusal, @Nullable UUID peerTakeoverId) {
+        if (refusal != null) {
+            finish(CommandResults.createRefused(refusal, getEpoch(), peerTakeoverId), GroupCommand.CloseAttempt::new);
+        }
+        return refusal != null;
+    }
+
+    /** Logs the command, which carries the result, and answers. A dry run only answers. */
+    void finish(CommandResult result, Function<RequestTable.Entry, GroupCommand> createCommand) {
+        if (attempt.dryRun()) {
+            publishResult(result);
+            return;
+        }
+        long timeMillis = context.getLoop().getWallClockMillis();
+        context.propose(createCommand.apply(new RequestTable.Entry(
+                attempt.requestId(), action, attempt.number(), attempt.operator(), timeMillis, result)));
+        answerFromTable.run();
+    }
+
+    private void publishResult(CommandResult result) {
+        context.publish(() -> respond.accept(new GroupReply.Command(result)));
+    }
+
+    private long getEpoch() {
+        return context.getProposed().getCustody().current().epoch();
+    }
+}

@@ -1,0 +1,25 @@
+package dev.custody.group;
+
+import dev.custody.custody.Refusal;
+import dev.custody.model.CommandResult;
+import dev.custody.model.Outcome;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Factories of {@link CommandResult}. */
+final class CommandResults {
+    private CommandResults() {}
+
+    static CommandResult createDone(String message, long epoch) {
+        return new CommandResult(Outcome.DONE, null, message, epoch, null, null);
+    }
+
+    static CommandResult createRefused(Refusal refusal, long epoch, @Nullable UUID peerTakeoverId) {
+        return new CommandResult(Outcome.REFUSED, refusal.reason(), refusal.message(), epoch, peerTakeoverId, null);
+    }
+
+    static CommandResult createInterrupted(String requestId, long epoch) {
+        String message = "interrupted before anything changed. Next: repeat the command with --request-id " + requestId;
+        return new CommandResult(Outcome.INTERRUPTED, null, message, epoch, null, null);
+    }
+}

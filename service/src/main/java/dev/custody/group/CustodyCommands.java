@@ -1,0 +1,266 @@
+package dev.custody.group;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.custody.CustodyRules;
+import dev.custody.custody.Demotion;
+import dev.custody.custody.PeerRecord;
+import dev.custody.custody.Refusal;
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.GroupRequest.Attempt;
+import dev.custody.group.RequestTable.Action;
+import dev.custody.mirror.PeerReport;
+import dev.custody.mirror.Snapshot;
+import dev.custody.model.CommandResult;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out takeovers, releases and stand-downs. {@link CustodyRules} decides whether they are allowed. */
+final class CustodyCommands {
+    /** A takeover only needs to know whether a peer that seemed reachable still is. */
+    private static final Duration TAKEOVER_PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Long enough for connections to be re-established just after the link heals. */
+    private static final Duration STAND_DOWN_CHECK_TIMEOUT = Duration.ofSeconds(4);
+
+    private record WaitingCaller(String requestId, Consumer<GroupReply> respond) {}
+
+    private final PrimaryContext context;
+    private final GroupMirror mirror;
+    private final ServerControl servers;
+    private final List<WaitingCaller> waitingCallers = new ArrayList<>();
+    private boolean isStoppingForSeal;
+    private long reservedBytes;
+
+    CustodyCommands(PrimaryContext context, GroupMirror mirror, ServerControl servers) {
+        this.context = context;
+        this.mirror = mirror;
+        this.servers = servers;
+    }
+
+    /** Returns the space set aside for the survivor's delta of a resync that is under way. */
+    long getReservedBytes() {
+        return getCustody().demotion() != null || getCustody().atFork() ? reservedBytes : 0;
+    }
+
+    void takeOver(GroupRequest.TakeOver request, Consumer<GroupReply> respond) {
+        AttemptRun run = createRun(request.attempt(), Action.TAKEOVER, respond);
+        if (run.answerIfClosed()) {
+            return;
+        }
+        if (getCustody().current().isStandby() && !request.force() && mirror.isLinkUp()) {
+            mirror.readFreshReport(TAKEOVER_PROBE_TIMEOUT, report -> {
+                if (!run.answerIfClosed()) {
+                    decideTakeover(run, report == null ? null : report.record(), false);
+                }
+            });
+        } else {
+            decideTakeover(run, null, request.force());
+        }
+    }
+
+    void release(GroupRequest.Release request, Consumer<GroupReply> respond) {
+        AttemptRun run = createRun(request.attempt(), Action.RELEASE, respond);
+        if (!isReleaseAllowed(run)) {
+            return;
+        }
+        Consumer<List<String>> logRelease = unstoppedServers -> {
+            if (isReleaseAllowed(run)) {
+                long epoch = getCustody().current().epoch();
+                run.finish(
+                        CommandResults.createDone(
+                                "released at epoch " + epoch + describeUnstopped(unstoppedServers), epoch),
+                        entry -> new GroupCommand.Release(entry, context.generateId()));
+            }
+        };
+        if (request.attempt().dryRun()) {
+            logRelease.accept(List.of());
+        } else {
+            context.publish(() -> servers.stopServers(logRelease));
+        }
+    }
+
+    void standDown(GroupRequest.StandDown request, Consumer<GroupReply> respond) {
+        AttemptRun run = createRun(request.attempt(), Action.STAND_DOWN, respond);
+        if (!isStandDownAllowedLocally(run)) {
+            return;
+        }
+        mirror.readFreshReport(STAND_DOWN_CHECK_TIMEOUT, report -> {
+            if (!isStandDownAllowedLocally(run)) {
+                return;
+            }
+            if (report == null) {
+                run.refuseIfPresent(context.getRules().refuseUnreachablePeer(), null);
+            } else {
+                decideStandDown(run, report, request.expectedPeerTakeoverId());
+            }
+        });
+    }
+
+    void abortAttempt(GroupRequest.AbortAttempt request, Consumer<GroupReply> respond) {
+        RequestTable.Entry entry = context.getProposed().getRequests().findEntry(request.requestId());
+        if (entry == null || !entry.answersAttempt(request.attemptNumber())) {
+            context.propose(new GroupCommand.CloseAttempt(new RequestTable.Entry(
+                    request.requestId(),
+                    entry == null ? Action.ABORT : entry.action(),
+                    request.attemptNumber(),
+                    "",
+                    context.getLoop().getWallClockMillis(),
+                    CommandResults.createInterrupted(
+                            request.requestId(), getCustody().current().epoch()))));
+        }
+        answerFromTable(request.requestId(), respond);
+    }
+
+    /** Completes a stand-down whose point of no return has committed, in this term or an earlier one. */
+    void advance() {
+        if (context.getCommitted().getCustody().demotion() != null
+                && getCustody().demotion() != null
+                && !isStoppingForSeal) {
+            isStoppingForSeal = true;
+            servers.stopServers(this::seal);
+        }
+        if (!waitingCallers.isEmpty()) {
+            waitingCallers.removeIf(this::answerIfFinished);
+        }
+    }
+
+    private void decideTakeover(AttemptRun run, @Nullable PeerRecord reachablePeer, boolean force) {
+        RegionCustody custody = getCustody();
+        Snapshot newest = context.getProposed().getChain().getNewest().snapshot();
+        Refusal refusal = context.getRules()
+                .checkTakeover(custody, run.attempt().expectedEpoch(), !newest.isInitial(), reachablePeer, force);
+        if (run.refuseIfPresent(refusal, null)) {
+            return;
+        }
+        long epoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
+        String message = "active at epoch " + epoch;
+        if (custody.current().isStandby()) {
+            long ageMillis = Math.max(0, context.getLoop().getWallClockMillis() - newest.timeMillis());
+            message +=
+                    String.format(Locale.ROOT, ", recovered from a snapshot taken %.1f s earlier", ageMillis / 1000.0);
+        }
+        run.finish(
+                CommandResults.createDone(message, epoch),
+                entry -> new GroupCommand.TakeOver(entry, context.generateId()));
+    }
+
+    private boolean isReleaseAllowed(AttemptRun run) {
+        return !run.answerIfClosed()
+                && !run.refuseIfPresent(
+                        context.getRules()
+                                .checkRelease(getCustody(), run.attempt().expectedEpoch()),
+                        null);
+    }
+
+    private boolean isStandDownAllowedLocally(AttemptRun run) {
+        return !run.answerIfClosed()
+                && !run.refuseIfPresent(
+                        context.getRules()
+                                .checkStandDownLocally(
+                                        getCustody(), run.attempt().expectedEpoch()),
+                        null);
+    }
+
+    private void decideStandDown(AttemptRun run, PeerReport report, @Nullable UUID expectedPeerTakeoverId) {
+        CustodyRules rules = context.getRules();
+        PeerRecord peer = report.record();
+        UUID peerTakeoverId = peer.custody().takeoverId();
+        List<UUID> snapshotIds = context.getProposed().getChain().listSnapshotIds();
+        if (run.refuseIfPresent(
+                        rules.checkStandDownAgainstPeer(getCustody(), snapshotIds, peer, expectedPeerTakeoverId),
+                        peerTakeoverId)
+                || run.refuseIfPresent(
+                        rules.checkSpace(report.unmirroredBytes(), countUnreservedBytes()), peerTakeoverId)) {
+            return;
+        }
+        Attempt attempt = run.attempt();
+        long epoch = getCustody().current().epoch();
+        Demotion demotion = new Demotion(
+                attempt.requestId(),
+                attempt.operator(),
+                peer.custody().epoch(),
+                requireNonNull(peer.findFork(snapshotIds)),
+                Names.formatBackupId(
+                        context.getGroupName(),
+                        epoch,
+                        context.getLoop().getRandom().nextInt()));
+        String message = "epoch %d yields to epoch %d at fork %s"
+                .formatted(epoch, demotion.peerEpoch(), demotion.forkSnapshotId());
+        CommandResult result = attempt.dryRun()
+                ? new CommandResult(Outcome.DONE, null, message, demotion.peerEpoch(), peerTakeoverId, null)
+                : new CommandResult(Outcome.RUNNING, null, message, epoch, peerTakeoverId, demotion.backupId());
+        reservedBytes = report.unmirroredBytes();
+        run.finish(result, entry -> new GroupCommand.BeginStandDown(entry, demotion));
+    }
+
+    private void seal(List<String> unstoppedServers) {
+        isStoppingForSeal = false;
+        Demotion demotion = requireNonNull(getCustody().demotion());
+        RequestTable.Entry begun =
+                requireNonNull(context.getProposed().getRequests().findEntry(demotion.requestId()));
+        CommandResult result = new CommandResult(
+                Outcome.DONE,
+                null,
+                begun.result().message() + describeUnstopped(unstoppedServers),
+                demotion.peerEpoch(),
+                begun.result().peerTakeoverId(),
+                demotion.backupId());
+        RequestTable.Entry finished = new RequestTable.Entry(
+                begun.requestId(),
+                begun.action(),
+                begun.attemptNumber(),
+                begun.operator(),
+                context.getLoop().getWallClockMillis(),
+                result);
+        context.propose(new GroupCommand.Seal(finished, context.getRegions().localRegion()));
+    }
+
+    private long countUnreservedBytes() {
+        ShardServices shard = context.getShard();
+        long shardReservedBytes = shard.primaries().values().stream()
+                .mapToLong(GroupPrimary::getReservedBytes)
+                .sum();
+        return Math.max(0, shard.store().getAvailableBytes() - shardReservedBytes);
+    }
+
+    private AttemptRun createRun(Attempt attempt, Action action, Consumer<GroupReply> respond) {
+        return new AttemptRun(context, attempt, action, respond, () -> answerFromTable(attempt.requestId(), respond));
+    }
+
+    private void answerFromTable(String requestId, Consumer<GroupReply> respond) {
+        context.getLog().runAfterCommit(() -> {
+            WaitingCaller caller = new WaitingCaller(requestId, respond);
+            if (!answerIfFinished(caller)) {
+                waitingCallers.add(caller);
+            }
+        });
+    }
+
+    private boolean answerIfFinished(WaitingCaller caller) {
+        RequestTable.Entry entry =
+                requireNonNull(context.getCommitted().getRequests().findEntry(caller.requestId()));
+        // A release waits for its final snapshot to be mirrored, so that a takeover that follows it loses nothing.
+        if (entry.result().outcome() == Outcome.RUNNING
+                || (entry.action() == Action.RELEASE && entry.hasActed() && mirror.isSendingFinalSnapshot())) {
+            return false;
+        }
+        caller.respond().accept(new GroupReply.Command(entry.result()));
+        return true;
+    }
+
+    private RegionCustody getCustody() {
+        return context.getProposed().getCustody();
+    }
+
+    private static String describeUnstopped(List<String> serverNames) {
+        return serverNames.isEmpty() ? "" : "; fenced but not stopped: " + String.join(", ", serverNames);
+    }
+}

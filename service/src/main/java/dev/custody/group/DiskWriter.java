@@ -1,0 +1,118 @@
+package dev.custody.group;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import dev.custody.group.GroupReply.WriterOpened;
+import dev.custody.group.GroupReply.Written;
+import dev.custody.group.GroupState.Writer;
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Blocks;
+import dev.custody.storage.CorruptDataException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Logs each write of a disk's current session exactly once, in the session's order. */
+final class DiskWriter {
+    private static final Written SUCCESS = new Written(null);
+
+    private final PrimaryContext context;
+
+    /** The writes proposed and not yet applied, oldest first. */
+    private final Deque<BlockBatch> uncommittedWrites = new ArrayDeque<>();
+
+    DiskWriter(PrimaryContext context) {
+        this.context = context;
+    }
+
+    void openWriter(GroupRequest.OpenWriter request, Consumer<GroupReply> respond) {
+        int diskNumber = request.attachment().diskNumber();
+        DiskError error = checkWritable(request.attachment(), 0, 0);
+        if (error == null && context.getProposed().getWriter(diskNumber).sessionId() == request.expectedSessionId()) {
+            context.propose(new GroupCommand.ReplaceWriter(diskNumber, request.sessionId()));
+        }
+        WriterOpened reply = new WriterOpened(
+                error, context.getProposed().getWriter(diskNumber).sessionId());
+        context.publish(() -> respond.accept(reply));
+    }
+
+    /** Calls {@code retryLater} instead of responding if an earlier write of the session is missing. */
+    void write(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {
+        context.runWhenAdmitted(() -> {
+            Writer writer = context.getProposed().getWriter(request.attachment().diskNumber());
+            boolean isCurrentSession = writer.sessionId() == request.sessionId();
+            boolean isDuplicate = isCurrentSession && request.sequence() <= writer.sequence();
+            DiskError error = isDuplicate ? null : checkWrite(request, isCurrentSession);
+            if (error == null && request.sequence() > writer.sequence() + 1) {
+                retryLater.run();
+                return;
+            }
+            if (error == null && !isDuplicate) {
+                error = proposeWrite(request);
+            }
+            if (error == null) {
+                context.getLog().runAfterCommit(() -> respond.accept(SUCCESS));
+            } else {
+                Written failure = new Written(error);
+                context.publish(() -> respond.accept(failure));
+            }
+        });
+    }
+
+    void handleWriteCommit() {
+        uncommittedWrites.removeFirst();
+    }
+
+    private @Nullable DiskError checkWritable(Attachment attachment, long offset, long length) {
+        return attachment.backupId() != null
+                ? DiskError.READ_ONLY
+                : DiskReader.checkAccess(context.getProposed(), attachment, offset, length);
+    }
+
+    private @Nullable DiskError checkWrite(GroupRequest.Write request, boolean isCurrentSession) {
+        if (request.data() != null && request.data().length != request.length()) {
+            return DiskError.OUT_OF_RANGE;
+        }
+        DiskError error = checkWritable(request.attachment(), request.offset(), request.length());
+        return error == null && !isCurrentSession ? DiskError.WRITER_FENCED : error;
+    }
+
+    private @Nullable DiskError proposeWrite(GroupRequest.Write request) {
+        if (request.data() != null && context.getShard().store().getAvailableBytes() < request.length()) {
+            return DiskError.NO_SPACE;
+        }
+        int diskNumber = request.attachment().diskNumber();
+        BlockBatch blocks;
+        try {
+            blocks = WriteEncoder.encodeWrite(
+                    diskNumber,
+                    request.offset(),
+                    request.length(),
+                    request.data(),
+                    offset -> readLatestBlock(diskNumber, offset));
+        } catch (CorruptDataException exception) {
+            context.reportCorruption(exception);
+            return DiskError.CORRUPT_DATA;
+        }
+        uncommittedWrites.addLast(blocks);
+        context.propose(
+                new GroupCommand.WriteBlocks(
+                        diskNumber, request.sequence(), context.getLoop().getWallClockMillis()),
+                blocks);
+        return null;
+    }
+
+    /**
+     * Reads a block as the next entry will find it. The attachment is valid in the proposed state and was granted from
+     * the committed one, so no entry between them replaces the head's content other than by a write.
+     */
+    private byte[] readLatestBlock(int diskNumber, long offset) {
+        long headLayerId = context.getCommitted().getChain().getHeadLayerId();
+        byte[] block = DiskReader.readBytes(context.getLayers(), headLayerId, diskNumber, offset, BLOCK_BYTES);
+        for (BlockBatch write : uncommittedWrites) {
+            write.copyTo(Blocks.toAddress(diskNumber, offset), 0, block);
+        }
+        return block;
+    }
+}

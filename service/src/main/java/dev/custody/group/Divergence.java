@@ -1,0 +1,140 @@
+package dev.custody.group;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.SnapshotChain;
+import dev.custody.model.Backup;
+import dev.custody.model.Blocks;
+import dev.custody.model.Extent;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
+import dev.custody.storage.Layers.ExtentSlice;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Measures how the live disks and the backups differ from their fork, reading only the ranges written since. */
+final class Divergence {
+    /** Status counts exactly up to this many ranges, and gives the storage's upper bound beyond it. */
+    private static final int MAX_COUNTED_EXTENTS = 20_000;
+
+    private final PrimaryContext context;
+    private boolean isComparingBackup;
+    private long countedLogIndex = -1;
+    private long divergedBytes;
+
+    Divergence(PrimaryContext context) {
+        this.context = context;
+    }
+
+    long countDivergedBytes() {
+        GroupState state = context.getCommitted();
+        if (countedLogIndex != state.getLogIndex()) {
+            countedLogIndex = state.getLogIndex();
+            divergedBytes = countChangedBytes(
+                    state.findLikelyFork().layerId(), state.getChain().getHeadLayerId());
+        }
+        return divergedBytes;
+    }
+
+    List<Backup> listBackups() {
+        return context.getCommitted().listBackups().stream()
+                .map(backup -> backup.label().differingBytes() != null
+                        ? backup.label()
+                        : backup.withSizes(countChangedBytes(backup.forkLayerId(), backup.layerId()), null)
+                                .label())
+                .toList();
+    }
+
+    /** Starts comparing a backup whose {@code differingBytes} is not known yet, and logs the result. */
+    void compareNewBackups() {
+        if (isComparingBackup) {
+            return;
+        }
+        for (StoredBackup backup : context.getCommitted().listBackups()) {
+            if (backup.label().differingBytes() == null) {
+                compareBackup(backup);
+                return;
+            }
+        }
+    }
+
+    /** Compares the live disks with the fork. Writes made meanwhile may or may not be counted. */
+    void diffWithFork(Consumer<GroupReply> respond) {
+        context.getLog().runUnderLease(() -> {
+            GroupState state = context.getCommitted();
+            SnapshotChain.Retained fork = state.findLikelyFork();
+            Layout layout = state.getChain().getLayout();
+            if (layout == null) {
+                respond.accept(new GroupReply.Diff(null, null, List.of()));
+                return;
+            }
+            LayerComparison comparison = new LayerComparison(context.getLayers(), layout, fork.layerId());
+            context.startScan(() -> {
+                if (state.findLikelyFork().layerId() != fork.layerId()) {
+                    diffWithFork(respond);
+                    return false;
+                }
+                return runStep(
+                        comparison,
+                        state.getChain().getHeadLayerId(),
+                        () -> respond.accept(
+                                new GroupReply.Diff(null, fork.snapshot().id(), comparison.listResults())),
+                        () -> respond.accept(new GroupReply.Diff(DiskError.CORRUPT_DATA, null, List.of())));
+            });
+        });
+    }
+
+    private void compareBackup(StoredBackup backup) {
+        isComparingBackup = true;
+        LayerComparison comparison = new LayerComparison(context.getLayers(), backup.layout(), backup.forkLayerId());
+        Runnable logResult = () -> {
+            List<GroupReply.DiskDiff> disks = comparison.listResults();
+            context.propose(new GroupCommand.RecordComparison(
+                    backup.label().id(),
+                    disks.stream().mapToLong(GroupReply.DiskDiff::divergedBytes).sum(),
+                    disks.stream()
+                            .mapToLong(GroupReply.DiskDiff::differingBytes)
+                            .sum()));
+            context.getLog().runAfterCommit(() -> isComparingBackup = false);
+        };
+        // After corrupt data, the comparison is left to the next primary.
+        context.startScan(() -> runStep(comparison, backup.layerId(), logResult, () -> {}));
+    }
+
+    private boolean runStep(LayerComparison comparison, long layerId, Runnable onFinished, Runnable onCorruption) {
+        try {
+            if (comparison.compareNextRanges(layerId)) {
+                return true;
+            }
+        } catch (CorruptDataException exception) {
+            context.reportCorruption(exception);
+            onCorruption.run();
+            return false;
+        }
+        onFinished.run();
+        return false;
+    }
+
+    private long countChangedBytes(long baseLayerId, long layerId) {
+        Layers layers = context.getLayers();
+        Layers.ChangeEstimate estimate = layers.estimateChanges(baseLayerId, layerId);
+        if (estimate.extentCount() == 0 || estimate.extentCount() > MAX_COUNTED_EXTENTS) {
+            return estimate.blockCount() * BLOCK_BYTES;
+        }
+        try {
+            long blockCount = 0;
+            for (long address = 0; address < Blocks.END_ADDRESS; ) {
+                ExtentSlice slice =
+                        layers.listChanges(baseLayerId, layerId, address, Blocks.END_ADDRESS, MAX_COUNTED_EXTENTS);
+                blockCount +=
+                        slice.extents().stream().mapToLong(Extent::countBlocks).sum();
+                address = slice.endAddress();
+            }
+            return blockCount * BLOCK_BYTES;
+        } catch (CorruptDataException exception) {
+            context.reportCorruption(exception);
+            return estimate.blockCount() * BLOCK_BYTES;
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package dev.custody.group;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.custody.custody.Demotion;
+import dev.custody.custody.PeerRecord;
+import dev.custody.mirror.Delta;
+import dev.custody.mirror.Snapshot;
+import dev.custody.model.GroupSpec;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The command of a log entry. The primary has checked it against all earlier entries, so applying it cannot fail, and
+ * it carries every time and random value, so all replicas reach the same state.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+sealed interface GroupCommand {
+    /** The entry's blocks are whole, even if the client's write was not aligned. */
+    record WriteBlocks(int diskNumber, long sequence, long timeMillis) implements GroupCommand {}
+
+    record ReplaceWriter(int diskNumber, long sessionId) implements GroupCommand {}
+
+    record Create(GroupSpec spec, long epoch, UUID takeoverId, long timeMillis) implements GroupCommand {}
+
+    record ChangeSpec(GroupSpec spec, long timeMillis) implements GroupCommand {}
+
+    record TakeOver(RequestTable.Entry request, UUID takeoverId) implements GroupCommand {}
+
+    record Release(RequestTable.Entry request, UUID finalSnapshotId) implements GroupCommand {}
+
+    /** The point of no return of a resync. */
+    record BeginStandDown(RequestTable.Entry request, Demotion demotion) implements GroupCommand {}
+
+    /** Fences writes, labels everything after the fork as the backup, and makes the region standby at the fork. */
+    record Seal(RequestTable.Entry request, String region) implements GroupCommand {}
+
+    /** Records a refused or aborted attempt, so that a delayed copy of it cannot act later. */
+    record CloseAttempt(RequestTable.Entry request) implements GroupCommand {}
+
+    record ObservePeer(PeerRecord peer) implements GroupCommand {}
+
+    record TakeSnapshot(UUID snapshotId, long timeMillis) implements GroupCommand {}
+
+    /** Stages the entry's blocks and, with {@code completed}, commits the delta. */
+    record StageChunk(
+            Delta delta, long endAddress, @Nullable Snapshot completed) implements GroupCommand {}
+
+    record RecordComparison(String backupId, long divergedBytes, long differingBytes) implements GroupCommand {}
+}

@@ -1,0 +1,208 @@
+package dev.custody.group;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import dev.custody.custody.CustodyRecord;
+import dev.custody.custody.PeerRecord;
+import dev.custody.custody.RegionCustody;
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.MirrorMessage;
+import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
+import dev.custody.mirror.MirrorMessage.CustodyAnswer;
+import dev.custody.mirror.MirrorMessage.CustodyQuery;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.mirror.PeerChannel;
+import dev.custody.mirror.PeerReport;
+import dev.custody.mirror.Snapshot;
+import dev.custody.mirror.SnapshotChain;
+import dev.custody.model.Protection;
+import dev.custody.transport.Network;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A primary's dealings with the peer region: exchanges custody records, routes deltas, and judges protection. */
+final class GroupMirror {
+    /** The part of the local report whose change the peer is told of at once. */
+    private record Announcement(CustodyRecord custody, boolean isProtected, boolean hasSpace) {}
+
+    private final PrimaryContext context;
+    private final Network link;
+    private final PeerChannel channel;
+    private final DeltaSender sender;
+    private final DeltaReceiver receiver;
+    private @Nullable PeerReport peerReport;
+    private @Nullable Announcement announcement;
+
+    /** No write was acknowledged after this time. An earlier primary's are bounded by this one's start. */
+    private long newestWriteMillis;
+
+    GroupMirror(PrimaryContext context) {
+        this.context = context;
+        this.link = context.getShard().context().linkNetwork();
+        this.channel = new PeerChannel(
+                context.getGroupId(), context.getGroupName(), context.getLoop(), link, this::buildReport);
+        this.sender = new DeltaSender(context, channel);
+        this.receiver = new DeltaReceiver(context, channel);
+        this.newestWriteMillis = context.getLoop().getWallClockMillis();
+    }
+
+    void handleMessage(String peerNode, MirrorMessage message) {
+        switch (message) {
+            case CustodyQuery query -> {
+                observeReport(peerNode, query.report());
+                Runnable answer = () -> channel.sendAnswer(peerNode, query.queryId());
+                if (query.confirmTerm()) {
+                    context.getLog().runAfterCommit(() -> context.getLog().confirmTerm(answer));
+                } else {
+                    context.publish(answer);
+                }
+            }
+            case CustodyAnswer answer -> {
+                observeReport(peerNode, answer.report());
+                channel.handleAnswer(answer);
+            }
+            case DeltaChunk chunk -> receiver.receiveChunk(peerNode, chunk);
+            case ChunkAcknowledgement acknowledgement -> sender.handleAcknowledgement(acknowledgement);
+        }
+    }
+
+    void handleWriteCommit() {
+        newestWriteMillis = Math.max(newestWriteMillis, context.getLoop().getWallClockMillis());
+    }
+
+    void dropOutdatedTransfer() {
+        sender.dropOutdatedTransfer();
+    }
+
+    void advance(long nowMillis) {
+        Announcement current = new Announcement(
+                context.getCommitted().getCustody().current(),
+                computeProtection() == Protection.PROTECTED,
+                receiver.hasSpace());
+        if (!current.equals(announcement)) {
+            announcement = current;
+            channel.exchangeReports();
+        }
+        channel.advanceTime(nowMillis);
+        sender.advance(nowMillis, peerReport);
+    }
+
+    void stop() {
+        sender.closeTransfer();
+    }
+
+    void readFreshReport(Duration timeout, Consumer<@Nullable PeerReport> callback) {
+        channel.readFreshReport(timeout, callback);
+    }
+
+    boolean isPeerReachable() {
+        return channel.findReachablePeer() != null;
+    }
+
+    /** Returns whether any node of the peer region is reachable, whatever the state of this group there. */
+    boolean isLinkUp() {
+        return link.listNodes().stream().anyMatch(link::isReachable);
+    }
+
+    boolean isSendingFinalSnapshot() {
+        GroupState state = context.getCommitted();
+        return state.getCustody().current().isReleased()
+                && state.getChain().hasUnacknowledgedSnapshot()
+                && sender.canMirror(peerReport);
+    }
+
+    long getRemainingBytes() {
+        return sender.getRemainingBytes();
+    }
+
+    /** From the oldest acknowledged write that the standby lacks to the newest one; 0 only if it lacks none. */
+    long computeLagMillis() {
+        return measureFromOldestUnmirroredWrite(newestWriteMillis);
+    }
+
+    /** From the oldest acknowledged write that the standby lacks to now; 0 only if it lacks none. */
+    long computeAgeMillis() {
+        return measureFromOldestUnmirroredWrite(
+                Math.max(newestWriteMillis, context.getLoop().getWallClockMillis()));
+    }
+
+    Protection computeProtection() {
+        RegionCustody custody = context.getCommitted().getCustody();
+        SnapshotChain chain = context.getCommitted().getChain();
+        PeerRecord peer = custody.peer();
+        Snapshot acknowledged = chain.getOldest().snapshot();
+        Layout layout = chain.getLayout();
+        if (custody.demotion() != null) {
+            return Protection.RESYNCING;
+        }
+        if (custody.isSplit()) {
+            return Protection.SPLIT;
+        }
+        if (peer == null || !isPeerReachable()) {
+            return peer == null && isLinkUp() ? Protection.SEEDING : Protection.PEER_UNREACHABLE;
+        }
+        if (custody.current().isStandby() || layout == null) {
+            return Protection.UNKNOWN;
+        }
+        if (peer.atFork()) {
+            return Protection.RESYNCING;
+        }
+        if (acknowledged.isInitial()) {
+            return Protection.SEEDING;
+        }
+        boolean isProtected = peer.custody().isStandby()
+                && peer.snapshotIds().contains(acknowledged.id())
+                && acknowledged.epoch() == custody.current().epoch()
+                && computeAgeMillis() <= layout.spec().rpoMillis();
+        return isProtected ? Protection.PROTECTED : Protection.CATCHING_UP;
+    }
+
+    GroupReply.@Nullable PeerStatus describePeer() {
+        PeerRecord peer = context.getCommitted().getCustody().peer();
+        if (peer == null) {
+            return null;
+        }
+        CustodyRecord custody = peer.custody();
+        Protection protection = peerReport != null && isPeerReachable() ? peerReport.protection() : Protection.UNKNOWN;
+        return new GroupReply.PeerStatus(
+                isPeerReachable(), custody.state(), custody.epoch(), custody.takeoverId(), protection);
+    }
+
+    private long measureFromOldestUnmirroredWrite(long endMillis) {
+        long oldestMillis = context.getCommitted().getChain().findOldestUnmirroredWriteMillis();
+        // The extra millisecond covers the truncation of both times.
+        return oldestMillis == SnapshotChain.NEVER ? 0 : Math.max(0, endMillis - oldestMillis) + 1;
+    }
+
+    private void observeReport(String peerNode, PeerReport report) {
+        PeerRecord record = report.record();
+        PeerRecord logged = context.getProposed().getCustody().peer();
+        if ((logged != null && record.logIndex() < logged.logIndex())
+                || (peerReport != null
+                        && record.logIndex() < peerReport.record().logIndex())) {
+            return;
+        }
+        peerReport = report;
+        channel.recordContact(peerNode);
+        if (record.supersedes(logged)) {
+            context.propose(new GroupCommand.ObservePeer(record));
+        }
+    }
+
+    private PeerReport buildReport() {
+        GroupState state = context.getCommitted();
+        SnapshotChain chain = state.getChain();
+        SnapshotChain.Staging staging = chain.getStaging();
+        long unmirroredBlockCount = context.getLayers()
+                .estimateChanges(chain.getOldest().layerId(), chain.getHeadLayerId())
+                .dataBlockCount();
+        return new PeerReport(
+                state.toPeerRecord(),
+                computeProtection(),
+                staging == null ? null : staging.delta().targetId(),
+                staging == null ? 0 : staging.endAddress(),
+                receiver.hasSpace(),
+                unmirroredBlockCount * BLOCK_BYTES);
+    }
+}

@@ -1,0 +1,74 @@
+package dev.custody.group;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.mirror.SnapshotChain.LayerEditor;
+import dev.custody.model.Placement;
+import dev.custody.replication.ReplicatedLog;
+import dev.custody.replication.StateMachine;
+import dev.custody.storage.Layers;
+import dev.custody.storage.LogEntry;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a group: applies committed entries to its state and layers, and hosts the primary when it is one. */
+final class GroupReplica implements StateMachine {
+    private final UUID groupId;
+    private final Layers layers;
+    private final GroupState state;
+    private final ShardServices shard;
+    private @Nullable GroupPrimary primary;
+
+    GroupReplica(UUID groupId, Layers layers, byte[] encodedState, ShardServices shard) {
+        this.groupId = groupId;
+        this.layers = layers;
+        this.state = GroupState.decode(encodedState);
+        this.shard = shard;
+    }
+
+    @Override
+    public void apply(LogEntry entry) {
+        GroupCommand command = GroupState.CODEC.decode(entry.command(), GroupCommand.class);
+        state.apply(entry.index(), command, new EntryEditor(layers, entry));
+        if (!(command instanceof GroupCommand.WriteBlocks)) {
+            layers.retainLayers(state.listRetainedLayerIds());
+        }
+        if (primary != null) {
+            primary.handleCommit(command);
+        }
+    }
+
+    @Override
+    public byte[] encodeState() {
+        return state.encode();
+    }
+
+    @Override
+    public void startPrimary(ReplicatedLog log) {
+        Placement placement =
+                requireNonNull(shard.context().catalog().findPlacement(groupId), "primary without a placement");
+        primary = new GroupPrimary(new PrimaryContext(placement, log, state, layers, shard));
+        shard.primaries().put(groupId, primary);
+    }
+
+    @Override
+    public void stopPrimary() {
+        if (primary != null) {
+            shard.primaries().remove(groupId);
+            primary.stop();
+            primary = null;
+        }
+    }
+
+    private record EntryEditor(Layers layers, LogEntry entry) implements LayerEditor {
+        @Override
+        public void createLayer(long layerId, long parentLayerId) {
+            layers.createLayer(layerId, parentLayerId);
+        }
+
+        @Override
+        public void writeBlocks(long layerId) {
+            layers.writeBlocks(layerId, entry);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package dev.custody.group;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.custody.CustodyRules;
+import dev.custody.mirror.SnapshotChain.LayerEditor;
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Placement;
+import dev.custody.model.RegionPair;
+import dev.custody.replication.ReplicatedLog;
+import dev.custody.runtime.EventLoop;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the parts of a primary share during one term. Decisions use the <em>proposed</em> state, which includes entries
+ * still being replicated. Anything that leaves the group uses the <em>committed</em> state, or waits for the commit.
+ */
+final class PrimaryContext {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryContext.class);
+
+    private final Placement placement;
+    private final ReplicatedLog log;
+    private final GroupState committed;
+    private final GroupState proposed;
+    private final Layers layers;
+    private final ShardServices shard;
+    private boolean stopped;
+    private boolean corruptionReported;
+
+    PrimaryContext(Placement placement, ReplicatedLog log, GroupState committed, Layers layers, ShardServices shard) {
+        this.placement = placement;
+        this.log = log;
+        this.committed = committed;
+        this.proposed = GroupState.decode(committed.encode());
+        this.layers = layers;
+        this.shard = shard;
+    }
+
+    UUID getGroupId() {
+        return placement.groupId();
+    }
+
+    String getGroupName() {
+        return placement.groupName();
+    }
+
+    String getHomeNode() {
+        return placement.homeNode();
+    }
+
+    ReplicatedLog getLog() {
+        return log;
+    }
+
+    GroupState getCommitted() {
+        return committed;
+    }
+
+    GroupState getProposed() {
+        return proposed;
+    }
+
+    Layers getLayers() {
+        return layers;
+    }
+
+    ShardServices getShard() {
+        return shard;
+    }
+
+    EventLoop getLoop() {
+        return shard.context().loop();
+    }
+
+    RegionPair getRegions() {
+        return requireNonNull(shard.context().regionPair().get(), "a group exists in a region that is not paired");
+    }
+
+    CustodyRules getRules() {
+        return new CustodyRules(getGroupName(), getRegions());
+    }
+
+    UUID generateId() {
+        return new UUID(getLoop().getRandom().nextLong(), getLoop().getRandom().nextLong());
+    }
+
+    void propose(GroupCommand command) {
+        propose(command, null);
+    }
+
+    void propose(GroupCommand command, @Nullable BlockBatch blocks) {
+        log.append(GroupState.CODEC.encode(command), blocks);
+        proposed.apply(log.getLastIndex(), command, DiscardingEditor.INSTANCE);
+    }
+
+    /** Runs {@code output} once the proposed state that it is based on is committed and known to be current. */
+    void publish(Runnable output) {
+        log.runAfterCommit(() -> log.runUnderLease(output));
+    }
+
+    /** Runs {@code write} when the store can take it, unless this primary has stopped by then. */
+    void runWhenAdmitted(Runnable write) {
+        shard.admission().runWhenAdmitted(() -> {
+            if (!stopped) {
+                write.run();
+            }
+        });
+    }
+
+    /** Calls {@code step} in the background until it returns false or this primary stops. */
+    void startScan(BooleanSupplier step) {
+        shard.scans().startScan(() -> !stopped && step.getAsBoolean());
+    }
+
+    void reportCorruption(CorruptDataException exception) {
+        if (!corruptionReported) {
+            corruptionReported = true;
+            LOGGER.error("group {}: {}", getGroupName(), exception.getMessage());
+        }
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** The layers change only when an entry commits. */
+    private enum DiscardingEditor implements LayerEditor {
+        INSTANCE;
+
+        @Override
+        public void createLayer(long layerId, long parentLayerId) {}
+
+        @Override
+        public void writeBlocks(long layerId) {}
+    }
+}

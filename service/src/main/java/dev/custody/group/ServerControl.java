@@ -1,0 +1,117 @@
+package dev.custody.group;
+
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.ServerSupervisor.Goal;
+import dev.custody.mirror.Layout;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.ServerSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Derives from a group's custody what its managed servers should do, and tells the supervisor. */
+final class ServerControl {
+    /** How long a new primary waits to hear of newer custody before it starts servers without an answer. */
+    private static final long PEER_WAIT_MILLIS = 5_000;
+
+    private record Order(Goal goal, long epoch, List<ServerSpec> servers) {}
+
+    private final PrimaryContext context;
+    private final ServerSupervisor supervisor;
+    private final long initialEpoch;
+    private final long peerWaitEndMillis;
+    private final List<Consumer<List<String>>> stopCallbacks = new ArrayList<>();
+    private @Nullable Order order;
+    private long sequence;
+
+    /** The spec from which {@link #managedServers} was filtered; every tick needs the list. */
+    private @Nullable GroupSpec listedSpec;
+
+    private List<ServerSpec> managedServers = List.of();
+
+    ServerControl(PrimaryContext context) {
+        this.context = context;
+        this.supervisor = context.getShard().context().servers();
+        this.initialEpoch = context.getCommitted().getCustody().current().epoch();
+        this.peerWaitEndMillis = context.getLoop().getMonotonicMillis() + PEER_WAIT_MILLIS;
+    }
+
+    /** Stops the servers, then calls back with those not known to have stopped. Without any, it calls back at once. */
+    void stopServers(Consumer<List<String>> callback) {
+        List<ServerSpec> servers = listManagedServers();
+        if (servers.isEmpty()) {
+            callback.accept(List.of());
+            return;
+        }
+        stopCallbacks.add(callback);
+        if (stopCallbacks.size() == 1) {
+            issueOrder(new Order(Goal.STOPPED, 0, servers));
+        }
+    }
+
+    void advance(long nowMillis, boolean peerReachable) {
+        List<ServerSpec> servers = listManagedServers();
+        if (!stopCallbacks.isEmpty() || (servers.isEmpty() && order == null)) {
+            return;
+        }
+        RegionCustody committed = context.getCommitted().getCustody();
+        RegionCustody proposed = context.getProposed().getCustody();
+        if (!allowsServers(committed)) {
+            // An earlier order to stop stays: it may list servers that the fork's spec lacks.
+            if (order == null || order.goal() != Goal.STOPPED) {
+                issueOrder(new Order(Goal.STOPPED, 0, servers));
+            }
+        } else if (allowsServers(proposed)) {
+            long epoch = committed.current().epoch();
+            boolean awaitsPeer = epoch == initialEpoch && !peerReachable && nowMillis < peerWaitEndMillis;
+            Goal goal = awaitsPeer || proposed.getPeerEpoch() > epoch ? Goal.UNCHANGED : Goal.RUNNING;
+            Order expectedOrder = new Order(goal, committed.activeSinceEpoch(), servers);
+            if (!expectedOrder.equals(order)) {
+                issueOrder(expectedOrder);
+            }
+        }
+    }
+
+    void stop() {
+        stopCallbacks.clear();
+        if (order != null) {
+            supervisor.withdrawPlan(context.getGroupId());
+        }
+    }
+
+    private static boolean allowsServers(RegionCustody custody) {
+        return custody.current().isActive() && custody.demotion() == null;
+    }
+
+    private void issueOrder(Order newOrder) {
+        order = newOrder;
+        ServerSupervisor.Plan plan = new ServerSupervisor.Plan(
+                context.getGroupId(),
+                context.getGroupName(),
+                context.getLog().getTerm(),
+                ++sequence,
+                newOrder.epoch(),
+                newOrder.goal(),
+                newOrder.servers(),
+                context.getHomeNode());
+        supervisor.applyPlan(plan, unstoppedServers -> {
+            if (plan.sequence() == sequence) {
+                List<Consumer<List<String>>> callbacks = List.copyOf(stopCallbacks);
+                stopCallbacks.clear();
+                callbacks.forEach(callback -> callback.accept(unstoppedServers));
+            }
+        });
+    }
+
+    private List<ServerSpec> listManagedServers() {
+        Layout layout = context.getCommitted().getChain().getLayout();
+        if (layout != null && !layout.spec().equals(listedSpec)) {
+            listedSpec = layout.spec();
+            managedServers = listedSpec.servers().stream()
+                    .filter(server -> server.driver() != null)
+                    .toList();
+        }
+        return managedServers;
+    }
+}

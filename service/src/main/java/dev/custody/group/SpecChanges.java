@@ -1,0 +1,72 @@
+package dev.custody.group;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.custody.Refusal;
+import dev.custody.custody.RegionCustody;
+import dev.custody.mirror.Layout;
+import dev.custody.model.CommandResult;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.RefusalReason;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Creates a group, or changes the spec of an active one. No change may remove or shrink a disk. */
+final class SpecChanges {
+    private final PrimaryContext context;
+
+    SpecChanges(PrimaryContext context) {
+        this.context = context;
+    }
+
+    void applySpec(GroupRequest.ApplySpec request, Consumer<GroupReply> respond) {
+        GroupReply reply = new GroupReply.Command(decideSpec(request.spec(), request.dryRun()));
+        context.publish(() -> respond.accept(reply));
+    }
+
+    private CommandResult decideSpec(GroupSpec spec, boolean dryRun) {
+        RegionCustody custody = context.getProposed().getCustody();
+        long epoch = custody.current().epoch();
+        long timeMillis = context.getLoop().getWallClockMillis();
+        if (epoch == 0 && custody.getPeerEpoch() == 0) {
+            long firstEpoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
+            if (!dryRun) {
+                context.propose(new GroupCommand.Create(spec, firstEpoch, context.generateId(), timeMillis));
+            }
+            return CommandResults.createDone("created", firstEpoch);
+        }
+        Refusal refusal = context.getRules().checkActive(custody);
+        if (refusal != null) {
+            return CommandResults.createRefused(refusal, epoch, null);
+        }
+        Layout layout = requireNonNull(context.getProposed().getChain().getLayout(), "an active group has a spec");
+        if (layout.spec().equals(spec)) {
+            return CommandResults.createDone("unchanged", epoch);
+        }
+        refusal = checkDisksKept(layout.spec(), spec);
+        if (refusal != null) {
+            return CommandResults.createRefused(refusal, epoch, null);
+        }
+        if (!dryRun) {
+            context.propose(new GroupCommand.ChangeSpec(spec, timeMillis));
+        }
+        return CommandResults.createDone("changed", epoch);
+    }
+
+    private static @Nullable Refusal checkDisksKept(GroupSpec currentSpec, GroupSpec newSpec) {
+        Map<String, Long> newSizes =
+                newSpec.listDisks().stream().collect(Collectors.toMap(DiskSpec::name, DiskSpec::sizeBytes));
+        for (DiskSpec disk : currentSpec.listDisks()) {
+            if (newSizes.getOrDefault(disk.name(), 0L) < disk.sizeBytes()) {
+                return new Refusal(
+                        RefusalReason.INVALID_SPEC_CHANGE,
+                        "disk %s of group %s cannot be removed or shrunk. Next: list it with a size of at least %d bytes"
+                                .formatted(disk.name(), currentSpec.name(), disk.sizeBytes()));
+            }
+        }
+        return null;
+    }
+}

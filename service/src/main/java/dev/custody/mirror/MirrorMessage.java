@@ -1,0 +1,48 @@
+package dev.custody.mirror;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.transport.Message;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Messages between a group's primaries in the two regions. */
+public sealed interface MirrorMessage extends Message {
+    UUID groupId();
+
+    /**
+     * Gives the sender's report and asks for the receiver's. It may be sent to any node, which forwards it.
+     *
+     * @param confirmTerm whether the receiver must confirm its term with its replicas before it answers
+     */
+    record CustodyQuery(UUID groupId, String groupName, long queryId, boolean confirmTerm, PeerReport report)
+            implements MirrorMessage {}
+
+    /** {@code queryId} is 0 when the report answers a chunk, as the acknowledgement of a complete delta does. */
+    record CustodyAnswer(UUID groupId, long queryId, PeerReport report) implements MirrorMessage {}
+
+    /**
+     * The changed blocks in {@code [startAddress, endAddress)}. An empty range is a probe, which travels behind the
+     * chunks sent before it and so reveals whether any was lost.
+     *
+     * @param round rises each time the sender rewinds
+     * @param completed the target snapshot, in the last chunk only
+     */
+    record DeltaChunk(
+            UUID groupId,
+            Delta delta,
+            long round,
+            long startAddress,
+            long endAddress,
+            BlockBatch blocks,
+            @Nullable Snapshot completed)
+            implements MirrorMessage {
+        @Override
+        public boolean isBulk() {
+            return true;
+        }
+    }
+
+    /** The blocks below {@code stagedAddress} are committed. {@code gap} means that the chunk started above it. */
+    record ChunkAcknowledgement(UUID groupId, UUID targetId, long round, long stagedAddress, boolean gap)
+            implements MirrorMessage {}
+}

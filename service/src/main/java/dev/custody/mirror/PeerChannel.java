@@ -1,0 +1,190 @@
+package dev.custody.mirror;
+
+import dev.custody.mirror.MirrorMessage.CustodyAnswer;
+import dev.custody.mirror.MirrorMessage.CustodyQuery;
+import dev.custody.runtime.EventLoop;
+import dev.custody.transport.Network;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One primary's contact with the group's primary in the peer region: finds it, exchanges reports with it, and knows
+ * whether it answers. An idle group costs one exchange per {@link #REFRESH_MILLIS}; node heartbeats detect a cut.
+ */
+public final class PeerChannel {
+    private static final long REFRESH_MILLIS = 30_000;
+    private static final long RESEND_MILLIS = 500;
+    private static final long MAX_RESEND_MILLIS = 2_000;
+    private static final long ANSWER_TIMEOUT_MILLIS = 5_000;
+
+    private record FreshQuery(long deadlineMillis, Consumer<@Nullable PeerReport> callback) {}
+
+    private final UUID groupId;
+    private final String groupName;
+    private final EventLoop loop;
+    private final Network link;
+    private final Supplier<PeerReport> localReport;
+    private final Map<Long, FreshQuery> freshQueries = new LinkedHashMap<>();
+
+    private @Nullable String peerNode;
+    private long connectionGeneration;
+    private boolean inContact;
+
+    /** The routine query that awaits its answer, or 0. */
+    private long pendingQueryId;
+
+    private long pendingSinceMillis;
+    private long nextSendMillis;
+    private int sendCount;
+
+    public PeerChannel(UUID groupId, String groupName, EventLoop loop, Network link, Supplier<PeerReport> localReport) {
+        this.groupId = groupId;
+        this.groupName = groupName;
+        this.loop = loop;
+        this.link = link;
+        this.localReport = localReport;
+    }
+
+    /** Returns the peer's primary, or null while it is unknown or does not answer. */
+    public @Nullable String findReachablePeer() {
+        return inContact && peerNode != null && link.isReachable(peerNode) ? peerNode : null;
+    }
+
+    /** Sends the local report now, and again until the peer answers. */
+    public void exchangeReports() {
+        if (pendingQueryId == 0) {
+            pendingSinceMillis = loop.getMonotonicMillis();
+        }
+        pendingQueryId = generateQueryId();
+        sendCount = 0;
+        sendPendingQueries();
+    }
+
+    /** Like {@link #exchangeReports}, unless an exchange is already under way. */
+    public void verifyContact() {
+        if (pendingQueryId == 0) {
+            exchangeReports();
+        }
+    }
+
+    /** Calls back with a report that the peer made after this call and under a confirmed term, or null on timeout. */
+    public void readFreshReport(Duration timeout, Consumer<@Nullable PeerReport> callback) {
+        freshQueries.put(generateQueryId(), new FreshQuery(loop.getMonotonicMillis() + timeout.toMillis(), callback));
+        sendCount = 0;
+        sendPendingQueries();
+    }
+
+    /** Records that the peer's primary, on {@code senderName}, has sent a report. */
+    public void recordContact(String senderName) {
+        if (!inContact) {
+            pendingSinceMillis = loop.getMonotonicMillis();
+        }
+        peerNode = senderName;
+        connectionGeneration = link.getConnectionGeneration(senderName);
+        inContact = true;
+    }
+
+    public void handleAnswer(CustodyAnswer answer) {
+        pendingSinceMillis = loop.getMonotonicMillis();
+        if (answer.queryId() == pendingQueryId) {
+            pendingQueryId = 0;
+        }
+        FreshQuery query = freshQueries.remove(answer.queryId());
+        if (!hasPendingQueries()) {
+            nextSendMillis = loop.getMonotonicMillis()
+                    + REFRESH_MILLIS
+                    + loop.getRandom().nextLong(REFRESH_MILLIS / 4);
+        }
+        if (query != null) {
+            query.callback().accept(answer.report());
+        }
+    }
+
+    public void sendAnswer(String nodeName, long queryId) {
+        link.send(nodeName, new CustodyAnswer(groupId, queryId, localReport.get()));
+    }
+
+    public void advanceTime(long nowMillis) {
+        expireFreshQueries(nowMillis);
+        if (inContact && peerNode != null) {
+            boolean timedOut = pendingQueryId != 0 && nowMillis - pendingSinceMillis > ANSWER_TIMEOUT_MILLIS;
+            inContact = !timedOut && link.isReachable(peerNode);
+            long generation = link.getConnectionGeneration(peerNode);
+            if (!inContact || generation != connectionGeneration) {
+                connectionGeneration = generation;
+                exchangeReports();
+            }
+        }
+        if (nowMillis >= nextSendMillis) {
+            if (hasPendingQueries()) {
+                sendPendingQueries();
+            } else {
+                exchangeReports();
+            }
+        }
+    }
+
+    private void expireFreshQueries(long nowMillis) {
+        if (freshQueries.isEmpty()) {
+            return;
+        }
+        for (long queryId : List.copyOf(freshQueries.keySet())) {
+            FreshQuery query = freshQueries.get(queryId);
+            if (query != null && nowMillis >= query.deadlineMillis()) {
+                freshQueries.remove(queryId);
+                verifyContact();
+                query.callback().accept(null);
+            }
+        }
+    }
+
+    private boolean hasPendingQueries() {
+        return pendingQueryId != 0 || !freshQueries.isEmpty();
+    }
+
+    private void sendPendingQueries() {
+        String destination = chooseDestination();
+        if (destination == null) {
+            // Stay due, so that the first tick after the link heals sends.
+            nextSendMillis = 0;
+            return;
+        }
+        sendCount++;
+        nextSendMillis = loop.getMonotonicMillis()
+                + (freshQueries.isEmpty() ? Math.min(MAX_RESEND_MILLIS, sendCount * RESEND_MILLIS) : RESEND_MILLIS);
+        PeerReport report = localReport.get();
+        if (pendingQueryId != 0) {
+            link.send(destination, new CustodyQuery(groupId, groupName, pendingQueryId, false, report));
+        }
+        for (long queryId : freshQueries.keySet()) {
+            link.send(destination, new CustodyQuery(groupId, groupName, queryId, true, report));
+        }
+    }
+
+    /** Tries the last known primary first, then random nodes, which forward to the current one. */
+    private @Nullable String chooseDestination() {
+        if (sendCount == 0 && peerNode != null && link.isReachable(peerNode)) {
+            return peerNode;
+        }
+        List<String> nodeNames = link.listNodes();
+        int firstIndex = nodeNames.isEmpty() ? 0 : loop.getRandom().nextInt(nodeNames.size());
+        for (int offset = 0; offset < nodeNames.size(); offset++) {
+            String nodeName = nodeNames.get((firstIndex + offset) % nodeNames.size());
+            if (link.isReachable(nodeName)) {
+                return nodeName;
+            }
+        }
+        return null;
+    }
+
+    /** Random, so that an answer to an earlier primary or boot never matches. */
+    private long generateQueryId() {
+        return loop.getRandom().nextLong() | 1;
+    }
+}

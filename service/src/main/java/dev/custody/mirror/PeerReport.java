@@ -1,0 +1,21 @@
+package dev.custody.mirror;
+
+import dev.custody.custody.PeerRecord;
+import dev.custody.model.Protection;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A primary's committed view of a group, as sent to the peer region. Only {@code record} is logged there.
+ *
+ * @param stagedTargetId the snapshot whose delta is staged below {@code stagedAddress}
+ * @param hasSpace whether a standby has room for more of a delta
+ * @param unmirroredBytes an upper bound on the data that the sender would have to mirror
+ */
+public record PeerReport(
+        PeerRecord record,
+        Protection protection,
+        @Nullable UUID stagedTargetId,
+        long stagedAddress,
+        boolean hasSpace,
+        long unmirroredBytes) {}

@@ -1,0 +1,24 @@
+package dev.custody.mirror;
+
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A crash-consistent point of all of a group's disks, as both regions know it.
+ *
+ * @param epoch the custody under which it was taken
+ * @param layout null only for {@link #INITIAL}
+ */
+public record Snapshot(
+        UUID id,
+        @Nullable UUID parentId,
+        long epoch,
+        long timeMillis,
+        @Nullable Layout layout) {
+    /** The empty state from which every group starts in both regions. Seeding is an ordinary delta from it. */
+    public static final Snapshot INITIAL = new Snapshot(new UUID(0, 0), null, 0, 0, null);
+
+    public boolean isInitial() {
+        return id.equals(INITIAL.id);
+    }
+}

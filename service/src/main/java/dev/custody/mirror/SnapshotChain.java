@@ -1,0 +1,165 @@
+package dev.custody.mirror;
+
+import dev.custody.model.GroupSpec;
+import dev.custody.storage.Layers;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's live history in one region: its retained snapshots, the writable head above them and, on a standby, the
+ * delta being staged. Each layer's ID is the index of the log entry that created it.
+ */
+public final class SnapshotChain {
+    /** Stands for "no write". */
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /** {@code oldestWriteMillis} is the time of the first write that the snapshot holds and its parent lacks. */
+    public record Retained(Snapshot snapshot, long layerId, long oldestWriteMillis) {}
+
+    /** The blocks of {@code delta} below {@code endAddress} are in the layer. */
+    public record Staging(Delta delta, long layerId, long endAddress) {}
+
+    /** Receives the layer changes of the entry being applied. */
+    public interface LayerEditor {
+        void createLayer(long layerId, long parentLayerId);
+
+        void writeBlocks(long layerId);
+    }
+
+    /** Never empty. The first is the last one that the peer acknowledged, or that a takeover recovered from. */
+    private List<Retained> snapshots = List.of(new Retained(Snapshot.INITIAL, Layers.INITIAL_LAYER_ID, NEVER));
+
+    /** The newest snapshot's own layer unless the region is active. */
+    private long headLayerId = Layers.INITIAL_LAYER_ID;
+
+    private long oldestHeadWriteMillis = NEVER;
+    private @Nullable Layout layout;
+    private @Nullable Staging staging;
+
+    public Retained getOldest() {
+        return snapshots.getFirst();
+    }
+
+    public Retained getNewest() {
+        return snapshots.getLast();
+    }
+
+    public @Nullable Retained findSnapshot(@Nullable UUID snapshotId) {
+        return snapshots.stream()
+                .filter(retained -> retained.snapshot().id().equals(snapshotId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public List<UUID> listSnapshotIds() {
+        return snapshots.stream().map(retained -> retained.snapshot().id()).toList();
+    }
+
+    public boolean hasUnacknowledgedSnapshot() {
+        return snapshots.size() > 1;
+    }
+
+    public long getHeadLayerId() {
+        return headLayerId;
+    }
+
+    public @Nullable Layout getLayout() {
+        return layout;
+    }
+
+    public @Nullable Staging getStaging() {
+        return staging;
+    }
+
+    public long getOldestHeadWriteMillis() {
+        return oldestHeadWriteMillis;
+    }
+
+    /** Returns the time of the oldest write that the peer has not acknowledged, or {@link #NEVER}. */
+    public long findOldestUnmirroredWriteMillis() {
+        long oldestMillis = oldestHeadWriteMillis;
+        for (int index = 1; index < snapshots.size(); index++) {
+            oldestMillis = Math.min(oldestMillis, snapshots.get(index).oldestWriteMillis());
+        }
+        return oldestMillis;
+    }
+
+    public void collectLayerIds(Set<Long> layerIds) {
+        snapshots.forEach(retained -> layerIds.add(retained.layerId()));
+        layerIds.add(headLayerId);
+        if (staging != null) {
+            layerIds.add(staging.layerId());
+        }
+    }
+
+    /** Starts a writable head on the newest snapshot, discarding any incomplete delta. */
+    public void openHead(long logIndex, LayerEditor editor) {
+        staging = null;
+        headLayerId = logIndex;
+        editor.createLayer(headLayerId, getNewest().layerId());
+    }
+
+    public void writeHead(long timeMillis, LayerEditor editor) {
+        oldestHeadWriteMillis = Math.min(oldestHeadWriteMillis, timeMillis);
+        editor.writeBlocks(headLayerId);
+    }
+
+    /** Changes the spec, which is mirrored like a write. */
+    public void changeSpec(GroupSpec spec, long timeMillis) {
+        layout = layout == null ? Layout.create(spec) : layout.withSpec(spec);
+        oldestHeadWriteMillis = Math.min(oldestHeadWriteMillis, timeMillis);
+    }
+
+    /** Makes the head the newest snapshot. Nothing is writable until {@link #openHead}. */
+    public void freezeHead(UUID snapshotId, long epoch, long timeMillis) {
+        Snapshot snapshot = new Snapshot(snapshotId, getNewest().snapshot().id(), epoch, timeMillis, layout);
+        Retained retained = new Retained(snapshot, headLayerId, oldestHeadWriteMillis);
+        snapshots = Stream.concat(snapshots.stream(), Stream.of(retained)).toList();
+        oldestHeadWriteMillis = NEVER;
+    }
+
+    /** Drops the snapshots before one that the peer holds as a standby; none of them can be the fork again. */
+    public void acknowledge(UUID snapshotId) {
+        int index = listSnapshotIds().indexOf(snapshotId);
+        if (index > 0) {
+            snapshots = List.copyOf(snapshots.subList(index, snapshots.size()));
+        }
+    }
+
+    /** Points the disks and the spec at {@code retained}, and forgets the rest of the history. */
+    public void resetTo(Retained retained) {
+        snapshots = List.of(retained);
+        headLayerId = retained.layerId();
+        oldestHeadWriteMillis = NEVER;
+        layout = retained.snapshot().layout();
+        staging = null;
+    }
+
+    /** Returns whether {@code delta} continues the newest snapshot and is not superseded by the one being staged. */
+    public boolean canStage(Delta delta) {
+        return delta.baseId().equals(getNewest().snapshot().id())
+                && (staging == null || !delta.isOlderThan(staging.delta()));
+    }
+
+    /** Returns the address at which the next chunk of {@code delta} must start. */
+    public long getStagedAddress(Delta delta) {
+        return staging != null && staging.delta().targetId().equals(delta.targetId()) ? staging.endAddress() : 0;
+    }
+
+    /** Stages a delta's next chunk. The last one carries {@code completed}, which becomes the only snapshot. */
+    public void stageChunk(
+            long logIndex, Delta delta, long endAddress, @Nullable Snapshot completed, LayerEditor editor) {
+        long layerId = staging != null && getStagedAddress(delta) > 0 ? staging.layerId() : logIndex;
+        if (layerId == logIndex) {
+            editor.createLayer(layerId, getNewest().layerId());
+        }
+        editor.writeBlocks(layerId);
+        staging = new Staging(delta, layerId, endAddress);
+        if (completed != null) {
+            resetTo(new Retained(completed, layerId, NEVER));
+        }
+    }
+}
