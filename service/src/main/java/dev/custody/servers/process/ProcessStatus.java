@@ -15,28 +15,33 @@ import org.jspecify.annotations.Nullable;
  * start time moves with the wall clock.
  *
  * @param startTicks clock ticks from the machine's boot to the process's start
+ * @param zombie all its threads have exited, and so its ports and file locks are free
  */
-record ProcessStatus(long pid, long sessionId, long startTicks, boolean zombie) {
+public record ProcessStatus(long pid, long sessionId, long startTicks, boolean zombie, boolean paused) {
     private static final Path PROC_DIRECTORY = Path.of("/proc");
 
-    // Indexes among the fields after the command name, which are fields 3, 6 and 22 in proc_pid_stat(5).
+    // Indexes among the fields after the command name, which are fields 3, 6, 20 and 22 in proc_pid_stat(5).
     private static final int STATE_INDEX = 0;
     private static final int SESSION_INDEX = 3;
+    private static final int THREAD_COUNT_INDEX = 17;
     private static final int START_TIME_INDEX = 19;
 
     /** Returns null if there is no such process. */
-    static @Nullable ProcessStatus findProcess(long pid) throws IOException {
+    public static @Nullable ProcessStatus findProcess(long pid) throws IOException {
         String text = readProcessFile(pid, "stat");
         if (text.isEmpty()) {
             return null;
         }
         // The command name is in parentheses, and may itself contain spaces and parentheses.
         String[] fields = text.substring(text.lastIndexOf(')') + 2).split(" ", -1);
+        // The state is that of the first thread, which can exit before the others.
+        String state = fields[STATE_INDEX];
         return new ProcessStatus(
                 pid,
                 Long.parseLong(fields[SESSION_INDEX]),
                 Long.parseLong(fields[START_TIME_INDEX]),
-                fields[STATE_INDEX].equals("Z") || fields[STATE_INDEX].equals("X"));
+                (state.equals("Z") || state.equals("X")) && Integer.parseInt(fields[THREAD_COUNT_INDEX]) <= 1,
+                state.equals("T"));
     }
 
     static List<ProcessStatus> listLiveProcesses() throws IOException {
@@ -54,7 +59,7 @@ record ProcessStatus(long pid, long sessionId, long startTicks, boolean zombie) 
     }
 
     /** Returns an ID that changes when the machine reboots. */
-    static String readMachineBootId() throws IOException {
+    public static String readMachineBootId() throws IOException {
         return Files.readString(PROC_DIRECTORY.resolve("sys/kernel/random/boot_id"))
                 .strip();
     }

@@ -102,7 +102,7 @@ class ProcessDriverTest {
         Process unrelated = new ProcessBuilder("setsid", "sleep", "60").start();
         try {
             ProcessStatus status = ProcessStatus.findProcess(unrelated.pid());
-            var earlierProcess = new ProcessStatus(status.pid(), status.pid(), status.startTicks() - 1, false);
+            var earlierProcess = new ProcessStatus(status.pid(), status.pid(), status.startTicks() - 1, false, false);
             new ProcessRecordStore(dataDirectory)
                     .writeRecord(ProcessRecord.createRecord(instance).withLeader(earlierProcess));
 
