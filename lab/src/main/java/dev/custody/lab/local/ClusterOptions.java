@@ -1,0 +1,36 @@
+package dev.custody.lab.local;
+
+import dev.custody.lab.link.LinkSettings;
+import dev.custody.node.NodeConfiguration;
+import java.util.Map;
+
+/**
+ * The shape of a new local cluster.
+ *
+ * @param nodeCount nodes per region
+ * @param extraDrivers server drivers for every node, in addition to {@link #ORDER_ENTRY_DRIVER}
+ */
+public record ClusterOptions(int nodeCount, LinkSettings link, Map<String, NodeConfiguration.Driver> extraDrivers) {
+    public static final String ORDER_ENTRY_DRIVER = "order-entry";
+    public static final int MIN_NODE_COUNT = 3;
+
+    /** The ports of both regions must fit in one {@link PortBlock}. */
+    private static final int MAX_NODE_COUNT = 20;
+
+    public static final ClusterOptions DEFAULT = new ClusterOptions(MIN_NODE_COUNT, LinkSettings.DEFAULT, Map.of());
+
+    public ClusterOptions {
+        if (nodeCount < MIN_NODE_COUNT || nodeCount > MAX_NODE_COUNT) {
+            throw new IllegalArgumentException(
+                    "nodes=%d must be between %d and %d".formatted(nodeCount, MIN_NODE_COUNT, MAX_NODE_COUNT));
+        }
+    }
+
+    public ClusterOptions withLink(LinkSettings newLink) {
+        return new ClusterOptions(nodeCount, newLink, extraDrivers);
+    }
+
+    public ClusterOptions withExtraDrivers(Map<String, NodeConfiguration.Driver> newDrivers) {
+        return new ClusterOptions(nodeCount, link, newDrivers);
+    }
+}

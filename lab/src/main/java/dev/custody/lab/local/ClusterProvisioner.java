@@ -1,0 +1,148 @@
+package dev.custody.lab.local;
+
+import dev.custody.cli.client.ClientConfiguration;
+import dev.custody.config.YamlFiles;
+import dev.custody.lab.link.LinkConfiguration;
+import dev.custody.node.NodeConfiguration;
+import dev.custody.node.NodeConfiguration.Driver;
+import dev.custody.node.NodeConfiguration.ZooKeeperMember;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Writes the files of a new local cluster. It starts no process. */
+final class ClusterProvisioner {
+    private static final String LOOPBACK_HOST = "127.0.0.1";
+    private static final int ZOOKEEPER_MEMBER_COUNT = 3;
+    private static final int TOKEN_BYTES = 32;
+
+    private final ClusterLayout layout;
+    private final ClusterOptions options;
+    private final PortBlock ports;
+    private final List<LocalNode> nodes = new ArrayList<>();
+    private final List<LinkConfiguration.Route> routes = new ArrayList<>();
+
+    ClusterProvisioner(ClusterLayout layout, ClusterOptions options, PortBlock ports) {
+        this.layout = layout;
+        this.options = options;
+        this.ports = ports;
+    }
+
+    void writeClusterFiles() throws IOException {
+        checkNothingIsReplaced();
+        Files.createDirectories(layout.directory());
+        // Fails in the second of two concurrent commands.
+        Files.createDirectory(layout.getConfigurationDirectory());
+        Files.createDirectories(layout.getLogDirectory());
+        writeToken();
+        Map<String, ClientConfiguration.Region> clientRegions = new LinkedHashMap<>();
+        for (String region : LocalCluster.REGIONS) {
+            clientRegions.put(region, writeRegion(region));
+        }
+        int controlPort = ports.allocatePort();
+        YamlFiles.write(
+                layout.getConfigurationFile(ClusterLayout.LINK_NAME),
+                new LinkConfiguration(controlPort, layout.getTokenFile(), options.link(), routes));
+        YamlFiles.write(layout.getClientConfigurationFile(), new ClientConfiguration(clientRegions));
+        // Last, because it marks the directory as a complete cluster.
+        YamlFiles.write(layout.getStateFile(), new ClusterState(nodes, createUrl("http", controlPort), null));
+    }
+
+    private void checkNothingIsReplaced() {
+        for (Path path : List.of(
+                layout.getStateFile(),
+                layout.getClientConfigurationFile(),
+                layout.getConfigurationDirectory(),
+                layout.getDataRootDirectory())) {
+            if (Files.exists(path)) {
+                throw new IllegalArgumentException(
+                        "cannot create a cluster: %s already exists; choose an empty directory".formatted(path));
+            }
+        }
+    }
+
+    private void writeToken() throws IOException {
+        byte[] token = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(token);
+        Files.createFile(
+                layout.getTokenFile(),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(layout.getTokenFile(), HexFormat.of().formatHex(token) + "\n");
+    }
+
+    private ClientConfiguration.Region writeRegion(String region) {
+        List<ZooKeeperMember> members = new ArrayList<>();
+        for (int nodeNumber = 1; nodeNumber <= ZOOKEEPER_MEMBER_COUNT; nodeNumber++) {
+            members.add(new ZooKeeperMember(
+                    formatNodeName(region, nodeNumber),
+                    LOOPBACK_HOST,
+                    ports.allocatePort(),
+                    ports.allocatePort(),
+                    ports.allocatePort(),
+                    ports.allocatePort()));
+        }
+        List<URI> endpoints = new ArrayList<>();
+        for (int nodeNumber = 1; nodeNumber <= options.nodeCount(); nodeNumber++) {
+            LocalNode node = writeNode(formatNodeName(region, nodeNumber), region, members);
+            nodes.add(node);
+            endpoints.add(node.apiUrl());
+        }
+        return new ClientConfiguration.Region(
+                endpoints, null, layout.getTokenFile().toString());
+    }
+
+    private LocalNode writeNode(String name, String region, List<ZooKeeperMember> members) {
+        var route = new LinkConfiguration.Route(
+                ports.allocatePort(), ports.allocatePort(), region.equals(LocalCluster.NORTH));
+        routes.add(route);
+        var configuration = new NodeConfiguration(
+                name,
+                region,
+                layout.getDataRootDirectory().resolve(name),
+                layout.getTokenFile(),
+                LOOPBACK_HOST,
+                LOOPBACK_HOST,
+                ports.allocatePort(),
+                ports.allocatePort(),
+                ports.allocatePort(),
+                route.targetPort(),
+                LOOPBACK_HOST + ":" + route.listenPort(),
+                true,
+                members,
+                createDrivers());
+        YamlFiles.write(layout.getConfigurationFile(name), configuration);
+        return new LocalNode(
+                name,
+                region,
+                null,
+                null,
+                configuration.dataDirectory(),
+                createUrl("http", configuration.apiPort()),
+                createUrl("nbd", configuration.nbdPort()));
+    }
+
+    private Map<String, Driver> createDrivers() {
+        Map<String, Driver> drivers = new TreeMap<>(options.extraDrivers());
+        drivers.putIfAbsent(
+                ClusterOptions.ORDER_ENTRY_DRIVER,
+                new Driver("process", JavaCommands.buildCliCommand("order-server"), null));
+        return drivers;
+    }
+
+    private static String formatNodeName(String region, int nodeNumber) {
+        return region + "-" + nodeNumber;
+    }
+
+    private static URI createUrl(String scheme, int port) {
+        return URI.create("%s://%s:%d".formatted(scheme, LOOPBACK_HOST, port));
+    }
+}

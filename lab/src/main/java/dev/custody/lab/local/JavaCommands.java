@@ -1,0 +1,69 @@
+package dev.custody.lab.local;
+
+import dev.custody.cli.Main;
+import dev.custody.lab.link.LinkEmulator;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The command lines of a local cluster's processes, on the current JDK and class path. */
+public final class JavaCommands {
+    private static final List<String> COMMON_OPTIONS = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:+UseCompactObjectHeaders");
+
+    /** For processes that do little work: fewer threads, less memory and a faster start. */
+    private static final List<String> SMALL_PROCESS_OPTIONS =
+            List.of("-Xms16m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+
+    /** A JVM sizes its collector and compiler thread pools as if it had the machine to itself. */
+    private static final int MAX_NODE_PROCESSOR_COUNT = 8;
+
+    private JavaCommands() {}
+
+    /** Returns the command that runs {@code custody} with {@code arguments}, for work that needs little memory. */
+    public static List<String> buildCliCommand(String... arguments) {
+        List<String> options = new ArrayList<>(SMALL_PROCESS_OPTIONS);
+        options.add("-Xmx256m");
+        return buildCommand(options, Main.class, arguments);
+    }
+
+    static List<String> buildNodeCommand(Path configurationFile) {
+        int processorCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_NODE_PROCESSOR_COUNT);
+        List<String> options = List.of(
+                "-Xms256m",
+                "-Xmx2g",
+                "-XX:+UseG1GC",
+                // With the default of 1 MiB, every large block batch would be a humongous allocation.
+                "-XX:G1HeapRegionSize=8m",
+                "-XX:ActiveProcessorCount=" + processorCount);
+        return buildCommand(options, Main.class, "node", "run", "--config", configurationFile.toString());
+    }
+
+    static List<String> buildLinkCommand(Path configurationFile) {
+        List<String> options = List.of("-Xms64m", "-Xmx256m", "-XX:MaxDirectMemorySize=2g", "-XX:+UseSerialGC");
+        return buildCommand(options, LinkEmulator.class, configurationFile.toString());
+    }
+
+    private static List<String> buildCommand(List<String> options, Class<?> mainClass, String... arguments) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(COMMON_OPTIONS);
+        command.addAll(options);
+        command.addAll(List.of("-cp", getAbsoluteClassPath(), mainClass.getName()));
+        command.addAll(List.of(arguments));
+        return command;
+    }
+
+    /** The processes have other working directories. */
+    private static String getAbsoluteClassPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+}

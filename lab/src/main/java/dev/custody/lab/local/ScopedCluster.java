@@ -1,0 +1,97 @@
+package dev.custody.lab.local;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A new {@link LocalCluster} whose processes end when this object is closed or the JVM exits, as on Ctrl-C. */
+public final class ScopedCluster implements Closeable {
+    private final Path directory;
+    private final Thread shutdownHook = new Thread(this::closeOnExit, "cluster-shutdown");
+    private final boolean keepFiles;
+    private boolean keepLogs;
+    private @Nullable LocalCluster cluster;
+
+    private ScopedCluster(Path directory, boolean keepFiles) {
+        this.directory = directory;
+        this.keepFiles = keepFiles;
+    }
+
+    /** Starts a cluster in {@code directory}, whose files stay, or if it is null in a temporary one that is deleted. */
+    public static ScopedCluster start(@Nullable Path directory, ClusterOptions options) throws IOException {
+        if (directory != null && LocalCluster.isClusterDirectory(directory)) {
+            throw new IllegalArgumentException(directory + " already holds a cluster; choose an empty directory");
+        }
+        var scope = new ScopedCluster(
+                directory == null ? Files.createTempDirectory("custody-") : directory, directory != null);
+        Runtime.getRuntime().addShutdownHook(scope.shutdownHook);
+        try {
+            scope.createCluster(options);
+        } catch (IOException | RuntimeException failure) {
+            scope.close();
+            throw failure;
+        }
+        return scope;
+    }
+
+    public synchronized LocalCluster getCluster() {
+        if (cluster == null) {
+            throw new IllegalStateException("the cluster in directory=" + directory + " has been closed");
+        }
+        return cluster;
+    }
+
+    /** Makes {@link #close} delete only the nodes' data, so that the logs explain a failure. */
+    public synchronized void keepLogs() {
+        keepLogs = true;
+    }
+
+    @Override
+    public void close() throws IOException {
+        stopCluster();
+        try {
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        } catch (IllegalStateException _) {
+            // The JVM is already exiting, and the hook finds nothing left to do.
+        }
+    }
+
+    /** Holds the monitor, so that a shutdown during the start waits for it and then stops every process. */
+    private synchronized void createCluster(ClusterOptions options) throws IOException {
+        cluster = LocalCluster.create(directory, options);
+    }
+
+    private synchronized void stopCluster() throws IOException {
+        if (cluster != null) {
+            cluster.stopAllProcesses();
+            cluster = null;
+        }
+        if (!keepFiles) {
+            deleteRecursively(keepLogs ? new ClusterLayout(directory).getDataRootDirectory() : directory);
+        }
+    }
+
+    private void closeOnExit() {
+        try {
+            stopCluster();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static void deleteRecursively(Path root) throws IOException {
+        if (!Files.exists(root)) {
+            return;
+        }
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        }
+    }
+}

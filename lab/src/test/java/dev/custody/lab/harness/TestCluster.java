@@ -1,0 +1,128 @@
+package dev.custody.lab.harness;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.lab.link.LinkControl;
+import dev.custody.lab.local.ClusterOptions;
+import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.local.ScopedCluster;
+import dev.custody.lab.nbd.NbdClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * Gives each test a new local cluster in a temporary directory, and always stops it. After a failure the logs stay, and
+ * their path is printed. Declare it as {@code @RegisterExtension final TestCluster cluster = new TestCluster();}.
+ */
+public final class TestCluster implements BeforeEachCallback, AfterEachCallback {
+    private final ClusterOptions options;
+    private ScopedCluster scope;
+
+    public TestCluster() {
+        this(ClusterOptions.DEFAULT);
+    }
+
+    public TestCluster(ClusterOptions options) {
+        this.options = options;
+    }
+
+    @Override
+    public void beforeEach(ExtensionContext context) throws IOException {
+        scope = ScopedCluster.start(null, options);
+        Files.createDirectories(getWorkingDirectory());
+    }
+
+    @Override
+    public void afterEach(ExtensionContext context) throws IOException {
+        if (scope == null) {
+            return;
+        }
+        if (context.getExecutionException().isPresent()) {
+            scope.keepLogs();
+            System.err.printf(
+                    "%s failed; its cluster's logs are in %s%n",
+                    context.getDisplayName(), getLocalCluster().getLayout().getLogDirectory());
+        }
+        scope.close();
+        scope = null;
+    }
+
+    public LocalCluster getLocalCluster() {
+        return scope.getCluster();
+    }
+
+    public LinkControl connectLink() throws IOException {
+        return getLocalCluster().connectLink();
+    }
+
+    /** Returns a directory for the test's own files. It is deleted with the nodes' data, also after a failure. */
+    public Path getWorkingDirectory() {
+        return getLocalCluster().getLayout().getDataRootDirectory().resolve("test");
+    }
+
+    /** Runs {@code custody} against this cluster: it adds {@code --config} or, for {@code local}, {@code --dir}. */
+    public CommandOutput runCustody(String... arguments) {
+        var layout = getLocalCluster().getLayout();
+        return CommandOutput.runCustody(appendArguments(
+                arguments,
+                arguments[0].equals("local")
+                        ? "--dir=" + layout.directory()
+                        : "--config=" + layout.getClientConfigurationFile()));
+    }
+
+    /** Runs {@code custody} with {@code --json}, asserts that it succeeds, and returns the document. */
+    public JsonNode runCustodyJson(String... arguments) throws IOException {
+        return runCustody(appendArguments(arguments, "--json")).assertSuccess().parseJson();
+    }
+
+    /** Runs an external program in {@link #getWorkingDirectory}. */
+    public CommandOutput runProgram(String... command) throws IOException, InterruptedException {
+        return CommandOutput.runProgram(getWorkingDirectory(), command);
+    }
+
+    public Path writeGroupFile(String yaml) throws IOException {
+        return Files.writeString(Files.createTempFile(getWorkingDirectory(), "groups-", ".yaml"), yaml);
+    }
+
+    /** Creates a group with one unmanaged server that has {@code diskNames}, and waits until it is protected. */
+    public void createGroup(String groupName, String activeRegion, String diskSize, String... diskNames)
+            throws IOException {
+        List<String> disks = new ArrayList<>();
+        for (String diskName : diskNames) {
+            disks.add("{name: %s, size: %s}".formatted(diskName, diskSize));
+        }
+        Path file = writeGroupFile("groups: [{name: %s, active_region: %s, servers: [{name: server, disks: %s}]}]"
+                .formatted(groupName, activeRegion, disks));
+        runCustody("group", "apply", "-f", file.toString()).assertSuccess();
+        runCustody("group", "wait", groupName, "--for", "protected").assertSuccess();
+    }
+
+    /** Returns the group's entry in {@code group list}. */
+    public JsonNode getGroupStatus(String groupName) throws IOException {
+        return runCustodyJson("group", "list", groupName).required("groups").required(0);
+    }
+
+    /** Returns the {@code nbd://} URL of an export on the region's first node, for external programs. */
+    public String getExportUrl(String region, String exportName) {
+        return getNbdServer(region) + "/" + exportName;
+    }
+
+    public NbdClient connectExport(String region, String exportName) throws IOException {
+        return NbdClient.connect(getNbdServer(region), exportName);
+    }
+
+    private URI getNbdServer(String region) {
+        return getLocalCluster().listNodes(region).getFirst().nbdUrl();
+    }
+
+    private static String[] appendArguments(String[] arguments, String... extraArguments) {
+        return Stream.concat(Stream.of(arguments), Stream.of(extraArguments)).toArray(String[]::new);
+    }
+}
