@@ -1,0 +1,125 @@
+package dev.custody.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.Json;
+import dev.custody.model.Units;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The validated input of one request. Every method throws {@link ApiException} for bad input. */
+final class ApiCall {
+    static final int MAX_BODY_BYTES = 32 << 20;
+    private static final Pattern DECIMAL = Pattern.compile("\\d{1,18}(\\.\\d{1,9})?");
+    private static final Pattern INTEGER = Pattern.compile("\\d{1,18}");
+
+    private final Context context;
+
+    ApiCall(Context context) {
+        this.context = context;
+    }
+
+    String getPathParameter(String name) {
+        return context.pathParam(name);
+    }
+
+    boolean getFlag(String name) {
+        String text = getQueryParameter(name, "false");
+        if (!text.equals("true") && !text.equals("false")) {
+            throw createParameterError(name, text, "true or false");
+        }
+        return text.equals("true");
+    }
+
+    long getInteger(String name, long defaultValue, long maximum) {
+        String text = getQueryParameter(name, Long.toString(defaultValue));
+        if (!INTEGER.matcher(text).matches() || Long.parseLong(text) > maximum) {
+            throw createParameterError(name, text, "a whole number from 0 to " + maximum);
+        }
+        return Long.parseLong(text);
+    }
+
+    Duration getSeconds(String name, int maximum) {
+        String text = getQueryParameter(name, "0");
+        if (!DECIMAL.matcher(text).matches() || Double.parseDouble(text) > maximum) {
+            throw createParameterError(name, text, "a number from 0 to " + maximum);
+        }
+        return Duration.ofNanos(new BigDecimal(text).movePointRight(9).longValueExact());
+    }
+
+    <T> T readBody(Class<T> type) {
+        try {
+            T value = Json.MAPPER.readValue(readBodyBytes(), type);
+            if (value == null) {
+                throw ApiException.createInvalidRequest("request body: expected a JSON object");
+            }
+            return value;
+        } catch (JsonProcessingException exception) {
+            throw ApiException.createInvalidRequest(describeJsonError(exception));
+        } catch (IOException exception) {
+            throw ApiException.createInvalidRequest("request body cannot be read: " + exception.getMessage());
+        }
+    }
+
+    /** Jackson leaves an absent component null, whatever its declaration says. */
+    static void checkPresent(String field, @Nullable Object value) {
+        if (value == null) {
+            throw ApiException.createInvalidRequest("request body: " + field + " is required");
+        }
+    }
+
+    private byte[] readBodyBytes() throws IOException {
+        if (context.req().getContentLengthLong() <= MAX_BODY_BYTES) {
+            byte[] body = context.req().getInputStream().readNBytes(MAX_BODY_BYTES + 1);
+            if (body.length <= MAX_BODY_BYTES) {
+                return body;
+            }
+        }
+        throw new ApiException(
+                ApiError.Code.REQUEST_TOO_LARGE,
+                "request body exceeds the limit of " + Units.formatBytes(MAX_BODY_BYTES));
+    }
+
+    private String getQueryParameter(String name, String defaultValue) {
+        List<String> values = context.queryParams(name);
+        if (values.size() > 1) {
+            throw createParameterError(name, values.toString(), "a single value");
+        }
+        return values.isEmpty() ? defaultValue : values.getFirst();
+    }
+
+    private static ApiException createParameterError(String name, String text, String expected) {
+        return ApiException.createInvalidRequest(
+                "query parameter %s=\"%s\": expected %s".formatted(name, text, expected));
+    }
+
+    private static String describeJsonError(JsonProcessingException exception) {
+        String path = exception instanceof JsonMappingException mapping
+                ? mapping.getPath().stream()
+                        .map(step -> "/" + requireNonNullElse(step.getFieldName(), step.getIndex()))
+                        .collect(Collectors.joining())
+                : "";
+        String problem = switch (exception) {
+            case UnrecognizedPropertyException unknown ->
+                "unknown key, expected one of " + unknown.getKnownPropertyIds();
+            case InvalidFormatException invalid ->
+                "invalid value \"%s\"; see /v1/openapi.yaml".formatted(invalid.getValue());
+            case MismatchedInputException _ ->
+                path.isEmpty() ? "expected one JSON object" : "value of the wrong type; see /v1/openapi.yaml";
+            default -> "invalid JSON: " + exception.getOriginalMessage();
+        };
+        return "request body%s: %s".formatted(path.isEmpty() ? "" : " at " + path, problem);
+    }
+}

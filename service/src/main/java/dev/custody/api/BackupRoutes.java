@@ -1,0 +1,103 @@
+package dev.custody.api;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.BackupList;
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.SparseStreamWriter;
+import dev.custody.control.Region;
+import dev.custody.group.Attachment;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.Backup;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.Names;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Listing, showing and downloading divergence backups. */
+final class BackupRoutes {
+    private final Region region;
+    private final GroupFinder finder;
+    private final GroupCalls calls;
+
+    BackupRoutes(Region region, GroupFinder finder, GroupCalls calls) {
+        this.region = region;
+        this.finder = finder;
+        this.calls = calls;
+    }
+
+    List<Route> listRoutes() {
+        return List.of(
+                Route.createGet("/v1/backups", _ -> listBackups(finder.listAllGroups())),
+                Route.createPost("/v1/backups/query", call -> listBackups(finder.queryGroups(call)), "ignore_missing"),
+                Route.createGet(
+                        "/v1/backups/{id}", call -> BackupView.describeBackup(getBackup(call.getPathParameter("id")))),
+                new Route(
+                        HandlerType.GET,
+                        "/v1/backups/{id}/disks/{disk}/content",
+                        Set.of("offset"),
+                        this::serveContent));
+    }
+
+    private BackupList listBackups(List<GroupFinder.FoundGroup> groups) {
+        List<BackupView> backups = groups.stream()
+                .map(GroupFinder.FoundGroup::status)
+                .filter(Objects::nonNull)
+                .flatMap(status -> status.backups().stream().sorted(Comparator.comparingLong(Backup::epoch)))
+                .map(BackupView::describeBackup)
+                .toList();
+        return new BackupList(
+                region.getName(),
+                backups,
+                groups.stream()
+                        .filter(group -> group.status() == null)
+                        .map(GroupFinder.FoundGroup::getName)
+                        .toList());
+    }
+
+    private Backup getBackup(String backupId) {
+        String groupName = Names.findGroupOfBackup(backupId);
+        List<Backup> backups = groupName == null || region.findPlacement(groupName) == null
+                ? List.of()
+                : calls.callGroup(groupName, new GroupRequest.GetStatus(), GroupCalls.COMMAND_TIMEOUT)
+                        .backups();
+        return backups.stream()
+                .filter(backup -> backup.id().equals(backupId))
+                .findFirst()
+                .orElseThrow(() -> new ApiException(
+                        ApiError.Code.UNKNOWN_BACKUP,
+                        "region %s has no backup \"%s\"; see `custody backup list`"
+                                .formatted(region.getName(), backupId)));
+    }
+
+    private void serveContent(Context context) throws IOException {
+        ApiCall call = new ApiCall(context);
+        Backup backup = getBackup(call.getPathParameter("id"));
+        Attachment attachment = attachDisk(backup, call.getPathParameter("disk"));
+        long offset = call.getInteger("offset", 0, attachment.sizeBytes());
+        context.contentType(SparseStreamWriter.CONTENT_TYPE);
+        new DiskDownload(calls, backup.group(), attachment)
+                .writeContent(offset, context.res().getOutputStream());
+    }
+
+    private Attachment attachDisk(Backup backup, String diskName) {
+        List<String> diskNames =
+                backup.spec().listDisks().stream().map(DiskSpec::name).toList();
+        if (!diskNames.contains(diskName)) {
+            throw new ApiException(
+                    ApiError.Code.UNKNOWN_DISK,
+                    "backup \"%s\" has no disk \"%s\"; its disks are %s".formatted(backup.id(), diskName, diskNames));
+        }
+        GroupReply.Attached reply = calls.callGroup(
+                backup.group(), new GroupRequest.Attach(diskName, null, backup.id()), GroupCalls.COMMAND_TIMEOUT);
+        if (reply.attachment() == null) {
+            throw new ApiException(ApiError.Code.UNKNOWN_BACKUP, reply.message());
+        }
+        return reply.attachment();
+    }
+}

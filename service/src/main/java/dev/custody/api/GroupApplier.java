@@ -1,0 +1,194 @@
+package dev.custody.api;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ApplyResult;
+import dev.custody.api.model.ApplyResult.Change;
+import dev.custody.api.model.ApplyResult.GroupChange;
+import dev.custody.api.model.GroupFile;
+import dev.custody.api.model.GroupFileValidator;
+import dev.custody.api.model.GroupFileValidator.ValidGroup;
+import dev.custody.control.NodeStatus;
+import dev.custody.control.Region;
+import dev.custody.control.RegionException;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.CommandResult;
+import dev.custody.model.CustodyState;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.Outcome;
+import dev.custody.model.RegionPair;
+import dev.custody.model.ServerSpec;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a group file to this region. Every group is checked before any is changed. */
+final class GroupApplier {
+    /** Covers the election of a new group's first primary. */
+    private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Region region;
+    private final GroupCalls calls;
+
+    GroupApplier(Region region, GroupCalls calls) {
+        this.region = region;
+        this.calls = calls;
+    }
+
+    ApplyResult applyFile(GroupFile file, boolean dryRun) {
+        Map<String, ValidGroup> groups = validateFile(file);
+        Set<String> placedNames = groups.keySet().stream()
+                .filter(name -> region.findPlacement(name) != null)
+                .collect(Collectors.toSet());
+        Map<String, GroupChange> changes = planChanges(groups, placedNames);
+        sendSpecs(
+                listPendingGroups(changes).stream()
+                        .filter(placedNames::contains)
+                        .toList(),
+                groups,
+                changes,
+                true);
+        if (changes.values().stream()
+                .anyMatch(change -> change.change() == Change.REFUSED || change.change() == Change.FAILED)) {
+            listPendingGroups(changes)
+                    .forEach(name -> changes.put(
+                            name,
+                            createChange(
+                                    name,
+                                    Change.SKIPPED,
+                                    "not applied, because another group of the file failed its check")));
+        } else if (!dryRun) {
+            List<String> pendingNames = listPendingGroups(changes);
+            List<String> newNames = pendingNames.stream()
+                    .filter(name -> !placedNames.contains(name))
+                    .toList();
+            if (!newNames.isEmpty()) {
+                createPlacements(newNames);
+            }
+            sendSpecs(pendingNames, groups, changes, false);
+        }
+        return new ApplyResult(region.getName(), dryRun, List.copyOf(changes.values()));
+    }
+
+    private Map<String, ValidGroup> validateFile(GroupFile file) {
+        RegionPair pair = region.findRegionPair();
+        if (pair == null) {
+            throw new ApiException(
+                    ApiError.Code.NOT_PAIRED,
+                    "region %s is not paired; run `custody region pair`".formatted(region.getName()));
+        }
+        GroupFileValidator validator = new GroupFileValidator(List.of(pair.localRegion(), pair.peerRegion()));
+        Set<String> nodeNames =
+                region.listNodes().stream().map(NodeStatus::name).collect(Collectors.toSet());
+        Map<String, ValidGroup> groups = new LinkedHashMap<>();
+        for (ValidGroup group : ApiException.validateInput(() -> validator.validateFile(file))) {
+            checkHosts(group.spec(), nodeNames);
+            groups.put(group.spec().name(), group);
+        }
+        return groups;
+    }
+
+    private void checkHosts(GroupSpec spec, Set<String> nodeNames) {
+        for (ServerSpec server : spec.servers()) {
+            String host = server.hosts().get(region.getName());
+            if (host != null && !nodeNames.contains(host)) {
+                throw ApiException.createInvalidRequest(
+                        "group \"%s\": server \"%s\": hosts: region %s has no node \"%s\"; see `custody node list`"
+                                .formatted(spec.name(), server.name(), region.getName(), host));
+            }
+        }
+    }
+
+    private Map<String, GroupChange> planChanges(Map<String, ValidGroup> groups, Set<String> placedNames) {
+        Map<String, GroupReply.Status> statuses = calls.readStatuses(placedNames, GroupCalls.COMMAND_TIMEOUT);
+        Map<String, GroupChange> changes = new LinkedHashMap<>();
+        groups.forEach((name, group) -> changes.put(
+                name, placedNames.contains(name) ? planPlacedGroup(group, statuses.get(name)) : planNewGroup(group)));
+        return changes;
+    }
+
+    private GroupChange planNewGroup(ValidGroup group) {
+        String name = group.spec().name();
+        if (group.activeRegion() == null) {
+            throw ApiException.createInvalidRequest(
+                    "group \"%s\": active_region is required, because the group does not exist in region %s"
+                            .formatted(name, region.getName()));
+        }
+        return group.activeRegion().equals(region.getName())
+                ? createChange(name, Change.CREATED, "")
+                : createChange(name, Change.SKIPPED, "the group is created in region " + group.activeRegion());
+    }
+
+    private GroupChange planPlacedGroup(ValidGroup group, GroupReply.@Nullable Status status) {
+        String name = group.spec().name();
+        if (status == null) {
+            return createTimeoutFailure(name);
+        }
+        if (status.spec() == null && (status.peer() == null || status.peer().state() == CustodyState.STANDBY)) {
+            // An earlier apply placed the group, and failed before it sent the spec.
+            return planNewGroup(group);
+        }
+        if (status.state() == CustodyState.STANDBY) {
+            return createChange(name, Change.SKIPPED, "region %s is the group's standby".formatted(region.getName()));
+        }
+        return createChange(name, group.spec().equals(status.spec()) ? Change.UNCHANGED : Change.UPDATED, "");
+    }
+
+    private void createPlacements(List<String> groupNames) {
+        try {
+            region.createGroups(groupNames).join();
+        } catch (CompletionException exception) {
+            throw exception.getCause() instanceof RegionException cause ? cause : exception;
+        }
+    }
+
+    /** Replaces the entry in {@code changes} of every group that does not accept its spec. */
+    private void sendSpecs(
+            List<String> groupNames, Map<String, ValidGroup> groups, Map<String, GroupChange> changes, boolean dryRun) {
+        Map<String, GroupReply.Command> replies = calls.callGroups(
+                groupNames,
+                name -> new GroupRequest.ApplySpec(
+                        requireNonNull(groups.get(name)).spec(), dryRun),
+                APPLY_TIMEOUT);
+        for (String name : groupNames) {
+            GroupReply.Command reply = replies.get(name);
+            if (reply == null) {
+                changes.put(name, createTimeoutFailure(name));
+            } else if (reply.result().outcome() != Outcome.DONE) {
+                CommandResult result = reply.result();
+                changes.put(
+                        name,
+                        new GroupChange(
+                                name,
+                                result.outcome() == Outcome.REFUSED ? Change.REFUSED : Change.FAILED,
+                                result.reason(),
+                                result.message()));
+            }
+        }
+    }
+
+    private static List<String> listPendingGroups(Map<String, GroupChange> changes) {
+        return changes.values().stream()
+                .filter(change -> change.change() == Change.CREATED || change.change() == Change.UPDATED)
+                .map(GroupChange::group)
+                .toList();
+    }
+
+    private static GroupChange createTimeoutFailure(String groupName) {
+        return createChange(
+                groupName,
+                Change.FAILED,
+                "the group's primary did not answer; check `custody node list`, then apply the file again");
+    }
+
+    private static GroupChange createChange(String groupName, Change change, String message) {
+        return new GroupChange(groupName, change, null, message);
+    }
+}

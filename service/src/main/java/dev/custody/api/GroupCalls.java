@@ -1,0 +1,92 @@
+package dev.custody.api;
+
+import dev.custody.group.GroupClient;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.Names;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+
+/** Blocking calls to groups' primaries, for request threads. */
+final class GroupCalls {
+    /** For a query of many groups, which reports the unavailable ones. */
+    static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+
+    /** For a call whose answer is required. It outlasts a change of primary. */
+    static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration MAX_BATCH_DURATION = Duration.ofMinutes(10);
+
+    private final GroupClient groupClient;
+
+    GroupCalls(GroupClient groupClient) {
+        this.groupClient = groupClient;
+    }
+
+    <R extends GroupReply> CompletableFuture<R> startCall(String groupName, GroupRequest<R> request, Duration timeout) {
+        return groupClient.call(Names.deriveGroupId(groupName), request, timeout);
+    }
+
+    <R extends GroupReply> R callGroup(String groupName, GroupRequest<R> request, Duration timeout) {
+        return awaitReply(groupName, startCall(groupName, request, timeout));
+    }
+
+    static <R extends GroupReply> R awaitReply(String groupName, CompletableFuture<R> call) {
+        try {
+            return call.join();
+        } catch (CompletionException exception) {
+            if (exception.getCause() instanceof TimeoutException) {
+                throw ApiException.createUnavailable(groupName);
+            }
+            throw exception;
+        }
+    }
+
+    /**
+     * Calls all the groups at once, and returns the replies by group name. It gives up on the remaining groups once no
+     * reply has arrived for {@code idleTimeout}, so the timeout need not grow with the number of groups.
+     */
+    <R extends GroupReply> Map<String, R> callGroups(
+            Collection<String> groupNames, Function<String, GroupRequest<R>> createRequest, Duration idleTimeout) {
+        Map<String, CompletableFuture<R>> calls = new HashMap<>();
+        Semaphore completions = new Semaphore(0);
+        for (String groupName : groupNames) {
+            CompletableFuture<R> call = startCall(groupName, createRequest.apply(groupName), MAX_BATCH_DURATION);
+            call.whenComplete((_, _) -> completions.release());
+            calls.put(groupName, call);
+        }
+        awaitCompletions(completions, calls.size(), idleTimeout);
+        Map<String, R> replies = new HashMap<>();
+        calls.forEach((groupName, call) -> {
+            call.cancel(false);
+            if (call.state() == Future.State.SUCCESS) {
+                replies.put(groupName, call.resultNow());
+            }
+        });
+        return replies;
+    }
+
+    Map<String, GroupReply.Status> readStatuses(Collection<String> groupNames, Duration idleTimeout) {
+        return callGroups(groupNames, _ -> new GroupRequest.GetStatus(), idleTimeout);
+    }
+
+    private static void awaitCompletions(Semaphore completions, int callCount, Duration idleTimeout) {
+        try {
+            int remainingCount = callCount;
+            while (remainingCount > 0 && completions.tryAcquire(idleTimeout.toMillis(), TimeUnit.MILLISECONDS)) {
+                remainingCount -= 1 + completions.drainPermits();
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package dev.custody.api;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupDetail;
+import dev.custody.api.model.GroupDiff;
+import dev.custody.api.model.GroupFile;
+import dev.custody.api.model.GroupHistory;
+import dev.custody.api.model.GroupList;
+import dev.custody.api.model.GroupView;
+import dev.custody.control.Region;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import java.time.Duration;
+import java.util.List;
+
+/** Applying, listing and inspecting groups. */
+final class GroupRoutes {
+    private static final Duration DIFF_TIMEOUT = Duration.ofHours(1);
+
+    private final Region region;
+    private final GroupFinder finder;
+    private final GroupCalls calls;
+
+    GroupRoutes(Region region, GroupFinder finder, GroupCalls calls) {
+        this.region = region;
+        this.finder = finder;
+        this.calls = calls;
+    }
+
+    List<Route> listRoutes() {
+        GroupApplier applier = new GroupApplier(region, calls);
+        return List.of(
+                Route.createGet("/v1/groups", _ -> describeGroups(finder.listAllGroups())),
+                Route.createPost(
+                        "/v1/groups/query", call -> describeGroups(finder.queryGroups(call)), "ignore_missing"),
+                Route.createPost(
+                        "/v1/groups/apply",
+                        call -> applier.applyFile(call.readBody(GroupFile.class), call.getFlag("dry_run")),
+                        "dry_run"),
+                Route.createGet("/v1/groups/{name}", call -> showGroup(call.getPathParameter("name"))),
+                Route.createGet("/v1/groups/{name}/history", call -> showHistory(call.getPathParameter("name"))),
+                Route.createGet("/v1/groups/{name}/diff", call -> diffGroup(call.getPathParameter("name"))));
+    }
+
+    private GroupList describeGroups(List<GroupFinder.FoundGroup> groups) {
+        return new GroupList(
+                region.getName(),
+                groups.stream().map(GroupRoutes::describeGroup).toList());
+    }
+
+    private GroupDetail showGroup(String groupName) {
+        GroupFinder.FoundGroup group = finder.findGroup(groupName, GroupCalls.QUERY_TIMEOUT);
+        GroupReply.Status status = group.status();
+        return new GroupDetail(
+                region.getName(),
+                describeGroup(group),
+                status == null ? null : status.spec(),
+                status == null
+                        ? List.of()
+                        : status.backups().stream()
+                                .map(BackupView::describeBackup)
+                                .toList());
+    }
+
+    private GroupHistory showHistory(String groupName) {
+        GroupReply.Status status =
+                finder.findGroup(groupName, GroupCalls.COMMAND_TIMEOUT).requireStatus();
+        return new GroupHistory(
+                region.getName(),
+                groupName,
+                status.history().stream()
+                        .map(event -> new GroupHistory.Event(
+                                event.action(), event.epoch(), event.timeMillis(), event.requestId(), event.operator()))
+                        .toList());
+    }
+
+    private GroupDiff diffGroup(String groupName) {
+        // An unavailable group fails here, and not after the comparison's long timeout.
+        finder.findGroup(groupName, GroupCalls.COMMAND_TIMEOUT).requireStatus();
+        GroupReply.Diff diff = calls.callGroup(groupName, new GroupRequest.DiffWithFork(), DIFF_TIMEOUT);
+        if (diff.error() != null) {
+            throw new ApiException(
+                    ApiError.Code.UNAVAILABLE,
+                    "group \"%s\" cannot be compared with its fork snapshot: %s".formatted(groupName, diff.error()));
+        }
+        return new GroupDiff(
+                region.getName(),
+                groupName,
+                diff.forkSnapshot(),
+                diff.disks().stream()
+                        .mapToLong(GroupReply.DiskDiff::divergedBytes)
+                        .sum(),
+                diff.disks().stream()
+                        .mapToLong(GroupReply.DiskDiff::differingBytes)
+                        .sum(),
+                diff.disks().stream()
+                        .map(disk -> new GroupDiff.Disk(disk.diskName(), disk.divergedBytes(), disk.differingBytes()))
+                        .toList());
+    }
+
+    private static GroupView describeGroup(GroupFinder.FoundGroup group) {
+        Placement placement = group.placement();
+        return new GroupView(
+                placement.groupName(),
+                placement.primary() == null ? null : placement.primary().name(),
+                placement.replicas(),
+                placement.inSync().stream().map(NodeId::name).toList(),
+                placement.term(),
+                group.status() == null ? null : describeStatus(group.status()));
+    }
+
+    private static GroupView.Status describeStatus(GroupReply.Status status) {
+        GroupReply.PeerStatus peer = status.peer();
+        return new GroupView.Status(
+                status.state(),
+                status.epoch(),
+                status.splitBrainRisk(),
+                status.protection(),
+                status.lagSeconds(),
+                status.ageSeconds(),
+                status.divergedBytes(),
+                status.remainingBytes(),
+                status.forkSnapshot(),
+                peer == null
+                        ? null
+                        : new GroupView.Peer(peer.reachable(), peer.state(), peer.epoch(), peer.protection()),
+                status.spec() == null ? null : status.spec().priority(),
+                GroupFinder.getLabels(status),
+                status.runningServers());
+    }
+}

@@ -1,0 +1,119 @@
+package dev.custody.api;
+
+import dev.custody.api.model.NodeList;
+import dev.custody.api.model.PairRequest;
+import dev.custody.api.model.RegionStatus;
+import dev.custody.api.model.RegionView;
+import dev.custody.control.NodeStatus;
+import dev.custody.control.Region;
+import dev.custody.control.RegionIdentity;
+import dev.custody.group.GroupReply;
+import dev.custody.model.Names;
+import dev.custody.model.RegionPair;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The region's identity, pairing, summary and nodes. */
+final class RegionRoutes {
+    private static final Pattern ADDRESS = Pattern.compile("[\\w.:%\\[\\]-]{1,255}:(\\d{1,5})");
+    private static final int MAX_PORT = 65_535;
+    private static final int MAX_NODE_COUNT = 1024;
+
+    private final String nodeName;
+    private final Region region;
+    private final GroupFinder finder;
+
+    RegionRoutes(String nodeName, Region region, GroupFinder finder) {
+        this.nodeName = nodeName;
+        this.region = region;
+        this.finder = finder;
+    }
+
+    List<Route> listRoutes() {
+        return List.of(
+                Route.createGet("/v1/region", _ -> describeRegion(region.findRegionPair())),
+                Route.createPost("/v1/region/pair", call -> pairRegion(call.readBody(PairRequest.class))),
+                Route.createGet("/v1/status", _ -> summarizeRegion()),
+                Route.createGet("/v1/nodes", _ -> listNodes()));
+    }
+
+    private RegionView describeRegion(@Nullable RegionPair pair) {
+        RegionIdentity identity = region.getIdentity();
+        return new RegionView(
+                identity.name(),
+                identity.id(),
+                identity.linkAddresses(),
+                pair == null ? null : pair.peerRegion(),
+                pair == null ? null : pair.issuesOddEpochs());
+    }
+
+    private RegionView pairRegion(PairRequest peer) {
+        checkPairRequest(peer);
+        // Both regions derive the parity from the two names, so they cannot choose the same one.
+        boolean issuesOddEpochs = region.getName().compareTo(peer.name()) < 0;
+        return describeRegion(region.pairWith(
+                new RegionIdentity(peer.name(), peer.regionId(), peer.linkAddresses()), issuesOddEpochs));
+    }
+
+    private static void checkPairRequest(PairRequest peer) {
+        ApiException.validateInput(() -> Names.checkName("region", peer.name()));
+        ApiCall.checkPresent("region_id", peer.regionId());
+        ApiCall.checkPresent("link_addresses", peer.linkAddresses());
+        if (peer.linkAddresses().isEmpty() || peer.linkAddresses().size() > MAX_NODE_COUNT) {
+            throw ApiException.createInvalidRequest("link_addresses: expected 1 to " + MAX_NODE_COUNT + " nodes");
+        }
+        peer.linkAddresses().forEach((node, address) -> {
+            ApiException.validateInput(() -> Names.checkName("link_addresses: node", node));
+            Matcher matcher = ADDRESS.matcher(String.valueOf(address));
+            int port = matcher.matches() ? Integer.parseInt(matcher.group(1)) : 0;
+            if (port < 1 || port > MAX_PORT) {
+                throw ApiException.createInvalidRequest(
+                        "link_addresses: node %s has address \"%s\", expected HOST:PORT".formatted(node, address));
+            }
+        });
+    }
+
+    private RegionStatus summarizeRegion() {
+        List<GroupFinder.FoundGroup> groups = finder.listAllGroups();
+        List<GroupReply.Status> statuses = groups.stream()
+                .map(GroupFinder.FoundGroup::status)
+                .filter(Objects::nonNull)
+                .toList();
+        List<NodeStatus> nodes = region.listNodes();
+        RegionPair pair = region.findRegionPair();
+        return new RegionStatus(
+                region.getName(),
+                nodeName,
+                pair == null ? null : pair.peerRegion(),
+                region.findControllerName(),
+                nodes.size(),
+                (int) nodes.stream().filter(NodeStatus::live).count(),
+                groups.size(),
+                groups.size() - statuses.size(),
+                (int) statuses.stream()
+                        .filter(GroupReply.Status::splitBrainRisk)
+                        .count(),
+                Counts.countByName(statuses.stream().map(GroupReply.Status::state)),
+                Counts.countByName(statuses.stream().map(GroupReply.Status::protection)));
+    }
+
+    private NodeList listNodes() {
+        String controllerName = region.findControllerName();
+        return new NodeList(
+                region.getName(),
+                region.listNodes().stream()
+                        .map(node -> new NodeList.NodeView(
+                                node.name(),
+                                node.live(),
+                                node.storage(),
+                                node.name().equals(controllerName),
+                                "http://" + node.apiAddress(),
+                                "nbd://" + node.nbdAddress(),
+                                node.replicaCount(),
+                                node.primaryCount()))
+                        .toList());
+    }
+}

@@ -1,0 +1,91 @@
+package dev.custody.control.jobs;
+
+import dev.custody.model.CommandResult;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+
+/**
+ * The state of one group in a job. The transitions are QUEUED to RUNNING to a result, QUEUED to CANCELLED, and from a
+ * retryable result back to QUEUED.
+ *
+ * @param generation like {@code term}, recorded by the dispatch of the current attempt
+ * @param result its {@code peerTakeoverId} is the first one that any attempt saw
+ */
+public record GroupProgress(int attempt, int generation, long term, boolean cancelRequested, CommandResult result) {
+    static GroupProgress createInitial(JobDefinition.Group group) {
+        Long epoch = group.epoch();
+        CommandResult result = epoch == null
+                ? new CommandResult(
+                        Outcome.FAILED,
+                        null,
+                        "the group's primary did not answer at submission, so nothing was changed; check `custody group show %s`, then submit it with a new request ID"
+                                .formatted(group.name()),
+                        0,
+                        null,
+                        null)
+                : new CommandResult(Outcome.QUEUED, null, "", epoch, null, null);
+        return new GroupProgress(1, 0, 0, false, result);
+    }
+
+    public Outcome getOutcome() {
+        return result.outcome();
+    }
+
+    public boolean isFinished() {
+        return getOutcome() != Outcome.QUEUED && getOutcome() != Outcome.RUNNING;
+    }
+
+    boolean isRetryable() {
+        return getOutcome() == Outcome.INTERRUPTED
+                || (getOutcome() == Outcome.REFUSED && result.reason() == RefusalReason.PEER_UNREACHABLE);
+    }
+
+    GroupProgress applyDispatch(int controllerGeneration, long groupTerm) {
+        checkOutcome(Outcome.QUEUED);
+        return new GroupProgress(attempt, controllerGeneration, groupTerm, false, replaceOutcome(Outcome.RUNNING, ""));
+    }
+
+    GroupProgress applyCompletion(CommandResult answer) {
+        checkOutcome(Outcome.RUNNING);
+        CommandResult merged = cancelRequested && answer.outcome() == Outcome.INTERRUPTED
+                ? replaceOutcome(Outcome.CANCELLED, "cancelled before its point of no return; nothing was changed")
+                : new CommandResult(
+                        answer.outcome(),
+                        answer.reason(),
+                        answer.message(),
+                        answer.epoch(),
+                        result.peerTakeoverId() == null ? answer.peerTakeoverId() : result.peerTakeoverId(),
+                        answer.backupId());
+        return new GroupProgress(attempt, generation, term, false, merged);
+    }
+
+    GroupProgress applyRetry(int nextAttempt) {
+        return isRetryable() ? new GroupProgress(nextAttempt, 0, 0, false, replaceOutcome(Outcome.QUEUED, "")) : this;
+    }
+
+    GroupProgress applyCancel() {
+        return switch (getOutcome()) {
+            // No command of a queued attempt has been sent, so there is none to abort.
+            case QUEUED ->
+                new GroupProgress(
+                        attempt,
+                        0,
+                        0,
+                        false,
+                        replaceOutcome(Outcome.CANCELLED, "cancelled while queued; nothing was changed"));
+            case RUNNING -> new GroupProgress(attempt, generation, term, true, result);
+            default -> this;
+        };
+    }
+
+    private CommandResult replaceOutcome(Outcome outcome, String message) {
+        return new CommandResult(outcome, null, message, result.epoch(), result.peerTakeoverId(), null);
+    }
+
+    private void checkOutcome(Outcome expected) {
+        if (getOutcome() != expected) {
+            throw new IllegalStateException(
+                    "attempt=%d has outcome=%s, expected %s".formatted(attempt, getOutcome(), expected));
+        }
+    }
+}

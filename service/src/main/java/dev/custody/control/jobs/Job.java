@@ -1,0 +1,76 @@
+package dev.custody.control.jobs;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The immutable state of a job after the first {@code eventCount} events of its log.
+ *
+ * @param attempt 1, or the number of the last retry
+ * @param groups in the order of {@link JobDefinition#groups}
+ */
+public record Job(JobDefinition definition, int eventCount, int attempt, List<GroupProgress> groups) {
+    public static Job createInitial(JobDefinition definition) {
+        return new Job(
+                definition,
+                0,
+                1,
+                definition.groups().stream().map(GroupProgress::createInitial).toList());
+    }
+
+    public String getRequestId() {
+        return definition.requestId();
+    }
+
+    public String getGroupName(int groupIndex) {
+        return definition.groups().get(groupIndex).name();
+    }
+
+    public boolean isFinished() {
+        return groups.stream().allMatch(GroupProgress::isFinished);
+    }
+
+    public Job applyEvent(JobEvent event) {
+        List<GroupProgress> updated = new ArrayList<>(groups);
+        int nextAttempt = attempt;
+        switch (event) {
+            case JobEvent.Progress progress -> applyProgress(progress, updated);
+            case JobEvent.Cancel _ -> updated.replaceAll(GroupProgress::applyCancel);
+            case JobEvent.Retry retry -> {
+                nextAttempt = retry.attempt();
+                updated.replaceAll(group -> group.applyRetry(retry.attempt()));
+            }
+        }
+        return new Job(definition, eventCount + 1, nextAttempt, Collections.unmodifiableList(updated));
+    }
+
+    /** Creates the command for the group's current attempt, which carries the custody that the job has recorded. */
+    public GroupRequest<GroupReply.Command> createCommand(int groupIndex, long term, boolean dryRun) {
+        GroupProgress group = groups.get(groupIndex);
+        long expectedEpoch = requireNonNull(definition.groups().get(groupIndex).epoch());
+        GroupRequest.Attempt current = new GroupRequest.Attempt(
+                getRequestId(), group.attempt(), term, expectedEpoch, definition.operator(), dryRun);
+        return switch (definition.parameters().action()) {
+            case TAKEOVER ->
+                new GroupRequest.TakeOver(current, definition.parameters().force());
+            case RELEASE -> new GroupRequest.Release(current);
+            case RESYNC -> new GroupRequest.StandDown(current, group.result().peerTakeoverId());
+        };
+    }
+
+    private static void applyProgress(JobEvent.Progress progress, List<GroupProgress> groups) {
+        for (JobEvent.Dispatch dispatch : progress.dispatches()) {
+            int groupIndex = dispatch.groupIndex();
+            groups.set(groupIndex, groups.get(groupIndex).applyDispatch(progress.generation(), dispatch.term()));
+        }
+        for (JobEvent.Completion completion : progress.completions()) {
+            int groupIndex = completion.groupIndex();
+            groups.set(groupIndex, groups.get(groupIndex).applyCompletion(completion.result()));
+        }
+    }
+}

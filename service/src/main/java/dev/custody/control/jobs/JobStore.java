@@ -1,0 +1,38 @@
+package dev.custody.control.jobs;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The region's durable jobs: for each, a definition and an append-only log. All methods block and are thread-safe. They
+ * throw {@link dev.custody.control.RegionException} if the store does not answer, and a write may then still take effect.
+ */
+public interface JobStore {
+    /** Why an append did or did not happen. */
+    enum AppendResult {
+        APPENDED,
+        /** The log has grown, possibly by a resent copy of this very event. */
+        CONFLICT,
+        /** The event is a {@link JobEvent.Progress}, and a later generation has been claimed. */
+        FENCED
+    }
+
+    /** Returns the job with every event that was appended before this call, or null if there is no such job. */
+    @Nullable
+    Job findJob(String requestId);
+
+    /** Stores the definition unless its request ID is already in use. */
+    void createJob(JobDefinition definition);
+
+    /** Appends {@code event} if the log still has exactly the events of {@code job}. */
+    AppendResult appendEvent(Job job, JobEvent event);
+
+    /** Returns a new controller generation, higher than all earlier ones, which are fenced from now on. */
+    int claimGeneration();
+
+    /** Returns the request IDs of the jobs with queued or running groups. The list may lag. */
+    List<String> listUnfinishedJobs();
+
+    /** Returns request IDs, newest first. */
+    List<String> listNewestJobs(int limit);
+}

@@ -1,0 +1,99 @@
+package dev.custody.control.jobs;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.control.RegionException;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Submits, retries and cancels jobs on any node. It only writes to the store, where the controller finds the work. */
+public final class JobSubmitter {
+    private static final int MAX_APPEND_COUNT = 200;
+
+    private final JobStore store;
+
+    public JobSubmitter(JobStore store) {
+        this.store = store;
+    }
+
+    /**
+     * Creates the job, or joins the one that has {@code requestId}.
+     *
+     * @param attempt a retry happens only if it exceeds the job's attempt; null stands for the next attempt
+     * @param resolveDefinition called only for a new job, so a known one keeps its groups and epochs
+     */
+    public Job submitJob(
+            String requestId,
+            JobParameters parameters,
+            @Nullable Integer attempt,
+            Supplier<JobDefinition> resolveDefinition) {
+        Job job = findMatchingJob(requestId, parameters);
+        if (job == null) {
+            return createJob(requestId, parameters, resolveDefinition);
+        }
+        // Fixed before the first append, so that of two concurrent retries the loser finds its attempt started.
+        int requestedAttempt = attempt == null ? job.attempt() + 1 : attempt;
+        return appendWhile(
+                job,
+                new JobEvent.Retry(requestedAttempt),
+                current -> current.attempt() < requestedAttempt
+                        && current.groups().stream().anyMatch(GroupProgress::isRetryable));
+    }
+
+    /** Returns the state in which a submission would leave the job, and stores nothing. */
+    public Job previewJob(String requestId, JobParameters parameters, Supplier<JobDefinition> resolveDefinition) {
+        Job job = findMatchingJob(requestId, parameters);
+        return job == null
+                ? Job.createInitial(resolveDefinition.get())
+                : job.applyEvent(new JobEvent.Retry(job.attempt() + 1));
+    }
+
+    public Job cancelJob(Job job) {
+        return appendWhile(
+                job,
+                new JobEvent.Cancel(),
+                current ->
+                        current.groups().stream().anyMatch(group -> !group.isFinished() && !group.cancelRequested()));
+    }
+
+    private Job createJob(String requestId, JobParameters parameters, Supplier<JobDefinition> resolveDefinition) {
+        try {
+            store.createJob(resolveDefinition.get());
+        } catch (RuntimeException exception) {
+            // A concurrent submission may have created the job, and its stand-downs may have emptied the selection.
+            Job concurrentJob = findMatchingJob(requestId, parameters);
+            if (concurrentJob == null) {
+                throw exception;
+            }
+            return concurrentJob;
+        }
+        return requireNonNull(findMatchingJob(requestId, parameters));
+    }
+
+    private @Nullable Job findMatchingJob(String requestId, JobParameters parameters) {
+        Job job = store.findJob(requestId);
+        if (job != null && !job.definition().parameters().equals(parameters)) {
+            throw new RequestIdConflictException(job.definition());
+        }
+        return job;
+    }
+
+    private Job appendWhile(Job job, JobEvent event, Predicate<Job> isNeeded) {
+        Job current = job;
+        for (int appendCount = 0; appendCount < MAX_APPEND_COUNT; appendCount++) {
+            if (!isNeeded.test(current)) {
+                return current;
+            }
+            if (store.appendEvent(current, event) == JobStore.AppendResult.APPENDED) {
+                return current.applyEvent(event);
+            }
+            current = requireNonNull(store.findJob(job.getRequestId()));
+        }
+        throw new RegionException(
+                RegionException.Kind.UNAVAILABLE,
+                "job \"%s\" changed during each of %d updates; send the request again"
+                        .formatted(job.getRequestId(), MAX_APPEND_COUNT),
+                null);
+    }
+}

@@ -1,0 +1,19 @@
+package dev.custody.control.jobs;
+
+import java.util.Locale;
+
+/** A request ID was submitted again with other parameters. Nothing was changed. */
+public final class RequestIdConflictException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    RequestIdConflictException(JobDefinition existing) {
+        super(
+                "request ID \"%s\" already belongs to a %s job with other parameters (force=%s, group_count=%d); repeat that command exactly, or use a new request ID; see `custody job show %s`"
+                        .formatted(
+                                existing.requestId(),
+                                existing.parameters().action().name().toLowerCase(Locale.ROOT),
+                                existing.parameters().force(),
+                                existing.groups().size(),
+                                existing.requestId()));
+    }
+}

@@ -1,0 +1,244 @@
+package dev.custody.control.jobs;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.custody.control.RegionException;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.apache.curator.CuratorZookeeperClient;
+import org.apache.curator.RetryLoop;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.api.transaction.CuratorOp;
+import org.apache.curator.framework.api.transaction.TransactionOp;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores jobs in ZooKeeper. Apart from the unfinished markers, znodes are never changed or deleted.
+ *
+ * <pre>
+ * /jobs/generation       its version is the current controller generation
+ * /jobs/records/ID       the definition
+ * /jobs/records/ID/N     event N; creating it is the log's compare-and-set
+ * /jobs/parts/UUID       the continuation of a definition that exceeds one znode
+ * /jobs/unfinished/ID    exists exactly while the job has queued or running groups
+ * /jobs/index/N          the request ID of the Nth job
+ * </pre>
+ */
+public final class ZooKeeperJobStore implements JobStore {
+    private static final String GENERATION_PATH = "/jobs/generation";
+    private static final String RECORDS_PATH = "/jobs/records";
+    private static final String PARTS_PATH = "/jobs/parts";
+    private static final String UNFINISHED_PATH = "/jobs/unfinished";
+    private static final String INDEX_PATH = "/jobs/index";
+    private static final int MAX_PART_BYTES = 256 * 1024;
+    private static final int MAX_CACHED_GROUP_COUNT = 200_000;
+    private static final byte[] NO_DATA = new byte[0];
+
+    /** The encoded definition is {@code firstPart} followed by the data of {@code partPaths}. */
+    private record DefinitionHeader(byte[] firstPart, List<String> partPaths) {}
+
+    private final CuratorFramework curator;
+
+    /** A cached job is a prefix of its log, so only the later events need reading. */
+    private final Cache<String, Job> cache = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_GROUP_COUNT)
+            .weigher((String _, Job job) -> job.groups().size())
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .build();
+
+    private volatile boolean rootsCreated;
+
+    public ZooKeeperJobStore(CuratorFramework curator) {
+        this.curator = curator;
+    }
+
+    @Override
+    public @Nullable Job findJob(String requestId) {
+        return callZooKeeper(() -> {
+                    syncWithLeader();
+                    return readJob(requestId);
+                })
+                .orElse(null);
+    }
+
+    @Override
+    public void createJob(JobDefinition definition) {
+        callZooKeeper(() -> {
+            String requestId = definition.requestId();
+            TransactionOp operation = curator.transactionOp();
+            List<CuratorOp> operations = new ArrayList<>();
+            operations.add(operation.create().forPath(getRecordPath(requestId), writeDefinitionParts(definition)));
+            operations.add(operation
+                    .create()
+                    .withMode(CreateMode.PERSISTENT_SEQUENTIAL)
+                    .forPath(INDEX_PATH + "/", requestId.getBytes(StandardCharsets.UTF_8)));
+            if (!Job.createInitial(definition).isFinished()) {
+                operations.add(operation.create().forPath(UNFINISHED_PATH + "/" + requestId, NO_DATA));
+            }
+            return commitTransaction(operations);
+        });
+    }
+
+    @Override
+    public AppendResult appendEvent(Job job, JobEvent event) {
+        boolean finishedAfterEvent = job.applyEvent(event).isFinished();
+        return callZooKeeper(() -> {
+            TransactionOp operation = curator.transactionOp();
+            List<CuratorOp> operations = new ArrayList<>();
+            if (event instanceof JobEvent.Progress progress) {
+                operations.add(
+                        operation.check().withVersion(progress.generation()).forPath(GENERATION_PATH));
+            }
+            operations.add(operation.create().forPath(getNextEventPath(job), JobCodec.encode(event)));
+            if (finishedAfterEvent != job.isFinished()) {
+                String markerPath = UNFINISHED_PATH + "/" + job.getRequestId();
+                operations.add(
+                        finishedAfterEvent
+                                ? operation.delete().forPath(markerPath)
+                                : operation.create().forPath(markerPath, NO_DATA));
+            }
+            return commitTransaction(operations);
+        });
+    }
+
+    @Override
+    public int claimGeneration() {
+        return callZooKeeper(
+                () -> curator.setData().forPath(GENERATION_PATH, NO_DATA).getVersion());
+    }
+
+    @Override
+    public List<String> listUnfinishedJobs() {
+        return callZooKeeper(() -> curator.getChildren().forPath(UNFINISHED_PATH));
+    }
+
+    @Override
+    public List<String> listNewestJobs(int limit) {
+        return callZooKeeper(() -> {
+            syncWithLeader();
+            // Nothing is deleted there, so the sequence numbers are dense. Listing the children could exceed 1 MB.
+            int jobCount = curator.checkExists().forPath(INDEX_PATH).getNumChildren();
+            List<String> requestIds = new ArrayList<>();
+            for (int jobIndex = jobCount - 1; jobIndex >= 0 && requestIds.size() < limit; jobIndex--) {
+                byte[] requestId =
+                        curator.getData().forPath(String.format(Locale.ROOT, "%s/%010d", INDEX_PATH, jobIndex));
+                requestIds.add(new String(requestId, StandardCharsets.UTF_8));
+            }
+            return requestIds;
+        });
+    }
+
+    private Optional<Job> readJob(String requestId) throws Exception {
+        Job job = cache.getIfPresent(requestId);
+        if (job == null) {
+            byte[] header = findData(getRecordPath(requestId));
+            if (header == null) {
+                return Optional.empty();
+            }
+            job = Job.createInitial(readDefinition(JobCodec.decode(header, DefinitionHeader.class)));
+        }
+        for (byte[] event = findData(getNextEventPath(job)); event != null; event = findData(getNextEventPath(job))) {
+            job = job.applyEvent(JobCodec.decode(event, JobEvent.class));
+        }
+        cache.put(requestId, job);
+        return Optional.of(job);
+    }
+
+    /** Writes the parts that do not fit into the header, and returns the header, whose creation commits the job. */
+    private byte[] writeDefinitionParts(JobDefinition definition) throws Exception {
+        byte[] bytes = JobCodec.encode(definition);
+        List<String> partPaths = new ArrayList<>();
+        for (int offset = MAX_PART_BYTES; offset < bytes.length; offset += MAX_PART_BYTES) {
+            partPaths.add(curator.create()
+                    .idempotent()
+                    .forPath(PARTS_PATH + "/" + UUID.randomUUID(), copyPart(bytes, offset)));
+        }
+        return JobCodec.encode(new DefinitionHeader(copyPart(bytes, 0), partPaths));
+    }
+
+    private JobDefinition readDefinition(DefinitionHeader header) throws Exception {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        bytes.writeBytes(header.firstPart());
+        for (String partPath : header.partPaths()) {
+            bytes.writeBytes(curator.getData().forPath(partPath));
+        }
+        return JobCodec.decode(bytes.toByteArray(), JobDefinition.class);
+    }
+
+    private AppendResult commitTransaction(List<CuratorOp> operations) throws Exception {
+        try {
+            curator.transaction().forOperations(operations);
+            return AppendResult.APPENDED;
+        } catch (KeeperException.NodeExistsException exception) {
+            return AppendResult.CONFLICT;
+        } catch (KeeperException.BadVersionException exception) {
+            return AppendResult.FENCED;
+        }
+    }
+
+    /** Makes the next read see what other nodes have written. Curator's own sync does not wait. */
+    private void syncWithLeader() throws Exception {
+        CuratorZookeeperClient client = curator.getZookeeperClient();
+        RetryLoop.callWithRetry(client, () -> {
+            client.getZooKeeper().sync("/");
+            return true;
+        });
+    }
+
+    private byte @Nullable [] findData(String path) throws Exception {
+        try {
+            return curator.getData().forPath(path);
+        } catch (KeeperException.NoNodeException exception) {
+            return null;
+        }
+    }
+
+    private <T> T callZooKeeper(Callable<T> operation) {
+        try {
+            createRoots();
+            return operation.call();
+        } catch (Exception exception) {
+            if (exception instanceof InterruptedException) {
+                Thread.currentThread().interrupt();
+            }
+            throw new RegionException(
+                    RegionException.Kind.UNAVAILABLE, "the region's job store is unavailable: " + exception, exception);
+        }
+    }
+
+    private void createRoots() throws Exception {
+        if (rootsCreated) {
+            return;
+        }
+        for (String path : List.of(GENERATION_PATH, RECORDS_PATH, PARTS_PATH, UNFINISHED_PATH, INDEX_PATH)) {
+            try {
+                curator.create().creatingParentsIfNeeded().forPath(path, NO_DATA);
+            } catch (KeeperException.NodeExistsException _) {
+                // Another node, or an earlier run, has created it.
+            }
+        }
+        rootsCreated = true;
+    }
+
+    private static byte[] copyPart(byte[] bytes, int offset) {
+        return Arrays.copyOfRange(bytes, offset, Math.min(bytes.length, offset + MAX_PART_BYTES));
+    }
+
+    private static String getRecordPath(String requestId) {
+        return RECORDS_PATH + "/" + requestId;
+    }
+
+    private static String getNextEventPath(Job job) {
+        return getRecordPath(job.getRequestId()) + "/" + job.eventCount();
+    }
+}

@@ -1,0 +1,629 @@
+openapi: 3.1.0
+info:
+  title: Custody API
+  version: '1'
+  description: >-
+    Every node serves this API for its own region. A request body is at most 32 MiB. Unknown keys and query parameters
+    are refused. Only a request that failed with status 500 or 503 may have taken effect, and it is safe to send again.
+security:
+  - token: []
+
+paths:
+  /v1/ready:
+    get:
+      operationId: getReadiness
+      summary: Whether the node can serve requests
+      security: []
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Readiness'}}}
+        '503':
+          description: Not ready
+          content: {application/json: {schema: {$ref: '#/components/schemas/Readiness'}}}
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenApi
+      summary: This document
+      responses:
+        '200':
+          description: OK
+          content: {application/yaml: {}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/region:
+    get:
+      operationId: getRegion
+      summary: The region's identity and pairing
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RegionView'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/region/pair:
+    post:
+      operationId: pairRegion
+      summary: Pair this region with its peer
+      description: >-
+        Send each region the other's identity. Repeating it only refreshes the link addresses. The region whose name
+        sorts first issues odd epochs.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PairRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RegionView'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Counts of nodes and groups
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RegionStatus'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: The region's nodes
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/NodeList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups:
+    get:
+      operationId: listGroups
+      summary: All groups, sorted by name
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/GroupList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/query:
+    post:
+      operationId: queryGroups
+      summary: The selected groups, sorted by name
+      description: >-
+        The list includes every unavailable group that might match.
+      parameters:
+        - $ref: '#/components/parameters/IgnoreMissing'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/GroupSelection'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/GroupList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/apply:
+    post:
+      operationId: applyGroups
+      summary: Create or update groups
+      description: >-
+        Send the whole file to both regions. Each changes its own groups and skips the rest. A region that refuses one
+        group changes none.
+      parameters:
+        - $ref: '#/components/parameters/DryRun'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/GroupFile'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/ApplyResult'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{name}:
+    get:
+      operationId: getGroup
+      summary: One group with its spec and backups
+      parameters:
+        - $ref: '#/components/parameters/GroupName'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/GroupDetail'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{name}/history:
+    get:
+      operationId: getGroupHistory
+      summary: The group's custody changes in this region, oldest first
+      parameters:
+        - $ref: '#/components/parameters/GroupName'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/GroupHistory'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{name}/diff:
+    get:
+      operationId: diffGroup
+      summary: Compare the group's diverged blocks with the fork snapshot
+      parameters:
+        - $ref: '#/components/parameters/GroupName'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/GroupDiff'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/jobs:
+    post:
+      operationId: submitJob
+      summary: Submit, join or retry a takeover, release or resync
+      description: >-
+        It returns once the job is durable. A known request_id joins its job if action, groups and force are the same,
+        and is a request_id_conflict if not.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/JobRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/JobView'}}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      operationId: listJobs
+      summary: The newest jobs first
+      parameters:
+        - $ref: '#/components/parameters/Limit'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/JobList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/jobs/{request_id}:
+    get:
+      operationId: getJob
+      summary: One job with the result of each group
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/WaitSeconds'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/JobView'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/jobs/{request_id}/cancel:
+    post:
+      operationId: cancelJob
+      summary: Cancel the groups that have not passed their point of no return
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/JobView'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/backups:
+    get:
+      operationId: listBackups
+      summary: All divergence backups
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/BackupList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/backups/query:
+    post:
+      operationId: queryBackups
+      summary: The backups of the selected groups
+      parameters:
+        - $ref: '#/components/parameters/IgnoreMissing'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/GroupSelection'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/BackupList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/backups/{id}:
+    get:
+      operationId: getBackup
+      summary: One backup's label
+      parameters:
+        - $ref: '#/components/parameters/BackupId'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/BackupView'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/backups/{id}/disks/{disk}/content:
+    get:
+      operationId: downloadBackupDisk
+      summary: The ranges of a backup's disk that hold data
+      description: >-
+        The ASCII bytes CSPARSE1, then big-endian frames of type (1 byte), value (8), payload length (4), payload, and
+        the CRC32C of those four (4). Type 1 starts the stream, and its value is the disk size. Type 2 carries the
+        data at offset value. Type 3 ends the stream, and its value is the total of the data lengths. Type 4 ends a
+        failed stream with a UTF-8 message.
+      parameters:
+        - $ref: '#/components/parameters/BackupId'
+        - $ref: '#/components/parameters/DiskName'
+        - $ref: '#/components/parameters/Offset'
+      responses:
+        '200':
+          description: OK
+          content: {application/vnd.custody.sparse: {}}
+        default: {$ref: '#/components/responses/Error'}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The content of the node's api_token_file}
+
+  parameters:
+    GroupName: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
+    RequestId: {name: request_id, in: path, required: true, schema: {$ref: '#/components/schemas/RequestId'}}
+    BackupId: {name: id, in: path, required: true, schema: {type: string}}
+    DiskName: {name: disk, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
+    DryRun: {name: dry_run, in: query, schema: {type: boolean, default: false}}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
+    IgnoreMissing:
+      name: ignore_missing
+      in: query
+      description: Skip unknown names, and allow an empty match
+      schema: {type: boolean, default: false}
+    WaitSeconds:
+      name: wait_seconds
+      in: query
+      description: Answer when the job is finished, or after this time
+      schema: {type: number, minimum: 0, maximum: 60, default: 0}
+    Offset:
+      name: offset
+      in: query
+      description: The first byte to send, to resume a download
+      schema: {type: integer, format: int64, minimum: 0, default: 0}
+
+  responses:
+    Error:
+      description: An error
+      content: {application/json: {schema: {$ref: '#/components/schemas/ApiError'}}}
+
+  schemas:
+    Name: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$'}
+    RequestId: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$'}
+    ApiError.Code:
+      type: string
+      enum: [invalid_request, unauthorized, not_found, unknown_group, empty_selection, unknown_job, unknown_backup,
+             unknown_disk, request_id_conflict, not_paired, refused, request_too_large, internal_error, unavailable]
+    ApplyResult.Change:
+      type: string
+      enum: [created, updated, unchanged, skipped, refused, failed]
+    GroupSpec.RpoPolicy:
+      type: string
+      enum: [enforce, report]
+    CustodyState:
+      type: string
+      enum: [active, standby, released]
+    Protection:
+      type: string
+      enum: [protected, seeding, catching_up, resyncing, split, peer_unreachable, paused, unknown]
+    Outcome:
+      type: string
+      enum: [queued, running, done, refused, interrupted, cancelled, failed]
+    RefusalReason:
+      type: string
+      enum: [no_newer_custody, peer_unreachable, no_common_snapshot, epoch_changed, request_id_conflict,
+             insufficient_space, already_standby, not_active, no_complete_snapshot, peer_active, resync_incomplete,
+             stand_down_in_progress, invalid_spec_change]
+    JobAction:
+      type: string
+      enum: [takeover, release, resync]
+    ApiError:
+      type: object
+      properties:
+        error: {$ref: '#/components/schemas/ApiError.Code'}
+        message: {type: string}
+    ApplyResult:
+      type: object
+      properties:
+        region: {type: string}
+        dry_run: {type: boolean}
+        results: {type: array, items: {$ref: '#/components/schemas/ApplyResult.GroupChange'}}
+    ApplyResult.GroupChange:
+      type: object
+      properties:
+        group: {type: string}
+        change: {$ref: '#/components/schemas/ApplyResult.Change'}
+        reason: {oneOf: [{$ref: '#/components/schemas/RefusalReason'}, {type: 'null'}]}
+        message: {type: string}
+    BackupList:
+      type: object
+      properties:
+        region: {type: string}
+        backups: {type: array, items: {$ref: '#/components/schemas/BackupView'}}
+        unavailable_groups: {type: array, items: {type: string}}
+    BackupView:
+      type: object
+      properties:
+        id: {type: string}
+        group: {type: string}
+        region: {type: string}
+        epoch: {type: integer, format: int64}
+        spanned_epochs: {type: array, items: {type: integer, format: int64}}
+        fork_snapshot: {type: string, format: uuid}
+        fork_time_millis: {type: integer, format: int64}
+        seal_time_millis: {type: integer, format: int64}
+        diverged_bytes: {type: integer, format: int64}
+        differing_bytes:
+          description: Null until compared with the fork
+          type: [integer, 'null']
+          format: int64
+        request_id: {type: string}
+        operator: {type: string}
+        spec: {$ref: '#/components/schemas/GroupSpec'}
+    GroupDetail:
+      type: object
+      properties:
+        region: {type: string}
+        group: {$ref: '#/components/schemas/GroupView'}
+        spec: {oneOf: [{$ref: '#/components/schemas/GroupSpec'}, {type: 'null'}]}
+        backups: {type: array, items: {$ref: '#/components/schemas/BackupView'}}
+    GroupDiff:
+      type: object
+      properties:
+        region: {type: string}
+        group: {type: string}
+        fork_snapshot:
+          description: Null without a common snapshot
+          type: [string, 'null']
+          format: uuid
+        diverged_bytes: {type: integer, format: int64}
+        differing_bytes: {type: integer, format: int64}
+        disks: {type: array, items: {$ref: '#/components/schemas/GroupDiff.Disk'}}
+    GroupDiff.Disk:
+      type: object
+      properties:
+        name: {type: string}
+        diverged_bytes: {type: integer, format: int64}
+        differing_bytes: {type: integer, format: int64}
+    GroupFile:
+      type: object
+      additionalProperties: false
+      required: [groups]
+      properties:
+        groups: {type: array, items: {$ref: '#/components/schemas/GroupFile.Group'}}
+    GroupFile.Group:
+      type: object
+      additionalProperties: false
+      required: [name, servers]
+      properties:
+        name: {$ref: '#/components/schemas/Name'}
+        active_region:
+          description: Required at creation, and ignored later
+          type: string
+        priority:
+          description: 1 goes first; default 5
+          type: integer
+        rpo:
+          description: From 1s to 24h; default 60s
+          type: string
+        rpo_policy: {$ref: '#/components/schemas/GroupSpec.RpoPolicy'}
+        labels: {type: object, additionalProperties: {type: string}}
+        servers: {type: array, items: {$ref: '#/components/schemas/GroupFile.Server'}}
+    GroupFile.Server:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {$ref: '#/components/schemas/Name'}
+        boot_order: {type: integer}
+        driver: {type: string}
+        parameters: {type: object, additionalProperties: {type: string}}
+        hosts:
+          description: Node name by region
+          type: object
+          additionalProperties: {type: string}
+        disks: {type: array, items: {$ref: '#/components/schemas/GroupFile.Disk'}}
+    GroupFile.Disk:
+      type: object
+      additionalProperties: false
+      required: [name, size]
+      properties:
+        name: {$ref: '#/components/schemas/Name'}
+        size:
+          description: A multiple of 512 bytes, such as 64GiB
+          type: string
+    GroupHistory:
+      type: object
+      properties:
+        region: {type: string}
+        group: {type: string}
+        events: {type: array, items: {$ref: '#/components/schemas/GroupHistory.Event'}}
+    GroupHistory.Event:
+      type: object
+      properties:
+        action: {type: string}
+        epoch: {type: integer, format: int64}
+        time_millis: {type: integer, format: int64}
+        request_id: {type: string}
+        operator: {type: string}
+    GroupList:
+      type: object
+      properties:
+        region: {type: string}
+        groups: {type: array, items: {$ref: '#/components/schemas/GroupView'}}
+    GroupSelection:
+      type: object
+      additionalProperties: false
+      properties:
+        names: {type: array, items: {type: string}}
+        selector:
+          description: Labels that must all be present
+          type: object
+          additionalProperties: {type: string}
+        split:
+          description: Only groups with split_brain_risk
+          type: boolean
+        all:
+          description: Excludes the other criteria
+          type: boolean
+    GroupView:
+      type: object
+      properties:
+        name: {type: string}
+        primary: {type: [string, 'null']}
+        replicas: {type: array, items: {type: string}}
+        in_sync_replicas: {type: array, items: {type: string}}
+        term: {type: integer, format: int64}
+        status:
+          description: Null if the group's primary did not answer
+          oneOf: [{$ref: '#/components/schemas/GroupView.Status'}, {type: 'null'}]
+    GroupView.Status:
+      type: object
+      properties:
+        state: {$ref: '#/components/schemas/CustodyState'}
+        epoch: {type: integer, format: int64}
+        split_brain_risk: {type: boolean}
+        protection: {$ref: '#/components/schemas/Protection'}
+        lag_seconds:
+          description: Null on a standby
+          type: [number, 'null']
+        age_seconds:
+          description: Null on a standby
+          type: [number, 'null']
+        diverged_bytes: {type: integer, format: int64}
+        remaining_bytes: {type: integer, format: int64}
+        fork_snapshot: {type: [string, 'null'], format: uuid}
+        peer: {oneOf: [{$ref: '#/components/schemas/GroupView.Peer'}, {type: 'null'}]}
+        priority: {type: [integer, 'null']}
+        labels: {type: object, additionalProperties: {type: string}}
+        running_servers: {type: array, items: {type: string}}
+    GroupView.Peer:
+      type: object
+      properties:
+        reachable: {type: boolean}
+        state: {$ref: '#/components/schemas/CustodyState'}
+        epoch: {type: integer, format: int64}
+        protection: {$ref: '#/components/schemas/Protection'}
+    JobList:
+      type: object
+      properties:
+        region: {type: string}
+        jobs: {type: array, items: {$ref: '#/components/schemas/JobList.Summary'}}
+    JobList.Summary:
+      type: object
+      properties:
+        request_id: {type: string}
+        action: {$ref: '#/components/schemas/JobAction'}
+        operator: {type: string}
+        submit_time_millis: {type: integer, format: int64}
+        finished: {type: boolean}
+        group_count: {type: integer}
+        group_count_by_outcome: {type: object, additionalProperties: {type: integer}}
+    JobRequest:
+      type: object
+      additionalProperties: false
+      required: [request_id, action, groups]
+      properties:
+        request_id: {$ref: '#/components/schemas/RequestId'}
+        action: {$ref: '#/components/schemas/JobAction'}
+        groups: {$ref: '#/components/schemas/GroupSelection'}
+        force:
+          description: For a takeover only
+          type: boolean
+        dry_run:
+          description: Stores nothing; done means that the group would accept
+          type: boolean
+        operator: {type: string}
+        attempt:
+          description: Retries interrupted and peer_unreachable groups if it is absent or exceeds the job's attempt
+          type: integer
+    JobView:
+      type: object
+      properties:
+        request_id: {type: string}
+        region: {type: string}
+        action: {$ref: '#/components/schemas/JobAction'}
+        force: {type: boolean}
+        dry_run: {type: boolean}
+        operator: {type: string}
+        submit_time_millis: {type: integer, format: int64}
+        attempt: {type: integer}
+        finished:
+          description: No group is queued or running
+          type: boolean
+        results: {type: array, items: {$ref: '#/components/schemas/JobView.Result'}}
+    JobView.Result:
+      type: object
+      properties:
+        group: {type: string}
+        outcome: {$ref: '#/components/schemas/Outcome'}
+        reason: {oneOf: [{$ref: '#/components/schemas/RefusalReason'}, {type: 'null'}]}
+        backup_id: {type: [string, 'null']}
+        epoch: {type: [integer, 'null'], format: int64}
+        message: {type: string}
+    NodeList:
+      type: object
+      properties:
+        region: {type: string}
+        nodes: {type: array, items: {$ref: '#/components/schemas/NodeList.NodeView'}}
+    NodeList.NodeView:
+      type: object
+      properties:
+        name: {type: string}
+        live: {type: boolean}
+        storage: {type: boolean}
+        controller: {type: boolean}
+        api_url: {type: string}
+        nbd_url: {type: string}
+        replica_count: {type: integer}
+        primary_count: {type: integer}
+    PairRequest:
+      type: object
+      additionalProperties: false
+      required: [name, region_id, link_addresses]
+      properties:
+        name: {$ref: '#/components/schemas/Name'}
+        region_id: {type: string, format: uuid}
+        link_addresses: {type: object, additionalProperties: {type: string}}
+    Readiness:
+      type: object
+      properties:
+        ready: {type: boolean}
+    RegionStatus:
+      type: object
+      properties:
+        region: {type: string}
+        node: {type: string}
+        peer_region: {type: [string, 'null']}
+        controller: {type: [string, 'null']}
+        node_count: {type: integer}
+        live_node_count: {type: integer}
+        group_count: {type: integer}
+        unavailable_group_count: {type: integer}
+        split_group_count: {type: integer}
+        group_count_by_state: {type: object, additionalProperties: {type: integer}}
+        group_count_by_protection: {type: object, additionalProperties: {type: integer}}
+    RegionView:
+      type: object
+      properties:
+        name: {type: string}
+        region_id: {type: string, format: uuid}
+        link_addresses: {type: object, additionalProperties: {type: string}}
+        peer_region: {type: [string, 'null']}
+        issues_odd_epochs: {type: [boolean, 'null']}
+    GroupSpec:
+      type: object
+      properties:
+        name: {type: string}
+        priority: {type: integer}
+        rpo_millis: {type: integer, format: int64}
+        rpo_policy: {$ref: '#/components/schemas/GroupSpec.RpoPolicy'}
+        labels: {type: object, additionalProperties: {type: string}}
+        servers: {type: array, items: {$ref: '#/components/schemas/ServerSpec'}}
+    ServerSpec:
+      type: object
+      properties:
+        name: {type: string}
+        boot_order: {type: integer}
+        driver: {type: [string, 'null']}
+        parameters: {type: object, additionalProperties: {type: string}}
+        hosts: {type: object, additionalProperties: {type: string}}
+        disks: {type: array, items: {$ref: '#/components/schemas/DiskSpec'}}
+    DiskSpec:
+      type: object
+      properties:
+        name: {type: string}
+        size_bytes: {type: integer, format: int64}
