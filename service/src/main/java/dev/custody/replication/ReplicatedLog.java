@@ -1,10 +1,11 @@
 package dev.custody.replication;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.storage.CorruptDataException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A primary's access to its group's log for one term. Callbacks run on the event loop in the order of their calls.
+ * A primary's access to its group's log for one term. Each method's callbacks run on the event loop in call order.
  * Those still pending when the primary stops are dropped.
  */
 public interface ReplicatedLog {
@@ -24,10 +25,18 @@ public interface ReplicatedLog {
 
     /**
      * Runs {@code callback} once the applied state is known to include everything committed before this call: inside
-     * this call while the primary holds its lease, and otherwise once it holds it again.
+     * this call while the primary holds its lease, and otherwise once it has confirmed its term or regained the lease.
      */
     void runUnderLease(Runnable callback);
 
     /** Like {@link #runUnderLease}, but confirms the term with the in-sync replicas instead of relying on clocks. */
     void confirmTerm(Runnable callback);
+
+    /**
+     * Reports that reading this replica failed. Later, never inside this call, the primary role moves to an undamaged
+     * replica and this one is rebuilt.
+     *
+     * @return whether such a replica is in sync, so that the failed request can succeed when its client resends it
+     */
+    boolean reportDamage(CorruptDataException cause);
 }

@@ -1,0 +1,35 @@
+package dev.custody.replication;
+
+import dev.custody.runtime.EventLoop;
+
+/** A task that runs once for all the requests made before it starts, which batches the work of one loop turn. */
+final class CoalescedTask {
+    private final EventLoop loop;
+    private final Runnable task;
+    private boolean scheduled;
+    private boolean closed;
+
+    CoalescedTask(EventLoop loop, Runnable task) {
+        this.loop = loop;
+        this.task = task;
+    }
+
+    void schedule() {
+        if (!scheduled) {
+            scheduled = true;
+            loop.execute(this::runTask);
+        }
+    }
+
+    /** The task never starts after this call. */
+    void close() {
+        closed = true;
+    }
+
+    private void runTask() {
+        scheduled = false;
+        if (!closed) {
+            task.run();
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package dev.custody.replication;
+
+import dev.custody.model.NodeId;
+import dev.custody.replication.ReplicationMessage.CopyChunk;
+import dev.custody.replication.ReplicationMessage.CopyOffer;
+import dev.custody.replication.ReplicationMessage.CopyProgress;
+import dev.custody.storage.ReplicaChunk;
+import dev.custody.storage.ReplicaImport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Receives an image of the primary's replica. The local copy is untouched until the image is complete. */
+final class CopyReceiver {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyReceiver.class);
+    private static final int IDLE_TIMEOUT_TICKS = 40;
+
+    private final ReplicationContext context;
+    private final NodeId primaryNode;
+    private final CopyOffer offer;
+    private final Consumer<ReplicaImport> onComplete;
+    private final PermitQueue.Permit permit;
+    private @Nullable ReplicaImport replicaImport;
+    private long receivedChunkCount;
+    private long writtenChunkCount;
+    private long lastMessageTick;
+    private boolean failed;
+
+    CopyReceiver(ReplicationContext context, NodeId primaryNode, CopyOffer offer, Consumer<ReplicaImport> onComplete) {
+        this.context = context;
+        this.primaryNode = primaryNode;
+        this.offer = offer;
+        this.onComplete = onComplete;
+        lastMessageTick = context.getTickCount();
+        permit = context.importPermits().requestPermit(this::sendProgress);
+    }
+
+    void receiveOffer() {
+        lastMessageTick = context.getTickCount();
+        if (permit.isGranted()) {
+            sendProgress();
+        }
+    }
+
+    void receiveChunk(CopyChunk message) {
+        lastMessageTick = context.getTickCount();
+        ReplicaChunk chunk = message.chunk();
+        if (chunk.sequenceNumber() != receivedChunkCount) {
+            sendProgress();
+            return;
+        }
+        if (replicaImport == null && message.header() != null) {
+            replicaImport = context.store().startImport(offer.groupId(), message.header());
+        }
+        if (replicaImport != null) {
+            writeChunk(replicaImport, chunk);
+        }
+    }
+
+    boolean isAbandoned() {
+        return failed || context.getTickCount() - lastMessageTick > IDLE_TIMEOUT_TICKS;
+    }
+
+    void close() {
+        permit.release();
+        if (replicaImport != null) {
+            replicaImport.abort();
+        }
+    }
+
+    private void writeChunk(ReplicaImport target, ReplicaChunk chunk) {
+        try {
+            target.writeChunk(chunk, () -> {
+                writtenChunkCount++;
+                if (chunk.last()) {
+                    onComplete.accept(target);
+                } else {
+                    sendProgress();
+                }
+            });
+            receivedChunkCount++;
+        } catch (IllegalArgumentException exception) {
+            LOG.warn("groupId={}: invalid chunk from node={}", offer.groupId(), primaryNode.name(), exception);
+            failed = true;
+        }
+    }
+
+    private void sendProgress() {
+        context.outbox()
+                .send(
+                        primaryNode,
+                        new CopyProgress(offer.groupId(), offer.term(), offer.sessionId(), writtenChunkCount));
+    }
+}

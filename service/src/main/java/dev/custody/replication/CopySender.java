@@ -1,0 +1,104 @@
+package dev.custody.replication;
+
+import dev.custody.model.NodeId;
+import dev.custody.replication.ReplicationMessage.CopyChunk;
+import dev.custody.replication.ReplicationMessage.CopyOffer;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.ReplicaChunk;
+import dev.custody.storage.ReplicaExport;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Sends an image of the local replica to a follower, which ends the session once it has installed the image. */
+final class CopySender {
+    private static final int CHUNK_BLOCK_COUNT = 256;
+    private static final int WINDOW_CHUNK_COUNT = 8;
+    private static final int RESEND_TICKS = 4;
+    private static final int FAILURE_RETRY_TICKS = 20;
+
+    private final ReplicationContext context;
+    private final LocalCopy copy;
+    private final NodeId followerNode;
+    private final CopyOffer offer;
+    private final Queue<CopyChunk> unconfirmedChunks = new ArrayDeque<>();
+    private PermitQueue.@Nullable Permit permit;
+    private @Nullable ReplicaExport export;
+    private boolean lastChunkRead;
+    private boolean failed;
+    private long lastSendTick;
+
+    CopySender(ReplicationContext context, LocalCopy copy, NodeId followerNode, CopyOffer offer) {
+        this.context = context;
+        this.copy = copy;
+        this.followerNode = followerNode;
+        this.offer = offer;
+        send(offer);
+    }
+
+    void recordProgress(long writtenChunkCount) {
+        if (permit == null) {
+            permit = context.exportPermits().requestPermit(this::startExport);
+        }
+        if (unconfirmedChunks.removeIf(message -> message.chunk().sequenceNumber() < writtenChunkCount)) {
+            lastSendTick = context.getTickCount();
+            fillWindow();
+        }
+    }
+
+    void resendIfIdle() {
+        if (failed || context.getTickCount() - lastSendTick < RESEND_TICKS) {
+            return;
+        }
+        if (unconfirmedChunks.isEmpty()) {
+            send(offer);
+        }
+        unconfirmedChunks.forEach(this::send);
+    }
+
+    /** Returns whether the image turned out to be damaged, long enough ago to try again. */
+    boolean isRetryDue() {
+        return failed && context.getTickCount() - lastSendTick >= FAILURE_RETRY_TICKS;
+    }
+
+    void close() {
+        unconfirmedChunks.clear();
+        if (permit != null) {
+            permit.release();
+        }
+        if (export != null) {
+            export.close();
+        }
+    }
+
+    private void startExport() {
+        export = copy.startExport();
+        fillWindow();
+    }
+
+    private void fillWindow() {
+        try {
+            while (export != null && !lastChunkRead && unconfirmedChunks.size() < WINDOW_CHUNK_COUNT) {
+                ReplicaChunk chunk = export.readChunk(CHUNK_BLOCK_COUNT);
+                lastChunkRead = chunk.last();
+                var message = new CopyChunk(
+                        offer.groupId(),
+                        offer.term(),
+                        offer.sessionId(),
+                        chunk.sequenceNumber() == 0 ? export.getHeader() : null,
+                        chunk);
+                unconfirmedChunks.add(message);
+                send(message);
+            }
+        } catch (CorruptDataException exception) {
+            copy.markDamaged(exception);
+            failed = true;
+            close();
+        }
+    }
+
+    private void send(ReplicationMessage.PrimaryMessage message) {
+        lastSendTick = context.getTickCount();
+        context.outbox().send(followerNode, message);
+    }
+}

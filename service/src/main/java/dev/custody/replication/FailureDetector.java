@@ -1,0 +1,135 @@
+package dev.custody.replication;
+
+import dev.custody.model.NodeId;
+import dev.custody.replication.ReplicationMessage.LeaseRequest;
+import dev.custody.runtime.EventLoop;
+import dev.custody.transport.Network;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exchanges heartbeats with the nodes that share a group with this one, and tells which of their boots are alive. A
+ * wrong answer costs time but never data.
+ *
+ * <p>Silence is counted in this loop's own ticks. They stop while the process is paused and slow down while it is
+ * overloaded, so a node does not suspect others because of its own delays.
+ */
+final class FailureDetector {
+    static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+    static final int SUSPICION_TICKS = 8;
+    private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+
+    private final class Boot {
+        /** Every heartbeat with a higher sequence was sent after this boot had started. */
+        final long knownSinceSequence = lastSequence;
+
+        long lastReplyTick = tickCount;
+        boolean replaced;
+
+        boolean isAlive() {
+            return !replaced && tickCount - lastReplyTick <= SUSPICION_TICKS;
+        }
+    }
+
+    private static final class Peer {
+        final Map<Long, Boot> boots = new TreeMap<>();
+
+        @Nullable
+        NodeId lastResponder;
+    }
+
+    private final EventLoop loop;
+    private final Network network;
+    private final Runnable changeListener;
+    private final Map<String, Peer> peers = new TreeMap<>();
+    private long tickCount;
+    private long lastSequence;
+
+    /** {@code changeListener} is told when a reply, as opposed to a tick, changes an answer. */
+    FailureDetector(EventLoop loop, Network network, Runnable changeListener) {
+        this.loop = loop;
+        this.network = network;
+        this.changeListener = changeListener;
+    }
+
+    long getTickCount() {
+        return tickCount;
+    }
+
+    /** A boot that is named for the first time counts as alive until it has had time to reply. */
+    boolean isAlive(NodeId node) {
+        return node.equals(network.getLocalNode())
+                || (Placements.namesBoot(node) && getBoot(node).isAlive());
+    }
+
+    /** Returns whether a later boot of the same node has been seen. The answer never returns to false. */
+    boolean isReplaced(NodeId node) {
+        return getBoot(node).replaced;
+    }
+
+    /** Returns the boot of {@code nodeName} that is replying, if any. */
+    @Nullable
+    NodeId findLiveBoot(String nodeName) {
+        if (nodeName.equals(network.getLocalNode().name())) {
+            return network.getLocalNode();
+        }
+        NodeId responder = getPeer(nodeName).lastResponder;
+        return responder != null && isAlive(responder) ? responder : null;
+    }
+
+    void advanceTick() {
+        tickCount++;
+        peers.forEach((nodeName, peer) -> {
+            if (peer.lastResponder != null
+                    && tickCount - getBoot(peer.lastResponder).lastReplyTick == SUSPICION_TICKS + 1) {
+                LOG.warn("node={} has not answered {} heartbeats", nodeName, SUSPICION_TICKS);
+            }
+            sendHeartbeat(nodeName);
+        });
+    }
+
+    void recordReply(NodeId sender, LeaseRequest request) {
+        Boot boot = getBoot(sender);
+        if (boot.replaced) {
+            return;
+        }
+        Peer peer = getPeer(sender.name());
+        boolean changed = !boot.isAlive() || !sender.equals(peer.lastResponder);
+        boot.lastReplyTick = tickCount;
+        peer.lastResponder = sender;
+        // Boot IDs are unordered. The sender is the later boot if it was running after the other one had started.
+        for (Map.Entry<Long, Boot> entry : peer.boots.entrySet()) {
+            Boot other = entry.getValue();
+            if (entry.getKey() != sender.bootId() && !other.replaced && other.knownSinceSequence < request.sequence()) {
+                other.replaced = true;
+                changed = true;
+            }
+        }
+        if (changed) {
+            changeListener.run();
+        }
+    }
+
+    private Peer getPeer(String nodeName) {
+        return peers.computeIfAbsent(nodeName, _ -> {
+            sendHeartbeat(nodeName);
+            return new Peer();
+        });
+    }
+
+    private Boot getBoot(NodeId node) {
+        return getPeer(node.name()).boots.computeIfAbsent(node.bootId(), _ -> {
+            var boot = new Boot();
+            sendHeartbeat(node.name());
+            return boot;
+        });
+    }
+
+    private void sendHeartbeat(String nodeName) {
+        network.send(nodeName, new LeaseRequest(++lastSequence, loop.getMonotonicMillis()));
+    }
+}

@@ -1,0 +1,199 @@
+package dev.custody.replication;
+
+import dev.custody.model.NodeId;
+import dev.custody.replication.ReplicationMessage.AppendAck;
+import dev.custody.replication.ReplicationMessage.AppendEntries;
+import dev.custody.replication.ReplicationMessage.CopyChunk;
+import dev.custody.replication.ReplicationMessage.CopyOffer;
+import dev.custody.replication.ReplicationMessage.PrimaryMessage;
+import dev.custody.replication.ReplicationMessage.RejectSession;
+import dev.custody.storage.GroupLog;
+import dev.custody.storage.LogEntry;
+import dev.custody.storage.ReplicaImport;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the local log equal to that of one term's primary, and applies the entries that are committed. */
+final class Follower implements Role {
+    private final ReplicationContext context;
+    private final Replica replica;
+    private final LocalCopy copy;
+    private final GroupLog log;
+    private final NodeId primaryNode;
+    private final long term;
+    private final CoalescedTask ackTask;
+    private final CoalescedTask applyTask;
+    private long sessionId;
+
+    /** The local log is known to equal the primary's up to this index. */
+    private long matchIndex;
+
+    private long durableMatchIndex;
+    private long commitIndex;
+    private long confirmationRound;
+    private int ackedPlacementVersion;
+    private long damageAckTick;
+    private @Nullable CopyReceiver copyReceiver;
+
+    Follower(ReplicationContext context, Replica replica, NodeId primaryNode, long sessionId, long matchIndex) {
+        this.context = context;
+        this.replica = replica;
+        this.primaryNode = primaryNode;
+        this.sessionId = sessionId;
+        this.matchIndex = matchIndex;
+        copy = replica.getCopy();
+        log = copy.getLog();
+        term = copy.getTerm();
+        ackedPlacementVersion = replica.getPlacement().version();
+        ackTask = new CoalescedTask(context.loop(), this::sendAck);
+        applyTask = new CoalescedTask(context.loop(), this::applyEntries);
+    }
+
+    NodeId getPrimaryNode() {
+        return primaryNode;
+    }
+
+    void receive(PrimaryMessage message) {
+        if (message.sessionId() < sessionId) {
+            return;
+        }
+        if (message.sessionId() > sessionId) {
+            abortImport();
+            sessionId = message.sessionId();
+            // An aborted import never resumes within its session, so delayed chunks cannot replace the copy.
+            if (message instanceof CopyOffer offer) {
+                copyReceiver = new CopyReceiver(context, primaryNode, offer, this::installImport);
+            }
+        }
+        if (message instanceof AppendEntries append) {
+            receiveEntries(append);
+        } else if (copyReceiver == null) {
+            rejectSession(log.getLastIndex(), false);
+        } else if (message instanceof CopyChunk chunk) {
+            copyReceiver.receiveChunk(chunk);
+        } else {
+            copyReceiver.receiveOffer();
+        }
+    }
+
+    @Override
+    public void reconcileState() {
+        if (copyReceiver != null && copyReceiver.isAbandoned()) {
+            abortImport();
+        }
+        // Admission needs an acknowledgement at the current version, and an idle primary sends nothing to answer.
+        boolean awaitsAdmission =
+                ackedPlacementVersion != replica.getPlacement().version()
+                        && !replica.getPlacement().inSync().contains(context.localNode());
+        boolean awaitsRepair = copy.isDamaged() && copyReceiver == null && damageAckTick != context.getTickCount();
+        if (awaitsAdmission || awaitsRepair) {
+            damageAckTick = context.getTickCount();
+            ackTask.schedule();
+        }
+    }
+
+    void abortImport() {
+        if (copyReceiver != null) {
+            copyReceiver.close();
+            copyReceiver = null;
+        }
+    }
+
+    @Override
+    public void close() {
+        abortImport();
+        ackTask.close();
+        applyTask.close();
+    }
+
+    private void receiveEntries(AppendEntries append) {
+        if (!holdsEntry(append.previousIndex(), append.previousTerm())) {
+            rejectMismatch(append.previousIndex(), append.previousTerm());
+            return;
+        }
+        matchIndex = Math.max(matchIndex, append.previousIndex());
+        for (LogEntry entry : append.entries()) {
+            if (!storeEntry(entry)) {
+                rejectSession(log.getLastIndex(), true);
+                return;
+            }
+        }
+        commitIndex = Math.max(commitIndex, Math.min(append.commitIndex(), matchIndex));
+        confirmationRound = Math.max(confirmationRound, append.confirmationRound());
+        // The primary's commit index is meaningful only from the first entry of its term on.
+        if (!copy.isComplete() && matchIndex >= append.commitIndex() && log.getTerm(matchIndex) == term) {
+            copy.markComplete();
+        }
+        if (append.ackRequested()) {
+            acknowledgeAfterSync(matchIndex);
+        }
+        applyTask.schedule();
+    }
+
+    private boolean holdsEntry(long index, long entryTerm) {
+        return index <= matchIndex
+                || (index >= log.getFirstIndex() - 1 && index <= log.getLastIndex() && log.getTerm(index) == entryTerm);
+    }
+
+    /** Returns false if {@code entry} conflicts with an applied entry. */
+    private boolean storeEntry(LogEntry entry) {
+        if (!holdsEntry(entry.index(), entry.term())) {
+            if (entry.index() <= copy.getAppliedIndex()) {
+                return false;
+            }
+            if (entry.index() <= log.getLastIndex()) {
+                log.truncateAfter(entry.index() - 1);
+            }
+            log.append(entry);
+        }
+        matchIndex = Math.max(matchIndex, entry.index());
+        return true;
+    }
+
+    private void rejectMismatch(long previousIndex, long previousTerm) {
+        long hintIndex = Math.min(previousIndex - 1, log.getLastIndex());
+        while (hintIndex >= copy.getAppliedIndex() && log.getTerm(hintIndex) > previousTerm) {
+            hintIndex--;
+        }
+        boolean diverged = hintIndex < copy.getAppliedIndex();
+        rejectSession(diverged ? log.getLastIndex() : hintIndex, diverged);
+    }
+
+    private void rejectSession(long hintIndex, boolean diverged) {
+        var rejection = new RejectSession(
+                replica.getGroupId(), term, sessionId, hintIndex, log.getTerm(hintIndex), diverged, copy.isDamaged());
+        context.outbox().send(primaryNode, rejection);
+    }
+
+    private void acknowledgeAfterSync(long index) {
+        context.store().sync(() -> {
+            durableMatchIndex = index;
+            ackTask.schedule();
+            applyTask.schedule();
+        });
+    }
+
+    private void sendAck() {
+        ackedPlacementVersion = replica.getPlacement().version();
+        var ack = new AppendAck(
+                replica.getGroupId(),
+                term,
+                sessionId,
+                durableMatchIndex,
+                commitIndex,
+                confirmationRound,
+                ackedPlacementVersion,
+                copy.isDamaged());
+        context.outbox().send(primaryNode, ack);
+    }
+
+    private void applyEntries() {
+        if (copy.applyEntries(Math.min(commitIndex, durableMatchIndex), () -> {})) {
+            applyTask.schedule();
+        }
+    }
+
+    private void installImport(ReplicaImport replicaImport) {
+        Follower successor = replica.installImport(replicaImport, primaryNode, sessionId);
+        successor.rejectSession(successor.matchIndex, false);
+    }
+}

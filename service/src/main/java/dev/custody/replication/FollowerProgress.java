@@ -1,0 +1,152 @@
+package dev.custody.replication;
+
+import dev.custody.model.NodeId;
+import dev.custody.replication.ReplicationMessage.AppendAck;
+import dev.custody.replication.ReplicationMessage.CopyOffer;
+import dev.custody.replication.ReplicationMessage.CopyProgress;
+import dev.custody.replication.ReplicationMessage.FollowerMessage;
+import dev.custody.replication.ReplicationMessage.RejectSession;
+import dev.custody.storage.GroupLog;
+import org.jspecify.annotations.Nullable;
+
+/** A primary's state for one live boot of another replica: a sequence of sessions that send the log or a copy. */
+final class FollowerProgress {
+    private final ReplicationContext context;
+    private final Primary primary;
+    private final GroupLog log;
+    private final NodeId node;
+    private final long startTick;
+    private long sessionId;
+    private @Nullable LogSender logSender;
+    private @Nullable CopySender copySender;
+    private boolean replied;
+    private boolean damaged;
+    private boolean beyondLogRepair;
+
+    FollowerProgress(ReplicationContext context, Primary primary, NodeId node) {
+        this.context = context;
+        this.primary = primary;
+        this.node = node;
+        log = primary.getCopy().getLog();
+        startTick = context.getTickCount();
+        startLogSession(log.getLastIndex());
+    }
+
+    NodeId getNode() {
+        return node;
+    }
+
+    long getAgeTicks() {
+        return context.getTickCount() - startTick;
+    }
+
+    long getMatchIndex() {
+        return logSender == null ? 0 : logSender.getMatchIndex();
+    }
+
+    long getAckedConfirmationRound() {
+        return logSender == null ? 0 : logSender.getAckedConfirmationRound();
+    }
+
+    boolean hasReplied() {
+        return replied;
+    }
+
+    boolean isDamaged() {
+        return damaged;
+    }
+
+    /** A damaged follower is still better than none while the primary's own copy is damaged too. */
+    boolean needsCopy() {
+        return beyondLogRepair || (damaged && !primary.getCopy().isDamaged());
+    }
+
+    /** Commits wait for a joiner that is close, which could otherwise trail continuous writes forever. */
+    boolean isNearlyCaughtUp() {
+        return logSender != null && logSender.hasReachedEnd();
+    }
+
+    /** Returns whether the follower holds every committed entry, and keeps it for as long as this version stands. */
+    boolean isAdmissible(int placementVersion) {
+        return logSender != null
+                && !needsCopy()
+                && logSender.getAckedPlacementVersion() == placementVersion
+                && logSender.getMatchIndex() >= Math.max(primary.getCommitIndex(), primary.getTermStartIndex());
+    }
+
+    void receive(FollowerMessage message) {
+        if (message.sessionId() != sessionId) {
+            return;
+        }
+        replied = true;
+        if (message instanceof RejectSession rejection) {
+            handleRejection(rejection);
+        } else if (message instanceof AppendAck ack && logSender != null) {
+            damaged |= ack.damaged();
+            logSender.recordAck(ack);
+        } else if (message instanceof CopyProgress progress && copySender != null) {
+            copySender.recordProgress(progress.writtenChunkCount());
+        }
+    }
+
+    void sendUpdates() {
+        if (logSender != null) {
+            logSender.sendUpdates();
+        }
+    }
+
+    void reconcileState() {
+        if (copySender != null) {
+            if (copySender.isRetryDue()) {
+                startLogSession(log.getLastIndex());
+            } else {
+                copySender.resendIfIdle();
+            }
+        } else if (needsCopy() && !primary.isRequired(node)) {
+            // A copy discards the follower's log, so the placement must first stop vouching for it.
+            startCopySession();
+        } else if (logSender == null || logSender.isBehindRetainedLog()) {
+            startLogSession(log.getLastIndex());
+        } else {
+            logSender.probeIfIdle();
+        }
+    }
+
+    void close() {
+        if (logSender != null) {
+            logSender.close();
+            logSender = null;
+        }
+        if (copySender != null) {
+            copySender.close();
+            copySender = null;
+        }
+    }
+
+    private void handleRejection(RejectSession rejection) {
+        long previousIndex = Math.min(rejection.hintIndex(), log.getLastIndex());
+        while (previousIndex >= log.getFirstIndex() - 1 && log.getTerm(previousIndex) > rejection.hintTerm()) {
+            previousIndex--;
+        }
+        damaged = rejection.damaged();
+        beyondLogRepair = rejection.diverged() || previousIndex < log.getFirstIndex() - 1;
+        if (beyondLogRepair) {
+            close();
+        } else {
+            startLogSession(previousIndex);
+        }
+    }
+
+    private void startLogSession(long previousIndex) {
+        close();
+        sessionId = primary.createSessionId();
+        logSender = new LogSender(context, primary, node, sessionId, previousIndex);
+    }
+
+    private void startCopySession() {
+        close();
+        sessionId = primary.createSessionId();
+        var offer = new CopyOffer(primary.getGroupId(), primary.getTerm(), sessionId);
+        copySender = new CopySender(context, primary.getCopy(), node, offer);
+    }
+}

@@ -1,0 +1,230 @@
+package dev.custody.replication;
+
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import dev.custody.replication.ReplicationMessage.FollowerMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A primary's followers, and its changes to the in-sync set. A member is <em>required</em> from before it is proposed
+ * until its removal is confirmed, so whichever placement is stored, its members hold every committed entry.
+ */
+final class FollowerSet {
+    /** How long an admission waits for another joiner, so that both need one update. */
+    private static final int ADMISSION_DELAY_TICKS = 2;
+
+    /** How long the preferred primary must have been running before the role returns to it. */
+    static final int PREFERRED_PRIMARY_DELAY_TICKS = 120;
+
+    private final ReplicationContext context;
+    private final Replica replica;
+    private final Primary primary;
+    private final Map<NodeId, FollowerProgress> followers = new LinkedHashMap<>();
+    private List<NodeId> requiredMembers = List.of();
+    private int observedVersion = -1;
+
+    FollowerSet(ReplicationContext context, Replica replica, Primary primary) {
+        this.context = context;
+        this.replica = replica;
+        this.primary = primary;
+    }
+
+    boolean isRequired(NodeId node) {
+        return requiredMembers.contains(node);
+    }
+
+    boolean holdsAllLeases() {
+        return requiredMembers.stream().allMatch(context.leases()::holdsLeaseFrom);
+    }
+
+    boolean hasUndamagedMember() {
+        return !listSuccessors().isEmpty();
+    }
+
+    /** Returns the highest index that is durable on every follower that commits wait for. */
+    long findReplicatedIndex() {
+        long index = findRequiredMinimum(FollowerProgress::getMatchIndex);
+        for (FollowerProgress follower : followers.values()) {
+            if (follower.isNearlyCaughtUp()) {
+                index = Math.min(index, follower.getMatchIndex());
+            }
+        }
+        return index;
+    }
+
+    long findConfirmedRound() {
+        return findRequiredMinimum(FollowerProgress::getAckedConfirmationRound);
+    }
+
+    /** Returns whether the message may call for a change to the in-sync set or a copy. */
+    boolean receive(NodeId sender, FollowerMessage message) {
+        FollowerProgress follower = followers.get(sender);
+        if (follower == null) {
+            return false;
+        }
+        follower.receive(message);
+        return !isRequired(sender);
+    }
+
+    void sendUpdates() {
+        followers.values().forEach(FollowerProgress::sendUpdates);
+    }
+
+    void reconcileState(boolean mayAdmitJoiners) {
+        Placement placement = replica.getPlacement();
+        if (placement.version() != observedVersion) {
+            observedVersion = placement.version();
+            updateRequiredMembers();
+        }
+        updateFollowers(placement);
+        followers.values().forEach(FollowerProgress::reconcileState);
+        if (replica.getPendingProposal() == null) {
+            Placement proposal = planPlacement(placement, mayAdmitJoiners);
+            if (proposal != null) {
+                replica.proposePlacement(proposal);
+                updateRequiredMembers();
+            }
+        }
+    }
+
+    void close() {
+        followers.values().forEach(FollowerProgress::close);
+    }
+
+    private long findRequiredMinimum(ToLongFunction<FollowerProgress> counter) {
+        long minimum = Long.MAX_VALUE;
+        for (NodeId member : requiredMembers) {
+            FollowerProgress follower = followers.get(member);
+            minimum = Math.min(minimum, follower == null ? 0 : counter.applyAsLong(follower));
+        }
+        return minimum;
+    }
+
+    private void updateRequiredMembers() {
+        Placement proposal = replica.getPendingProposal();
+        requiredMembers = Stream.concat(
+                        replica.getPlacement().inSync().stream(),
+                        proposal == null ? Stream.empty() : proposal.inSync().stream())
+                .filter(member -> !member.equals(context.localNode()))
+                .distinct()
+                .toList();
+    }
+
+    /** Keeps one follower for each live required member, and for the live boot of each other involved node. */
+    private void updateFollowers(Placement placement) {
+        List<NodeId> targets = new ArrayList<>(requiredMembers);
+        targets.removeIf(member -> !context.detector().isAlive(member));
+        for (String nodeName : Placements.listInvolvedNodes(placement)) {
+            NodeId node = context.detector().findLiveBoot(nodeName);
+            if (node != null && !node.equals(context.localNode()) && !containsName(targets, nodeName)) {
+                targets.add(node);
+            }
+        }
+        for (FollowerProgress follower : List.copyOf(followers.values())) {
+            if (!targets.contains(follower.getNode())) {
+                followers.remove(follower.getNode());
+                follower.close();
+            }
+        }
+        targets.forEach(node -> followers.computeIfAbsent(node, _ -> new FollowerProgress(context, primary, node)));
+    }
+
+    private static boolean containsName(List<NodeId> nodes, String nodeName) {
+        return nodes.stream().anyMatch(node -> node.name().equals(nodeName));
+    }
+
+    private @Nullable Placement planPlacement(Placement placement, boolean mayAdmitJoiners) {
+        NodeId successor = chooseSuccessor(placement);
+        if (successor != null) {
+            return Placements.replaceTerm(placement, placement.term() + 1, successor, placement.inSync());
+        }
+        List<NodeId> inSync = planInSync(placement, mayAdmitJoiners && !isJoinerStarting(placement));
+        boolean unchanged =
+                inSync.size() == placement.inSync().size() && placement.inSync().containsAll(inSync);
+        return unchanged ? null : Placements.replaceInSync(placement, inSync);
+    }
+
+    private boolean isJoinerStarting(Placement placement) {
+        return followers.values().stream()
+                .anyMatch(follower -> !isRequired(follower.getNode())
+                        && follower.getAgeTicks() < ADMISSION_DELAY_TICKS
+                        && !follower.isAdmissible(placement.version()));
+    }
+
+    private List<NodeId> planInSync(Placement placement, boolean admitJoiners) {
+        List<NodeId> members = new ArrayList<>(listFollowers(follower -> isRequired(follower.getNode())
+                ? !follower.needsCopy()
+                : admitJoiners && follower.isAdmissible(placement.version())));
+        members.add(context.localNode());
+        if (members.size() < Placements.getMinInSyncCount(placement)) {
+            // Dead members stay, because their disks may be needed in a comparison. Writes wait for a joiner.
+            List<NodeId> awaitingCopy = listFollowers(FollowerProgress::needsCopy);
+            return placement.inSync().stream()
+                    .map(member ->
+                            awaitingCopy.contains(member) ? Placements.createUnverifiedMember(member.name()) : member)
+                    .toList();
+        }
+        if (Placements.coversReplicas(placement, members)) {
+            members.removeIf(member ->
+                    !member.equals(context.localNode()) && !placement.replicas().contains(member.name()));
+        }
+        return members;
+    }
+
+    /** Returns the member that should take the primary role, or null if it should stay here. */
+    private @Nullable NodeId chooseSuccessor(Placement placement) {
+        boolean damaged = primary.getCopy().isDamaged();
+        if (!damaged
+                && placement.replicas().getFirst().equals(context.localNode().name())) {
+            return null;
+        }
+        List<NodeId> successors = listSuccessors();
+        if (successors.isEmpty()) {
+            return null;
+        }
+        NodeId successor = successors.getFirst();
+        if (damaged) {
+            return successor;
+        }
+        // A new term would abort the copies in progress.
+        if (!Placements.coversReplicas(placement, placement.inSync())
+                || !successor.name().equals(placement.replicas().getFirst())) {
+            return null;
+        }
+        boolean listed = placement.replicas().contains(context.localNode().name());
+        return !listed || isHandoverCheap(successor) ? successor : null;
+    }
+
+    private boolean isHandoverCheap(NodeId successor) {
+        FollowerProgress follower = followers.get(successor);
+        return follower != null
+                && follower.getAgeTicks() >= PREFERRED_PRIMARY_DELAY_TICKS
+                && primary.getCommitIndex() == primary.getLastIndex();
+    }
+
+    /** Lists the live members that are known to be undamaged, the most preferred first. */
+    private List<NodeId> listSuccessors() {
+        Placement placement = replica.getPlacement();
+        return listFollowers(follower -> placement.inSync().contains(follower.getNode())
+                        && follower.hasReplied()
+                        && !follower.isDamaged()
+                        && !follower.needsCopy())
+                .stream()
+                .sorted(Placements.orderByPreference(placement))
+                .toList();
+    }
+
+    private List<NodeId> listFollowers(Predicate<FollowerProgress> filter) {
+        return followers.values().stream()
+                .filter(filter)
+                .map(FollowerProgress::getNode)
+                .toList();
+    }
+}

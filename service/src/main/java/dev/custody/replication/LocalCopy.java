@@ -1,0 +1,147 @@
+package dev.custody.replication;
+
+import dev.custody.model.Cbor;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.GroupLog;
+import dev.custody.storage.GroupStore;
+import dev.custody.storage.LogEntry;
+import dev.custody.storage.ReplicaExport;
+import dev.custody.storage.ReplicaImport;
+import java.util.List;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A group's stored data on this node, with its state machine and the replication state that survives a restart. */
+final class LocalCopy {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
+    private static final Cbor CODEC = new Cbor(List.of());
+    private static final int MAX_READ_BYTES = 1 << 20;
+
+    /**
+     * Part of the on-disk format.
+     *
+     * @param complete false from a wipe or the installation of a copy until the replica has caught up
+     */
+    record DurableState(long term, boolean complete, boolean damaged) {}
+
+    private final UUID groupId;
+    private final GroupStore store;
+    private final StateMachine.Factory factory;
+    private final StateMachine stateMachine;
+    private final Runnable damageListener;
+    private DurableState state;
+    private long retainedIndex = -1;
+
+    LocalCopy(UUID groupId, GroupStore store, StateMachine.Factory factory, Runnable damageListener) {
+        this.groupId = groupId;
+        this.store = store;
+        this.factory = factory;
+        this.damageListener = damageListener;
+        byte[] encodedState = store.getLog().getReplicaState();
+        state = encodedState.length == 0
+                ? new DurableState(0, false, false)
+                : CODEC.decode(encodedState, DurableState.class);
+        stateMachine = factory.create(groupId, store.getLayers(), store.getLoadedMachineState());
+        store.setMachineStateSource(stateMachine::encodeState);
+    }
+
+    GroupLog getLog() {
+        return store.getLog();
+    }
+
+    StateMachine getStateMachine() {
+        return stateMachine;
+    }
+
+    long getAppliedIndex() {
+        return store.getAppliedIndex();
+    }
+
+    long getTerm() {
+        return state.term();
+    }
+
+    boolean isComplete() {
+        return state.complete();
+    }
+
+    boolean isDamaged() {
+        return state.damaged();
+    }
+
+    void setTerm(long term) {
+        saveState(new DurableState(term, state.complete(), state.damaged()));
+    }
+
+    void markComplete() {
+        saveState(new DurableState(state.term(), true, state.damaged()));
+    }
+
+    void markDamaged(CorruptDataException cause) {
+        if (!state.damaged()) {
+            LOG.error("groupId={}: the local replica is damaged and will be rebuilt: {}", groupId, cause.getMessage());
+            saveState(new DurableState(state.term(), state.complete(), true));
+            damageListener.run();
+        }
+    }
+
+    /** Sets whether checkpoints keep the applied entries, for a replica that is absent or catching up. */
+    void setLogRetained(boolean retained) {
+        long index = retained ? 1 : GroupLog.NO_RETENTION;
+        if (index != retainedIndex) {
+            retainedIndex = index;
+            getLog().retainFrom(index);
+        }
+    }
+
+    /** Reads a bounded run of entries, which is empty if they are damaged. */
+    List<LogEntry> readEntries(long firstIndex) {
+        try {
+            return getLog().readEntries(firstIndex, MAX_READ_BYTES);
+        } catch (CorruptDataException exception) {
+            markDamaged(exception);
+            return List.of();
+        }
+    }
+
+    /**
+     * Applies a bounded run of the entries up to {@code lastIndex}, which are committed and durable here.
+     *
+     * @return whether another call would apply more
+     */
+    boolean applyEntries(long lastIndex, Runnable afterEachEntry) {
+        if (getAppliedIndex() >= lastIndex) {
+            return false;
+        }
+        List<LogEntry> entries = readEntries(getAppliedIndex() + 1);
+        for (LogEntry entry : entries) {
+            if (entry.index() > lastIndex) {
+                break;
+            }
+            if (entry.command().length > 0) {
+                stateMachine.apply(entry);
+            }
+            store.setAppliedIndex(entry.index());
+            afterEachEntry.run();
+        }
+        return !entries.isEmpty() && getAppliedIndex() < lastIndex;
+    }
+
+    ReplicaExport startExport() {
+        return store.startExport();
+    }
+
+    /** Replaces this copy, which is then unusable, and returns its successor. */
+    LocalCopy installImport(ReplicaImport replicaImport) {
+        GroupStore installed = replicaImport.install(CODEC.encode(new DurableState(state.term(), false, false)));
+        return new LocalCopy(groupId, installed, factory, damageListener);
+    }
+
+    private void saveState(DurableState newState) {
+        if (!newState.equals(state)) {
+            state = newState;
+            getLog().saveReplicaState(CODEC.encode(newState));
+        }
+    }
+}

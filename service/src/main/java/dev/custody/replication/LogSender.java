@@ -1,0 +1,149 @@
+package dev.custody.replication;
+
+import dev.custody.model.NodeId;
+import dev.custody.replication.ReplicationMessage.AppendAck;
+import dev.custody.replication.ReplicationMessage.AppendEntries;
+import dev.custody.storage.GroupLog;
+import dev.custody.storage.LogEntry;
+import java.util.List;
+
+/**
+ * Streams the primary's log to one follower, in one session. It never resends entries: after a loss, a probe or the next
+ * entries reveal the gap, and the follower asks for a new session.
+ */
+final class LogSender {
+    private static final int PROBE_TICKS = 2;
+
+    private final ReplicationContext context;
+    private final Primary primary;
+    private final GroupLog log;
+    private final NodeId followerNode;
+    private final long sessionId;
+    private long nextIndex;
+    private long sentCommitIndex;
+    private long sentConfirmationRound;
+    private long lastSendTick;
+    private long matchIndex;
+    private long ackedCommitIndex;
+    private long ackedConfirmationRound;
+    private int ackedPlacementVersion = -1;
+    private boolean streaming;
+    private boolean reachedEnd;
+    private boolean waitingForWindow;
+    private boolean closed;
+
+    /** Probes whether the follower holds the entry at {@code previousIndex}, which is in the retained log. */
+    LogSender(ReplicationContext context, Primary primary, NodeId followerNode, long sessionId, long previousIndex) {
+        this.context = context;
+        this.primary = primary;
+        this.followerNode = followerNode;
+        this.sessionId = sessionId;
+        log = primary.getCopy().getLog();
+        nextIndex = previousIndex + 1;
+        sendAppend(List.of(), true);
+    }
+
+    long getMatchIndex() {
+        return matchIndex;
+    }
+
+    long getAckedConfirmationRound() {
+        return ackedConfirmationRound;
+    }
+
+    int getAckedPlacementVersion() {
+        return ackedPlacementVersion;
+    }
+
+    /** Returns whether, at some time, every entry had been sent: the follower is at most one window behind. */
+    boolean hasReachedEnd() {
+        return reachedEnd;
+    }
+
+    /** Returns whether a checkpoint has discarded the next entry to send. */
+    boolean isBehindRetainedLog() {
+        return nextIndex < log.getFirstIndex();
+    }
+
+    void recordAck(AppendAck ack) {
+        if (ack.placementVersion() < ackedPlacementVersion) {
+            return;
+        }
+        // Between two versions the follower may have deleted its copy, which voids its earlier acknowledgements.
+        matchIndex = ack.placementVersion() > ackedPlacementVersion
+                ? ack.matchIndex()
+                : Math.max(matchIndex, ack.matchIndex());
+        ackedPlacementVersion = ack.placementVersion();
+        ackedCommitIndex = Math.max(ackedCommitIndex, ack.commitIndex());
+        ackedConfirmationRound = Math.max(ackedConfirmationRound, ack.confirmationRound());
+        nextIndex = Math.max(nextIndex, matchIndex + 1);
+        streaming |= matchIndex + 1 == nextIndex;
+    }
+
+    /** Sends the entries, commit index and confirmation round that the follower has not been sent. */
+    void sendUpdates() {
+        if (!streaming || isBehindRetainedLog()) {
+            return;
+        }
+        requestWindow();
+        boolean newRound = sentConfirmationRound < primary.getConfirmationRound();
+        if (newRound || sentCommitIndex < primary.getCommitIndex()) {
+            sendAppend(List.of(), newRound);
+        }
+    }
+
+    void probeIfIdle() {
+        boolean settled = streaming
+                && matchIndex == log.getLastIndex()
+                && ackedCommitIndex >= primary.getCommitIndex()
+                && ackedConfirmationRound >= primary.getConfirmationRound()
+                && primary.isRequired(followerNode);
+        if (!settled && context.getTickCount() - lastSendTick >= PROBE_TICKS) {
+            sendAppend(List.of(), true);
+        }
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private void requestWindow() {
+        if (nextIndex > log.getLastIndex()) {
+            reachedEnd = true;
+        } else if (!waitingForWindow) {
+            waitingForWindow = true;
+            context.outbox()
+                    .runWhenWritable(followerNode, reachedEnd || primary.isRequired(followerNode), this::sendEntries);
+        }
+    }
+
+    private void sendEntries() {
+        waitingForWindow = false;
+        if (closed || isBehindRetainedLog() || nextIndex > log.getLastIndex()) {
+            return;
+        }
+        List<LogEntry> entries = primary.getCopy().readEntries(nextIndex);
+        if (!entries.isEmpty()) {
+            sendAppend(entries, true);
+            requestWindow();
+        }
+    }
+
+    private void sendAppend(List<LogEntry> entries, boolean ackRequested) {
+        sentCommitIndex = primary.getCommitIndex();
+        sentConfirmationRound = primary.getConfirmationRound();
+        lastSendTick = context.getTickCount();
+        var append = new AppendEntries(
+                primary.getGroupId(),
+                primary.getTerm(),
+                sessionId,
+                nextIndex - 1,
+                log.getTerm(nextIndex - 1),
+                entries,
+                sentCommitIndex,
+                sentConfirmationRound,
+                ackRequested);
+        context.outbox().send(followerNode, append);
+        nextIndex += entries.size();
+    }
+}

@@ -1,0 +1,156 @@
+package dev.custody.replication;
+
+import dev.custody.model.NodeId;
+import dev.custody.replication.ReplicationMessage.AppendEntries;
+import dev.custody.replication.ReplicationMessage.CopyChunk;
+import dev.custody.replication.ReplicationMessage.ReplicaMessage;
+import dev.custody.replication.ReplicationMessage.ReplicationBatch;
+import dev.custody.runtime.EventLoop;
+import dev.custody.storage.LogEntry;
+import dev.custody.storage.ShardStore;
+import dev.custody.transport.Network;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * Batches the messages of all groups per loop turn and destination, and bounds the entry bytes that a destination has
+ * not synced. Credit is cumulative, so a lost batch never reduces the window for good.
+ */
+final class Outbox {
+    static final int WINDOW_BYTES = 16 << 20;
+    private static final int MAX_BATCH_BYTES = 2 << 20;
+    private static final int MAX_BATCH_MESSAGE_COUNT = 2000;
+    private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    private final EventLoop loop;
+    private final Network network;
+    private final ShardStore store;
+    private final FailureDetector detector;
+    private final Map<NodeId, Channel> channels = new LinkedHashMap<>();
+
+    Outbox(EventLoop loop, Network network, ShardStore store, FailureDetector detector) {
+        this.loop = loop;
+        this.network = network;
+        this.store = store;
+        this.detector = detector;
+    }
+
+    static int countBytes(LogEntry entry) {
+        return ENTRY_OVERHEAD_BYTES
+                + entry.command().length
+                + (entry.blocks() == null ? 0 : entry.blocks().getBytes().length);
+    }
+
+    void send(NodeId destination, ReplicaMessage message) {
+        if (message instanceof CopyChunk) {
+            network.send(destination.name(), new ReplicationBatch(destination.bootId(), 0, 0, List.of(message)));
+        } else {
+            getChannel(destination).addMessage(message);
+        }
+    }
+
+    /**
+     * Runs {@code sender} once the window has room, possibly inside this call, unless the destination fails first.
+     * Senders that a commit waits for alternate with the others, so that neither catch-up nor writes starve.
+     */
+    void runWhenWritable(NodeId destination, boolean blocksCommit, Runnable sender) {
+        Channel channel = getChannel(destination);
+        (blocksCommit ? channel.commitSenders : channel.catchUpSenders).add(sender);
+        channel.runSenders();
+    }
+
+    /** Handles the flow control of a batch whose messages have been processed. */
+    void recordBatch(NodeId sender, ReplicationBatch batch) {
+        Channel channel = getChannel(sender);
+        channel.creditedByteCount = Math.max(channel.creditedByteCount, batch.creditedByteCount());
+        channel.runSenders();
+        // Withheld credit slows the sender to the pace of this node's checkpoints. It asks again on every tick.
+        if (batch.sentByteCount() > 0 && !store.isBacklogged()) {
+            store.sync(() -> channel.returnCredit(batch.sentByteCount()));
+        }
+    }
+
+    void handleTick() {
+        channels.keySet().removeIf(detector::isReplaced);
+        channels.values().forEach(Channel::handleTick);
+    }
+
+    private Channel getChannel(NodeId destination) {
+        return channels.computeIfAbsent(destination, Channel::new);
+    }
+
+    private final class Channel {
+        final Queue<Runnable> commitSenders = new ArrayDeque<>();
+        final Queue<Runnable> catchUpSenders = new ArrayDeque<>();
+        long creditedByteCount;
+        private final NodeId destination;
+        private final CoalescedTask flushTask = new CoalescedTask(loop, this::flushBatch);
+        private List<ReplicaMessage> messages = new ArrayList<>();
+        private long batchByteCount;
+        private long sentByteCount;
+        private long returnedByteCount;
+        private boolean creditNeeded;
+        private boolean catchUpHasTurn;
+        private boolean runningSenders;
+
+        Channel(NodeId destination) {
+            this.destination = destination;
+        }
+
+        void addMessage(ReplicaMessage message) {
+            if (batchByteCount >= MAX_BATCH_BYTES || messages.size() >= MAX_BATCH_MESSAGE_COUNT) {
+                flushBatch();
+            }
+            messages.add(message);
+            if (message instanceof AppendEntries append) {
+                for (LogEntry entry : append.entries()) {
+                    batchByteCount += countBytes(entry);
+                    creditNeeded = true;
+                }
+            }
+            flushTask.schedule();
+        }
+
+        void runSenders() {
+            if (runningSenders) {
+                return;
+            }
+            runningSenders = true;
+            while (sentByteCount + batchByteCount - creditedByteCount < WINDOW_BYTES
+                    && !(commitSenders.isEmpty() && catchUpSenders.isEmpty())) {
+                catchUpHasTurn = commitSenders.isEmpty() || (!catchUpHasTurn && !catchUpSenders.isEmpty());
+                (catchUpHasTurn ? catchUpSenders : commitSenders).remove().run();
+            }
+            runningSenders = false;
+        }
+
+        void returnCredit(long byteCount) {
+            returnedByteCount = Math.max(returnedByteCount, byteCount);
+            flushTask.schedule();
+        }
+
+        void handleTick() {
+            if (!detector.isAlive(destination)) {
+                commitSenders.clear();
+                catchUpSenders.clear();
+            } else if (creditedByteCount < sentByteCount) {
+                creditNeeded = true;
+                flushTask.schedule();
+            }
+        }
+
+        private void flushBatch() {
+            sentByteCount += batchByteCount;
+            var batch = new ReplicationBatch(
+                    destination.bootId(), creditNeeded ? sentByteCount : 0, returnedByteCount, messages);
+            messages = new ArrayList<>();
+            batchByteCount = 0;
+            creditNeeded = false;
+            network.send(destination.name(), batch);
+        }
+    }
+}

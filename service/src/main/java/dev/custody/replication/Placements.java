@@ -1,0 +1,75 @@
+package dev.custody.replication;
+
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pure queries and updates of placements. The protocol's central invariant: a boot named in {@code inSync} holds every
+ * committed entry for as long as it runs, and its node holds them afterwards unless its disk is wiped or rolled back.
+ */
+final class Placements {
+    /** No real boot has this ID. The member takes part in log comparisons, but must catch up before it counts. */
+    private static final long UNVERIFIED_BOOT_ID = 0;
+
+    static final int MIN_COPY_COUNT = 2;
+
+    private Placements() {}
+
+    static NodeId createUnverifiedMember(String nodeName) {
+        return new NodeId(nodeName, UNVERIFIED_BOOT_ID);
+    }
+
+    static boolean namesBoot(NodeId member) {
+        return member.bootId() != UNVERIFIED_BOOT_ID;
+    }
+
+    static int getMinInSyncCount(Placement placement) {
+        return Math.min(MIN_COPY_COUNT, placement.replicas().size());
+    }
+
+    static List<String> listNames(List<NodeId> members) {
+        return members.stream().map(NodeId::name).toList();
+    }
+
+    /** Returns the nodes that hold or should hold the group. */
+    static List<String> listInvolvedNodes(Placement placement) {
+        return Stream.concat(placement.replicas().stream(), listNames(placement.inSync()).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns whether {@code members} include a boot of every node that the controller lists. */
+    static boolean coversReplicas(Placement placement, List<NodeId> members) {
+        return listNames(members.stream().filter(Placements::namesBoot).toList())
+                .containsAll(placement.replicas());
+    }
+
+    /** Orders nodes as the controller lists them, followed by those that it no longer lists. */
+    static Comparator<NodeId> orderByPreference(Placement placement) {
+        return Comparator.<NodeId>comparingInt(node -> {
+                    int index = placement.replicas().indexOf(node.name());
+                    return index < 0 ? Integer.MAX_VALUE : index;
+                })
+                .thenComparing(NodeId::name);
+    }
+
+    static Placement replaceInSync(Placement placement, List<NodeId> inSync) {
+        return replaceTerm(placement, placement.term(), placement.primary(), inSync);
+    }
+
+    static Placement replaceTerm(Placement placement, long term, @Nullable NodeId primary, List<NodeId> inSync) {
+        return new Placement(
+                placement.groupId(),
+                placement.groupName(),
+                placement.version(),
+                placement.homeNode(),
+                placement.replicas(),
+                term,
+                primary,
+                inSync.stream().sorted(orderByPreference(placement)).toList());
+    }
+}

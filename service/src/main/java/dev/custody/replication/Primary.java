@@ -1,0 +1,210 @@
+package dev.custody.replication;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import dev.custody.replication.ReplicationMessage.FollowerMessage;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.GroupLog;
+import dev.custody.storage.LogEntry;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leads one term: orders the entries, commits each once it is durable on every required member, and serves the state
+ * machine. The term starts with an empty entry, whose commit also commits the entries of earlier terms.
+ */
+final class Primary implements Role, ReplicatedLog {
+    private final ReplicationContext context;
+    private final Replica replica;
+    private final LocalCopy copy;
+    private final GroupLog log;
+    private final long term;
+    private final long termStartIndex;
+    private final FollowerSet followers;
+    private final CoalescedTask progressTask;
+    private final CallbackQueue commitCallbacks = new CallbackQueue();
+    private final CallbackQueue leaseCallbacks = new CallbackQueue();
+    private final CallbackQueue confirmationCallbacks = new CallbackQueue();
+    private long syncRequestedIndex;
+    private long durableIndex;
+    private long commitIndex;
+    private long confirmationRound;
+    private long requestedConfirmationRound;
+    private long lastSessionId;
+
+    /** Whether the leases of all earlier primaries have ended. Until then nothing commits and no joiner is admitted. */
+    private boolean exclusive;
+
+    private boolean serving;
+    private boolean closed;
+
+    Primary(ReplicationContext context, Replica replica) {
+        this.context = context;
+        this.replica = replica;
+        copy = replica.getCopy();
+        log = copy.getLog();
+        term = copy.getTerm();
+        termStartIndex = log.getLastIndex() + 1;
+        followers = new FollowerSet(context, replica, this);
+        progressTask = new CoalescedTask(context.loop(), this::makeProgress);
+        copy.markComplete();
+        log.append(new LogEntry(term, termStartIndex, new byte[0], null));
+        progressTask.schedule();
+    }
+
+    @Override
+    public long getTerm() {
+        return term;
+    }
+
+    @Override
+    public long getLastIndex() {
+        return log.getLastIndex();
+    }
+
+    @Override
+    public void append(byte[] command, @Nullable BlockBatch blocks) {
+        if (closed) {
+            throw new IllegalStateException("groupId=%s: append after term=%d ended".formatted(getGroupId(), term));
+        }
+        log.append(new LogEntry(term, log.getLastIndex() + 1, command, blocks));
+        progressTask.schedule();
+    }
+
+    @Override
+    public void runAfterCommit(Runnable callback) {
+        if (!closed && copy.getAppliedIndex() == log.getLastIndex()) {
+            commitCallbacks.runInOrder(callback);
+        } else {
+            commitCallbacks.addCallback(log.getLastIndex(), callback);
+        }
+    }
+
+    @Override
+    public void runUnderLease(Runnable callback) {
+        if (!closed && followers.holdsAllLeases()) {
+            leaseCallbacks.runInOrder(callback);
+        } else {
+            leaseCallbacks.addCallback(requestConfirmationRound(), callback);
+        }
+    }
+
+    @Override
+    public void confirmTerm(Runnable callback) {
+        confirmationCallbacks.addCallback(requestConfirmationRound(), callback);
+    }
+
+    @Override
+    public boolean reportDamage(CorruptDataException cause) {
+        if (!closed) {
+            copy.markDamaged(cause);
+        }
+        return closed || followers.hasUndamagedMember();
+    }
+
+    @Override
+    public void reconcileState() {
+        exclusive = exclusive || !context.leases().hasOutstandingGrant(getGroupId(), term);
+        followers.reconcileState(exclusive);
+        if (copy.getAppliedIndex() < log.getLastIndex()
+                || !leaseCallbacks.isEmpty()
+                || !confirmationCallbacks.isEmpty()) {
+            progressTask.schedule();
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        progressTask.close();
+        followers.close();
+        if (serving) {
+            copy.getStateMachine().stopPrimary();
+        }
+    }
+
+    void receive(NodeId sender, FollowerMessage message) {
+        if (followers.receive(sender, message)) {
+            followers.reconcileState(exclusive);
+        }
+        progressTask.schedule();
+    }
+
+    UUID getGroupId() {
+        return replica.getGroupId();
+    }
+
+    LocalCopy getCopy() {
+        return copy;
+    }
+
+    long getTermStartIndex() {
+        return termStartIndex;
+    }
+
+    long getCommitIndex() {
+        return commitIndex;
+    }
+
+    long getConfirmationRound() {
+        return confirmationRound;
+    }
+
+    boolean isRequired(NodeId node) {
+        return followers.isRequired(node);
+    }
+
+    long createSessionId() {
+        return ++lastSessionId;
+    }
+
+    /** Returns a round that no follower has been sent yet, so its acknowledgements are newer than this call. */
+    private long requestConfirmationRound() {
+        requestedConfirmationRound = confirmationRound + 1;
+        progressTask.schedule();
+        return requestedConfirmationRound;
+    }
+
+    private void makeProgress() {
+        advanceCommitIndex();
+        if (copy.applyEntries(commitIndex, this::handleAppliedEntry)) {
+            progressTask.schedule();
+        }
+        confirmationRound = requestedConfirmationRound;
+        long confirmedRound = Math.min(confirmationRound, followers.findConfirmedRound());
+        confirmationCallbacks.runCallbacks(confirmedRound);
+        leaseCallbacks.runCallbacks(confirmedRound);
+        followers.sendUpdates();
+        requestSync();
+    }
+
+    private void advanceCommitIndex() {
+        Placement placement = replica.getPlacement();
+        long replicatedIndex = Math.min(durableIndex, followers.findReplicatedIndex());
+        if (exclusive
+                && replicatedIndex >= termStartIndex
+                && placement.inSync().size() >= Placements.getMinInSyncCount(placement)) {
+            commitIndex = Math.max(commitIndex, replicatedIndex);
+        }
+    }
+
+    private void handleAppliedEntry() {
+        if (copy.getAppliedIndex() == termStartIndex) {
+            serving = true;
+            copy.getStateMachine().startPrimary(this);
+        }
+        commitCallbacks.runCallbacks(copy.getAppliedIndex());
+    }
+
+    private void requestSync() {
+        long lastIndex = log.getLastIndex();
+        if (lastIndex > syncRequestedIndex) {
+            syncRequestedIndex = lastIndex;
+            context.store().sync(() -> {
+                durableIndex = lastIndex;
+                progressTask.schedule();
+            });
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package dev.custody.replication;
+
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import dev.custody.replication.ReplicationMessage.FollowerMessage;
+import dev.custody.replication.ReplicationMessage.LogReport;
+import dev.custody.replication.ReplicationMessage.PrimaryMessage;
+import dev.custody.storage.ReplicaImport;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's replica of one group: its copy, its view of the placement, and its role in the highest term it knows. */
+final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    private final ReplicationContext context;
+    private final CoalescedTask reconcileTask;
+    private final Failover failover;
+    private LocalCopy copy;
+    private Placement placement;
+    private @Nullable Placement pendingProposal;
+    private @Nullable Role role;
+    private @Nullable LogComparison comparison;
+
+    Replica(ReplicationContext context, Placement placement, StateMachine.Factory factory) {
+        this.context = context;
+        this.placement = placement;
+        reconcileTask = new CoalescedTask(context.loop(), this::reconcileState);
+        copy = new LocalCopy(
+                placement.groupId(), context.store().openGroup(placement.groupId()), factory, reconcileTask::schedule);
+        failover = new Failover(context, this);
+    }
+
+    UUID getGroupId() {
+        return placement.groupId();
+    }
+
+    Placement getPlacement() {
+        return placement;
+    }
+
+    LocalCopy getCopy() {
+        return copy;
+    }
+
+    /** Returns the proposal that may or may not have been stored, until a newer placement shows the outcome. */
+    @Nullable
+    Placement getPendingProposal() {
+        return pendingProposal;
+    }
+
+    void proposePlacement(Placement proposal) {
+        LOG.debug("proposing {}", proposal);
+        pendingProposal = proposal;
+        context.catalog().proposePlacement(proposal);
+    }
+
+    void updatePlacement(Placement newPlacement) {
+        placement = newPlacement;
+        if (pendingProposal != null && pendingProposal.version() < placement.version()) {
+            pendingProposal = null;
+        }
+        if (comparison != null) {
+            comparison.close();
+            comparison = null;
+        }
+        raiseTerm(placement.term());
+        updateLogRetention();
+        updatePrimaryRole();
+        reconcileState();
+    }
+
+    /** Stops acknowledging, committing and reading in every term below {@code term}. */
+    void raiseTerm(long term) {
+        if (term <= copy.getTerm()) {
+            return;
+        }
+        if (role instanceof Follower follower) {
+            context.leases().revokeLease(follower.getPrimaryNode(), getGroupId(), term);
+        }
+        closeRole();
+        copy.setTerm(term);
+    }
+
+    void reconcileState() {
+        if (role != null) {
+            role.reconcileState();
+        }
+        if (placement.inSync().contains(context.localNode())) {
+            failover.reconcileState();
+        } else if (LogComparison.isDue(context, placement)) {
+            getComparison().reconcileState();
+        }
+    }
+
+    void receiveFromPrimary(NodeId sender, PrimaryMessage message) {
+        raiseTerm(message.term());
+        if (message.term() < copy.getTerm()) {
+            return;
+        }
+        if (role == null) {
+            role = new Follower(context, this, sender, 0, 0);
+        }
+        if (role instanceof Follower follower && follower.getPrimaryNode().equals(sender)) {
+            follower.receive(message);
+        }
+    }
+
+    void receiveFromFollower(NodeId sender, FollowerMessage message) {
+        if (role instanceof Primary primary && message.term() == primary.getTerm()) {
+            primary.receive(sender, message);
+        }
+    }
+
+    void receiveReport(NodeId sender, LogReport report) {
+        if (report.placementVersion() == placement.version() && LogComparison.isDue(context, placement)) {
+            getComparison().receiveReport(sender, report);
+        }
+    }
+
+    /** Replaces the local copy, and follows {@code primaryNode} from the end of the new one. */
+    Follower installImport(ReplicaImport replicaImport, NodeId primaryNode, long sessionId) {
+        copy = copy.installImport(replicaImport);
+        updateLogRetention();
+        closeRole();
+        var follower = new Follower(context, this, primaryNode, sessionId, copy.getAppliedIndex());
+        role = follower;
+        LOG.info(
+                "group={}: rebuilt from node={} at index={}",
+                placement.groupName(),
+                primaryNode.name(),
+                copy.getAppliedIndex());
+        return follower;
+    }
+
+    void abortImport() {
+        if (role instanceof Follower follower) {
+            follower.abortImport();
+        }
+    }
+
+    void close() {
+        reconcileTask.close();
+        closeRole();
+        if (comparison != null) {
+            comparison.close();
+        }
+    }
+
+    private void updatePrimaryRole() {
+        boolean designated = placement.term() == copy.getTerm()
+                && context.localNode().equals(placement.primary())
+                && placement.inSync().contains(context.localNode());
+        if (designated && role == null) {
+            role = new Primary(context, this);
+        } else if (!designated && role instanceof Primary) {
+            closeRole();
+        }
+    }
+
+    /** Followers retain the log too, because one of them may be the primary when the absent replica returns. */
+    private void updateLogRetention() {
+        copy.setLogRetained(!Placements.coversReplicas(placement, placement.inSync()));
+    }
+
+    private LogComparison getComparison() {
+        if (comparison == null) {
+            comparison = new LogComparison(context, this);
+        }
+        return comparison;
+    }
+
+    private void closeRole() {
+        Role closingRole = role;
+        role = null;
+        if (closingRole != null) {
+            closingRole.close();
+        }
+    }
+}

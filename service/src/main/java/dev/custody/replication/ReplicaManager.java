@@ -1,0 +1,163 @@
+package dev.custody.replication;
+
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import dev.custody.replication.ReplicationMessage.FollowerMessage;
+import dev.custody.replication.ReplicationMessage.LeaseReply;
+import dev.custody.replication.ReplicationMessage.LeaseRequest;
+import dev.custody.replication.ReplicationMessage.LeaseRevoked;
+import dev.custody.replication.ReplicationMessage.LogReport;
+import dev.custody.replication.ReplicationMessage.PrimaryMessage;
+import dev.custody.replication.ReplicationMessage.ReplicaMessage;
+import dev.custody.replication.ReplicationMessage.ReplicationBatch;
+import dev.custody.replication.ReplicationMessage.RevokeLease;
+import dev.custody.runtime.EventLoop;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.ShardStore;
+import dev.custody.transport.Network;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs this node's replicas of one shard's groups, with one timer and one heartbeat per node pair for all of them. The
+ * protocol is described in docs/replication.md.
+ */
+public final class ReplicaManager {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
+    private static final int MAX_CONCURRENT_COPY_COUNT = 2;
+
+    /** A node whose sync takes longer stops answering, so that its groups go on without it. */
+    static final int SYNC_TIMEOUT_TICKS = 80;
+
+    private final Network network;
+    private final StateMachine.Factory factory;
+    private final ReplicationContext context;
+    private final Map<UUID, Replica> replicas = new LinkedHashMap<>();
+
+    /** Stored groups whose placement has not been seen. They are left alone, because the catalog may be loading. */
+    private final Set<UUID> unplacedGroups = new HashSet<>();
+
+    private int pendingSyncTicks;
+
+    public ReplicaManager(
+            EventLoop loop, Network network, Catalog catalog, ShardStore store, StateMachine.Factory factory) {
+        this.network = network;
+        this.factory = factory;
+        var reconcileTask = new CoalescedTask(loop, () -> replicas.values().forEach(Replica::reconcileState));
+        var detector = new FailureDetector(loop, network, reconcileTask::schedule);
+        var outbox = new Outbox(loop, network, store, detector);
+        context = new ReplicationContext(
+                network.getLocalNode(),
+                loop,
+                catalog,
+                store,
+                detector,
+                new LeaseTable(loop, detector, outbox),
+                outbox,
+                new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT),
+                new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT));
+    }
+
+    /** Must be called once, on the event loop. */
+    public void start() {
+        unplacedGroups.addAll(context.store().listGroups());
+        context.store().setDamageListener(this::handleDamage);
+        network.registerHandler(ReplicationMessage.class, this::receiveMessage);
+        context.catalog().addListener(this::updatePlacement);
+        context.loop().scheduleRepeatedly(FailureDetector.TICK_INTERVAL, this::handleTick);
+    }
+
+    private void updatePlacement(Placement placement) {
+        UUID groupId = placement.groupId();
+        boolean involved = Placements.listInvolvedNodes(placement)
+                .contains(context.localNode().name());
+        boolean stored = unplacedGroups.remove(groupId) || replicas.containsKey(groupId);
+        if (!involved && !stored) {
+            return;
+        }
+        if (!involved && Placements.coversReplicas(placement, placement.inSync())) {
+            deleteReplica(placement);
+        } else {
+            replicas.computeIfAbsent(groupId, _ -> new Replica(context, placement, factory))
+                    .updatePlacement(placement);
+        }
+    }
+
+    private void deleteReplica(Placement placement) {
+        LOG.info("group={} has moved to {}; deleting the local replica", placement.groupName(), placement.replicas());
+        Replica replica = replicas.remove(placement.groupId());
+        if (replica != null) {
+            replica.close();
+        }
+        context.store().deleteGroup(placement.groupId());
+    }
+
+    private void handleDamage(UUID groupId, CorruptDataException cause) {
+        runOnReplica(groupId, replica -> replica.getCopy().markDamaged(cause));
+    }
+
+    private void handleTick() {
+        monitorSync();
+        context.detector().advanceTick();
+        context.leases().removeReplacedBoots();
+        context.outbox().handleTick();
+        replicas.values().forEach(Replica::reconcileState);
+    }
+
+    private void monitorSync() {
+        if (pendingSyncTicks++ == 0) {
+            context.store().sync(() -> pendingSyncTicks = 0);
+        } else if (pendingSyncTicks == SYNC_TIMEOUT_TICKS) {
+            LOG.error(
+                    "a log sync has been pending for {}; leaving the in-sync sets until it completes",
+                    FailureDetector.TICK_INTERVAL.multipliedBy(SYNC_TIMEOUT_TICKS));
+        }
+    }
+
+    private void receiveMessage(NodeId sender, ReplicationMessage message) {
+        if (pendingSyncTicks >= SYNC_TIMEOUT_TICKS) {
+            return;
+        }
+        long bootId = context.localNode().bootId();
+        if (message instanceof LeaseRequest request) {
+            network.send(sender.name(), context.leases().answerRequest(sender, request));
+        } else if (message instanceof LeaseReply reply && reply.requesterBootId() == bootId) {
+            context.leases().recordReply(sender, reply);
+            context.detector().recordReply(sender, reply.request());
+        } else if (message instanceof ReplicationBatch batch && batch.receiverBootId() == bootId) {
+            batch.messages().forEach(replicaMessage -> receiveReplicaMessage(sender, replicaMessage));
+            context.outbox().recordBatch(sender, batch);
+        }
+    }
+
+    private void receiveReplicaMessage(NodeId sender, ReplicaMessage message) {
+        UUID groupId = message.groupId();
+        switch (message) {
+            case PrimaryMessage request ->
+                runOnReplica(groupId, replica -> replica.receiveFromPrimary(sender, request));
+            case FollowerMessage reply -> runOnReplica(groupId, replica -> replica.receiveFromFollower(sender, reply));
+            case LogReport report -> runOnReplica(groupId, replica -> replica.receiveReport(sender, report));
+            case RevokeLease revocation -> {
+                runOnReplica(groupId, replica -> replica.raiseTerm(revocation.term()));
+                context.outbox().send(sender, new LeaseRevoked(groupId, revocation.term()));
+            }
+            case LeaseRevoked confirmation -> {
+                context.leases().recordRevocation(sender, confirmation);
+                runOnReplica(groupId, Replica::reconcileState);
+            }
+        }
+    }
+
+    private void runOnReplica(UUID groupId, Consumer<Replica> action) {
+        Replica replica = replicas.get(groupId);
+        if (replica != null) {
+            action.accept(replica);
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package dev.custody.replication;
+
+import dev.custody.model.NodeId;
+import dev.custody.runtime.EventLoop;
+import dev.custody.storage.ShardStore;
+
+/**
+ * What the replicas of one shard share. A copy takes its import permit before its export permit, so that two nodes never
+ * wait for each other.
+ */
+record ReplicationContext(
+        NodeId localNode,
+        EventLoop loop,
+        Catalog catalog,
+        ShardStore store,
+        FailureDetector detector,
+        LeaseTable leases,
+        Outbox outbox,
+        PermitQueue importPermits,
+        PermitQueue exportPermits) {
+    long getTickCount() {
+        return detector.getTickCount();
+    }
+}
