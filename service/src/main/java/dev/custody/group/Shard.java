@@ -1,0 +1,102 @@
+package dev.custody.group;
+
+import dev.custody.mirror.MirrorMessage;
+import dev.custody.mirror.MirrorMessage.CustodyQuery;
+import dev.custody.mirror.TransferScheduler;
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import dev.custody.replication.ReplicaManager;
+import dev.custody.replication.ReplicationMessage;
+import dev.custody.storage.ShardStore;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/** Runs the groups of one shard on one node: their replicas, their primaries, and calls to primaries elsewhere. */
+public final class Shard {
+    /** The sealed types that the codec of both networks must know. */
+    public static final List<Class<?>> MESSAGE_TYPES = List.of(
+            GroupMessage.class, GroupRequest.class, GroupReply.class, MirrorMessage.class, ReplicationMessage.class);
+
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    private final ShardContext context;
+    private final ShardServices services;
+    private final RoutingGroupClient client;
+
+    public Shard(ShardContext context, ShardStore store) {
+        this.context = context;
+        this.services = new ShardServices(
+                context,
+                store,
+                new TransferScheduler(context.loop(), context.linkNetwork()),
+                new WriteAdmission(context.loop(), store),
+                new ScanQueue(context.loop()),
+                new LinkedHashMap<>());
+        this.client = new RoutingGroupClient(context.loop(), context.regionNetwork(), context.catalog());
+    }
+
+    /** Starts serving. Call it on the shard's event loop. */
+    public void start() {
+        context.regionNetwork().registerHandler(GroupMessage.class, this::handleGroupMessage);
+        context.linkNetwork().registerHandler(MirrorMessage.class, this::handleMirrorMessage);
+        new ReplicaManager(
+                        context.loop(),
+                        context.regionNetwork(),
+                        context.catalog(),
+                        services.store(),
+                        (groupId, layers, encodedState) -> new GroupReplica(groupId, layers, encodedState, services))
+                .start();
+        context.loop().scheduleRepeatedly(TICK_INTERVAL, this::advancePrimaries);
+    }
+
+    public GroupClient getClient() {
+        return client;
+    }
+
+    private void advancePrimaries() {
+        long nowMillis = context.loop().getMonotonicMillis();
+        for (GroupPrimary primary : services.primaries().values()) {
+            primary.advance(nowMillis);
+        }
+    }
+
+    private void handleGroupMessage(NodeId sender, GroupMessage message) {
+        switch (message) {
+            case GroupMessage.Call call -> {
+                GroupPrimary primary = services.primaries().get(call.groupId());
+                if (primary != null) {
+                    primary.handleCall(sender, call);
+                } else {
+                    context.regionNetwork().send(sender.name(), new GroupMessage.RetryLater(call.callId()));
+                }
+            }
+            case GroupMessage.Response response -> client.handleResponse(response);
+            case GroupMessage.RetryLater retry -> client.handleRetryLater(retry);
+            case GroupMessage.ForwardedQuery(String peerNode, CustodyQuery query) -> deliverToPrimary(peerNode, query);
+        }
+    }
+
+    private void handleMirrorMessage(NodeId sender, MirrorMessage message) {
+        if (deliverToPrimary(sender.name(), message) || !(message instanceof CustodyQuery query)) {
+            return;
+        }
+        Placement placement = context.catalog().findPlacement(query.groupId());
+        if (placement == null) {
+            if (!query.report().record().custody().isStandby()) {
+                context.catalog().requestPlacement(query.groupName());
+            }
+        } else if (placement.primary() != null) {
+            context.regionNetwork()
+                    .send(placement.primary().name(), new GroupMessage.ForwardedQuery(sender.name(), query));
+        }
+    }
+
+    private boolean deliverToPrimary(String peerNode, MirrorMessage message) {
+        GroupPrimary primary = services.primaries().get(message.groupId());
+        if (primary != null) {
+            primary.getMirror().handleMessage(peerNode, message);
+        }
+        return primary != null;
+    }
+}
