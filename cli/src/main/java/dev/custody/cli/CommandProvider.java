@@ -2,7 +2,7 @@ package dev.custody.cli;
 
 import java.util.List;
 
-/** Adds top-level commands from another module. {@link Main} finds providers with {@link java.util.ServiceLoader}. */
+/** Supplies top-level commands. {@link Main} finds providers with {@link java.util.ServiceLoader}. */
 public interface CommandProvider {
     /** Returns classes annotated with picocli's {@code @Command}. Only the one that runs is instantiated. */
     List<Class<?>> listCommandClasses();

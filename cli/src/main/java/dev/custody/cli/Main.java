@@ -4,21 +4,25 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
-/** The {@code custody} command. */
+/** The {@code custody} command. Its subcommands come from {@link CommandProvider}s. */
 @Command(
         name = "custody",
         description = "Two-region disaster recovery for block devices.",
         synopsisSubcommandLabel = "COMMAND",
         footer = "%nExit codes: 0 done, 1 error, 2 usage, 3 refused, 4 timeout or interrupted.")
 public final class Main {
-    private static final List<Class<?>> BUILT_IN_COMMANDS = List.of();
+    private static final Duration INTERRUPT_GRACE = Duration.ofSeconds(2);
 
     @Option(
             names = {"-h", "--help"},
@@ -30,16 +34,27 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(runCommand(
-                new PrintWriter(System.out, true, StandardCharsets.UTF_8),
-                new PrintWriter(System.err, true, StandardCharsets.UTF_8),
-                arguments));
+        CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+        if (selectCommandClasses(moveLeadingOptions(arguments)).stream()
+                .allMatch(Interruptible.class::isAssignableFrom)) {
+            interruptOnShutdown(Thread.currentThread(), exitCode);
+        }
+        try {
+            exitCode.complete(runCommand(
+                    new PrintWriter(System.out, true, StandardCharsets.UTF_8),
+                    new PrintWriter(System.err, true, StandardCharsets.UTF_8),
+                    arguments));
+        } finally {
+            exitCode.complete(ExitCode.ERROR);
+        }
+        System.exit(exitCode.join());
     }
 
     /** Runs one command line in this process and returns its {@link ExitCode}. It may be called concurrently. */
     public static int runCommand(PrintWriter stdout, PrintWriter stderr, String... arguments) {
+        List<String> orderedArguments = moveLeadingOptions(arguments);
         CommandLine commandLine = new CommandLine(new Main());
-        selectCommandClasses(arguments).forEach(commandLine::addSubcommand);
+        selectCommandClasses(orderedArguments).forEach(commandLine::addSubcommand);
         ErrorReporter errorReporter = new ErrorReporter(stderr);
         int exitCode = commandLine
                 .setOut(stdout)
@@ -49,20 +64,47 @@ public final class Main {
                 .registerConverter(Duration.class, UnitConverters::parseDuration)
                 .setParameterExceptionHandler((exception, _) -> errorReporter.reportUsageError(exception))
                 .setExecutionExceptionHandler((exception, _, _) -> errorReporter.reportFailure(exception))
-                .execute(arguments);
+                .execute(orderedArguments.toArray(String[]::new));
         stdout.flush();
         stderr.flush();
         return exitCode;
     }
 
+    /** Lets {@code --config} and {@code --json}, which belong to the subcommand, also be written before it. */
+    private static List<String> moveLeadingOptions(String[] arguments) {
+        int commandIndex = 0;
+        while (commandIndex < arguments.length && arguments[commandIndex].matches("--json|--config(=.*)?")) {
+            commandIndex += arguments[commandIndex].equals("--config") ? 2 : 1;
+        }
+        List<String> ordered = new ArrayList<>(List.of(arguments));
+        Collections.rotate(ordered, commandIndex < arguments.length ? -commandIndex : 0);
+        return ordered;
+    }
+
     /** picocli inspects every registered command at start-up, so only the one named is registered, if there is one. */
-    private static List<Class<?>> selectCommandClasses(String[] arguments) {
-        List<Class<?>> allClasses = new ArrayList<>(BUILT_IN_COMMANDS);
+    private static List<Class<?>> selectCommandClasses(List<String> arguments) {
+        List<Class<?>> allClasses = new ArrayList<>();
         ServiceLoader.load(CommandProvider.class).forEach(provider -> allClasses.addAll(provider.listCommandClasses()));
+        allClasses.sort(Comparator.comparing(Main::getCommandName));
         List<Class<?>> namedClasses = allClasses.stream()
-                .filter(commandClass -> arguments.length > 0
-                        && commandClass.getAnnotation(Command.class).name().equals(arguments[0]))
+                .filter(commandClass ->
+                        !arguments.isEmpty() && getCommandName(commandClass).equals(arguments.getFirst()))
                 .toList();
         return namedClasses.isEmpty() ? allClasses : namedClasses;
+    }
+
+    private static String getCommandName(Class<?> commandClass) {
+        return commandClass.getAnnotation(Command.class).name();
+    }
+
+    /** The hook halts, because the JVM would otherwise exit with 128 plus the signal's number. */
+    private static void interruptOnShutdown(Thread commandThread, CompletableFuture<Integer> exitCode) {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (!exitCode.isDone()) {
+                commandThread.interrupt();
+                exitCode.completeOnTimeout(ExitCode.INCOMPLETE, INTERRUPT_GRACE.toMillis(), TimeUnit.MILLISECONDS);
+                Runtime.getRuntime().halt(exitCode.join());
+            }
+        }));
     }
 }

@@ -25,9 +25,13 @@ public final class Output {
                 json ? Json.formatDocument(document) : text.get().stripTrailing());
     }
 
-    /** Prints progress or a warning on stderr. */
+    /** Prints on stderr. */
     public void printProgress(String line) {
         printLine(command.commandLine().getErr(), line);
+    }
+
+    public void printWarning(String message) {
+        printProgress("warning: " + message);
     }
 
     private static void printLine(PrintWriter writer, String line) {

@@ -64,6 +64,12 @@ public final class ClusterClient {
         return regionName == null ? this : new ClusterClient(List.of(getRegion(regionName)));
     }
 
+    /** Returns a client for a follow-up that should not wait again for a region that did not answer. */
+    public ClusterClient restrictToAnsweredRegions(RegionResponses<?> responses) {
+        return new ClusterClient(
+                responses.responses().keySet().stream().map(this::getRegion).toList());
+    }
+
     /** Throws an {@link ApiException} if a region responds with an error, or if none answers. */
     public <T> RegionResponses<T> queryRegions(Function<ApiClient, T> query) {
         Map<String, Future<T>> tasks = new LinkedHashMap<>();

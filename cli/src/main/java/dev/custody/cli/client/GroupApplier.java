@@ -3,7 +3,6 @@ package dev.custody.cli.client;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ApplyResult.Change;
 import dev.custody.api.model.GroupFile;
-import dev.custody.api.model.GroupFileValidator;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import java.util.ArrayList;
@@ -36,35 +35,31 @@ public final class GroupApplier {
         this.retrier = new OutageRetrier(deadline, warningListener);
     }
 
-    /** Throws {@link IllegalArgumentException}, before it contacts any node, if {@code file} is invalid. */
+    /** A region that does not answer is left out, which fails the file unless the other region takes every group. */
     public List<Result> applyFile(GroupFile file, boolean dryRun) {
-        List<String> groupNames = new GroupFileValidator(cluster.listRegionNames())
-                .validateFile(file).stream().map(group -> group.spec().name()).toList();
         RegionResponses<ApplyResult> checks = cluster.queryRegions(region -> region.applyGroups(file, true));
-        List<Result> plan = mergeResults(groupNames, checks);
+        List<Result> plan = mergeResults(checks);
         if (!plan.stream().allMatch(result -> result.outcome() == Outcome.DONE)) {
             return plan.stream().map(GroupApplier::cancelIfAccepted).toList();
         }
         if (dryRun) {
             return plan;
         }
-        ClusterClient checkedRegions = new ClusterClient(
-                checks.responses().keySet().stream().map(cluster::getRegion).toList());
+        ClusterClient checkedRegions = cluster.restrictToAnsweredRegions(checks);
         return mergeResults(
-                groupNames,
                 checkedRegions.queryRegions(region -> retrier.retryRequest(() -> region.applyGroups(file, false))));
     }
 
-    private static List<Result> mergeResults(List<String> groupNames, RegionResponses<ApplyResult> responses) {
+    private static List<Result> mergeResults(RegionResponses<ApplyResult> responses) {
         Map<String, List<Result>> resultsByGroup = new LinkedHashMap<>();
-        groupNames.forEach(name -> resultsByGroup.put(name, new ArrayList<>()));
-        responses
-                .responses()
-                .forEach((regionName, response) -> response.results().stream()
-                        .filter(change -> change.change() != Change.SKIPPED)
-                        .forEach(change -> resultsByGroup
-                                .computeIfAbsent(change.group(), _ -> new ArrayList<>())
-                                .add(convertChange(regionName, change))));
+        responses.responses().forEach((regionName, response) -> {
+            for (ApplyResult.GroupChange change : response.results()) {
+                List<Result> results = resultsByGroup.computeIfAbsent(change.group(), _ -> new ArrayList<>());
+                if (change.change() != Change.SKIPPED) {
+                    results.add(convertChange(regionName, change));
+                }
+            }
+        });
         boolean anyRejected = resultsByGroup.values().stream()
                 .flatMap(List::stream)
                 .anyMatch(result -> result.outcome() != Outcome.DONE);

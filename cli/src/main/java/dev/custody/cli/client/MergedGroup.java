@@ -73,8 +73,9 @@ public record MergedGroup(
                 name, sender.protection(), sender.lagSeconds(), sender.ageSeconds(), sender.remainingBytes(), sides);
     }
 
-    public boolean hasSplitBrainRisk() {
-        return regions.values().stream().anyMatch(side -> side != null && side.splitBrainRisk());
+    public boolean isFlaggedIn(String regionName) {
+        Side side = regions.get(regionName);
+        return side != null && side.splitBrainRisk();
     }
 
     /** A split group has no standby, so it must not report 0, which means that the standby holds every write. */

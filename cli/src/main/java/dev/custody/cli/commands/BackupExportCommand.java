@@ -1,0 +1,54 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.commands.Formats.formatBytes;
+
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Table;
+import dev.custody.cli.client.BackupExporter;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.ExportManifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "export", description = "Write a backup's disks as sparse raw files, with a manifest.")
+final class BackupExportCommand extends ClusterCommand {
+    @Parameters(paramLabel = "ID", description = "The backup's ID.")
+    private String backupId;
+
+    @Option(
+            names = "--output-directory",
+            required = true,
+            paramLabel = "DIR",
+            description = "Where to create DISK.raw and manifest.json. No existing file is replaced.")
+    private Path outputDirectory;
+
+    @Mixin
+    private RegionFilter regionFilter;
+
+    @Override
+    int runCommand(ClusterClient cluster) throws IOException {
+        ProgressPrinter progress = new ProgressPrinter(output);
+        ExportManifest manifest = new BackupExporter(
+                        regionFilter.restrictClient(cluster),
+                        output::printWarning,
+                        receivedBytes -> progress.printProgress(formatBytes(receivedBytes) + " exported"))
+                .exportBackup(backupId, outputDirectory);
+        output.printResult(manifest, () -> formatFiles(manifest));
+        return ExitCode.DONE;
+    }
+
+    private String formatFiles(ExportManifest manifest) {
+        Table table = new Table("FILE", "SIZE", "DATA");
+        manifest.disks()
+                .forEach(disk -> table.addRow(
+                        outputDirectory.resolve(disk.file()),
+                        formatBytes(disk.sizeBytes()),
+                        formatBytes(disk.dataBytes())));
+        return table.addRow(outputDirectory.resolve(BackupExporter.MANIFEST_FILE_NAME))
+                .formatRows();
+    }
+}

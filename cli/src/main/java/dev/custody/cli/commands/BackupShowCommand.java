@@ -1,0 +1,47 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.commands.Formats.formatBytes;
+import static dev.custody.cli.commands.Formats.formatTime;
+
+import dev.custody.api.model.BackupView;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Table;
+import dev.custody.cli.client.ClusterClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "show", description = "Show a backup's label and disks.")
+final class BackupShowCommand extends ClusterCommand {
+    @Parameters(paramLabel = "ID", description = "The backup's ID.")
+    private String backupId;
+
+    @Mixin
+    private RegionFilter regionFilter;
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        BackupView backup =
+                regionFilter.restrictClient(cluster).locateBackup(backupId).getValue();
+        output.printResult(backup, () -> formatLabel(backup) + "\n" + GroupShowCommand.formatDisks(backup.spec()));
+        return ExitCode.DONE;
+    }
+
+    private static String formatLabel(BackupView backup) {
+        return new Table()
+                .addRow("Backup", backup.id())
+                .addRow("Group", backup.group())
+                .addRow("Region", backup.region())
+                .addRow("Epoch", backup.epoch())
+                .addRow("Spanned epochs", Formats.formatList(backup.spannedEpochs()))
+                .addRow("Fork snapshot", backup.forkSnapshot())
+                .addRow("Writes from", formatTime(backup.forkTimeMillis()))
+                .addRow("Writes until", formatTime(backup.sealTimeMillis()))
+                .addRow("Diverged", formatBytes(backup.divergedBytes()))
+                .addRow("Differing", formatBytes(backup.differingBytes()))
+                .addRow("Request ID", backup.requestId())
+                .addRow("Operator", backup.operator())
+                .addRow("NBD export", "backup:" + backup.id() + "/DISK")
+                .formatRows();
+    }
+}

@@ -1,0 +1,46 @@
+package dev.custody.cli.commands;
+
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.Deadline;
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that every change accepts, so that scripts can pass them uniformly. */
+final class ChangeOptions {
+    @Option(
+            names = "--request-id",
+            paramLabel = "ID",
+            description = "Requests with the same ID act once. Default: a new ID.")
+    private @Nullable String requestId;
+
+    @Option(names = "--dry-run", description = "Report what would happen, and change nothing.")
+    boolean dryRun;
+
+    @Option(names = "--no-wait", description = "Return as soon as the request is accepted.")
+    boolean noWait;
+
+    @Option(
+            names = {"-y", "--yes"},
+            description = "Do not ask for confirmation.")
+    boolean confirmed;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            description = "Stop waiting after this long, such as 10m; the request continues. Default: no limit.")
+    private @Nullable Duration timeout;
+
+    /** Generates the ID on the first call if none was given. */
+    String getRequestId() {
+        if (requestId == null) {
+            requestId = UUID.randomUUID().toString();
+        }
+        return ApiClient.checkId("request", requestId);
+    }
+
+    Deadline startDeadline() {
+        return new Deadline(timeout);
+    }
+}

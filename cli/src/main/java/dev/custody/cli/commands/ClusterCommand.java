@@ -1,0 +1,46 @@
+package dev.custody.cli.commands;
+
+import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Interruptible;
+import dev.custody.cli.Output;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.RegionResponses;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that works through the HTTP API. */
+abstract class ClusterCommand implements Callable<Integer>, Interruptible {
+    @Mixin
+    Output output;
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            defaultValue = "${env:CUSTODY_CONFIG}",
+            description = "The client configuration. Default: the file named by CUSTODY_CONFIG.")
+    private @Nullable Path configurationFile;
+
+    /** Returns an {@link ExitCode}. */
+    abstract int runCommand(ClusterClient cluster) throws IOException;
+
+    @Override
+    public final Integer call() throws IOException {
+        if (configurationFile == null || configurationFile.toString().isEmpty()) {
+            throw new CommandException(
+                    ExitCode.USAGE,
+                    "no client configuration: pass --config FILE or set CUSTODY_CONFIG (custody local up writes DIR/client.yaml)");
+        }
+        return runCommand(ClusterClient.createFromFile(configurationFile));
+    }
+
+    /** Warns of each region that did not answer, and returns {@code responses}. */
+    final <T> RegionResponses<T> reportFailures(RegionResponses<T> responses) {
+        responses.failures().values().forEach(output::printWarning);
+        return responses;
+    }
+}

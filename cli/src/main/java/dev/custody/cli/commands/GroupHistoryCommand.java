@@ -1,0 +1,57 @@
+package dev.custody.cli.commands;
+
+import dev.custody.api.model.GroupHistory;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Table;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.RegionResponses;
+import java.util.Comparator;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "history", description = "List a group's custody changes in both regions, oldest first.")
+final class GroupHistoryCommand extends ClusterCommand {
+    record Document(String group, List<Event> events) {}
+
+    record Event(String region, String action, long epoch, long timeMillis, String requestId, String operator) {}
+
+    @Parameters(paramLabel = "GROUP", description = "The group's name.")
+    private String groupName;
+
+    @Mixin
+    private RegionFilter regionFilter;
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        RegionResponses<GroupHistory> histories = reportFailures(regionFilter
+                .restrictClient(cluster)
+                .findInRegions("group " + groupName, region -> region.findHistory(groupName)));
+        List<Event> events = histories.responses().values().stream()
+                .flatMap(history -> history.events().stream()
+                        .map(event -> new Event(
+                                history.region(),
+                                event.action(),
+                                event.epoch(),
+                                event.timeMillis(),
+                                event.requestId(),
+                                event.operator())))
+                .sorted(Comparator.comparingLong(Event::timeMillis))
+                .toList();
+        output.printResult(new Document(groupName, events), () -> formatRows(events));
+        return ExitCode.DONE;
+    }
+
+    private static String formatRows(List<Event> events) {
+        Table table = new Table("TIME", "REGION", "ACTION", "EPOCH", "OPERATOR", "REQUEST ID");
+        events.forEach(event -> table.addRow(
+                Formats.formatTime(event.timeMillis()),
+                event.region(),
+                event.action(),
+                event.epoch(),
+                event.operator(),
+                event.requestId()));
+        return table.formatRows();
+    }
+}

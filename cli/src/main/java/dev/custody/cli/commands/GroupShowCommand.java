@@ -1,0 +1,151 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.commands.Formats.formatBytes;
+import static dev.custody.cli.commands.Formats.formatEnum;
+import static dev.custody.cli.commands.Formats.formatList;
+import static dev.custody.cli.commands.Formats.formatSeconds;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupDetail;
+import dev.custody.api.model.GroupView;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Table;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.MergedGroup;
+import dev.custody.cli.client.RegionResponses;
+import dev.custody.model.CustodyState;
+import dev.custody.model.GroupSpec;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "show", description = "Show a group's definition, custody, placement and backups.")
+final class GroupShowCommand extends ClusterCommand {
+    record Document(
+            @JsonUnwrapped MergedGroup group, @Nullable GroupSpec spec, List<BackupView> backups) {}
+
+    @Parameters(paramLabel = "GROUP", description = "The group's name.")
+    private String groupName;
+
+    @Mixin
+    private RegionFilter regionFilter;
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        RegionResponses<GroupDetail> details = reportFailures(regionFilter
+                .restrictClient(cluster)
+                .findInRegions("group " + groupName, region -> region.findGroup(groupName)));
+        Map<String, @Nullable GroupView> views = new LinkedHashMap<>();
+        details.mapAllRegions().forEach((regionName, detail) -> {
+            views.put(regionName, detail == null ? null : detail.group());
+            if (detail != null && detail.group().status() == null) {
+                GroupTable.reportUnavailableGroups(output, regionName, List.of(groupName));
+            }
+        });
+        Document document = new Document(
+                MergedGroup.mergeViews(groupName, views),
+                findNewestSpec(details.responses().values()),
+                details.responses().values().stream()
+                        .flatMap(detail -> detail.backups().stream())
+                        .toList());
+        output.printResult(document, () -> formatText(document, details.responses()));
+        return ExitCode.DONE;
+    }
+
+    /** A standby's definition trails the active region's. */
+    private static @Nullable GroupSpec findNewestSpec(Collection<GroupDetail> details) {
+        return details.stream()
+                .filter(detail -> detail.spec() != null)
+                .max(Comparator.comparingLong(detail -> {
+                    GroupView.Status status = detail.group().status();
+                    return status == null || status.state() == CustodyState.STANDBY ? -1 : status.epoch();
+                }))
+                .map(GroupDetail::spec)
+                .orElse(null);
+    }
+
+    private static String formatText(Document document, Map<String, GroupDetail> details) {
+        Table summary = new Table()
+                .addRow("Group", document.group().name())
+                .addRow("Protection", formatEnum(document.group().protection()))
+                .addRow("Lag", formatSeconds(document.group().lagSeconds()))
+                .addRow("Age", formatSeconds(document.group().ageSeconds()));
+        GroupSpec spec = document.spec();
+        if (spec != null) {
+            summary.addRow("RPO", formatSeconds(spec.rpoMillis() / 1000.0) + ", " + formatEnum(spec.rpoPolicy()))
+                    .addRow("Priority", spec.priority())
+                    .addRow("Labels", formatList(spec.labels().entrySet()));
+        }
+        List<String> sections = new ArrayList<>(List.of(summary.formatRows(), formatRegions(details)));
+        if (spec != null) {
+            sections.add(formatDisks(spec));
+        }
+        if (!document.backups().isEmpty()) {
+            sections.add(BackupListCommand.formatRows(document.backups()));
+        }
+        return String.join("\n", sections);
+    }
+
+    private static String formatRegions(Map<String, GroupDetail> details) {
+        Table table = new Table();
+        addRow(table, "Region", details, GroupDetail::region);
+        addStatusRow(table, "State", details, status -> formatEnum(status.state()));
+        addStatusRow(table, "Epoch", details, GroupView.Status::epoch);
+        addStatusRow(table, "Split-brain risk", details, status -> status.splitBrainRisk() ? "yes" : "no");
+        addStatusRow(table, "Diverged", details, status -> formatBytes(status.divergedBytes()));
+        addStatusRow(table, "Fork snapshot", details, GroupView.Status::forkSnapshot);
+        addStatusRow(table, "Running servers", details, status -> formatList(status.runningServers()));
+        addRow(table, "Primary", details, detail -> detail.group().primary());
+        addRow(table, "Replicas", details, detail -> formatList(detail.group().replicas()));
+        addRow(table, "In sync", details, detail -> formatList(detail.group().inSyncReplicas()));
+        return table.formatRows();
+    }
+
+    /** Returns one row for each disk, with its server. */
+    static String formatDisks(GroupSpec spec) {
+        Table table = new Table("SERVER", "BOOT ORDER", "DRIVER", "DISK", "SIZE");
+        spec.servers().forEach(server -> {
+            if (server.disks().isEmpty()) {
+                table.addRow(server.name(), server.bootOrder(), server.driver(), null, null);
+            }
+            server.disks()
+                    .forEach(disk -> table.addRow(
+                            server.name(),
+                            server.bootOrder(),
+                            server.driver(),
+                            disk.name(),
+                            formatBytes(disk.sizeBytes())));
+        });
+        return table.formatRows();
+    }
+
+    private static void addStatusRow(
+            Table table,
+            String title,
+            Map<String, GroupDetail> details,
+            Function<GroupView.Status, @Nullable Object> getCell) {
+        addRow(table, title, details, detail -> {
+            GroupView.Status status = detail.group().status();
+            return status == null ? "?" : getCell.apply(status);
+        });
+    }
+
+    private static void addRow(
+            Table table,
+            String title,
+            Map<String, GroupDetail> details,
+            Function<GroupDetail, @Nullable Object> getCell) {
+        List<@Nullable Object> cells = new ArrayList<>(List.of(title));
+        details.values().forEach(detail -> cells.add(getCell.apply(detail)));
+        table.addRow(cells.toArray());
+    }
+}

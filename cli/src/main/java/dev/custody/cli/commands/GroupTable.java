@@ -1,0 +1,85 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.commands.Formats.countByEnum;
+import static dev.custody.cli.commands.Formats.formatBytes;
+import static dev.custody.cli.commands.Formats.formatCount;
+import static dev.custody.cli.commands.Formats.formatCounts;
+import static dev.custody.cli.commands.Formats.formatEnum;
+import static dev.custody.cli.commands.Formats.formatSeconds;
+
+import dev.custody.api.model.GroupList;
+import dev.custody.api.model.GroupView;
+import dev.custody.cli.Output;
+import dev.custody.cli.Table;
+import dev.custody.cli.client.MergedGroup;
+import dev.custody.cli.client.NameLists;
+import dev.custody.cli.client.RegionResponses;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Groups as the commands print them. */
+final class GroupTable {
+    private GroupTable() {}
+
+    static String formatRows(List<String> regionNames, List<MergedGroup> groups) {
+        List<String> headers = new ArrayList<>(List.of("GROUP", "PROTECTION", "LAG", "AGE"));
+        regionNames.forEach(regionName -> headers.add(regionName.toUpperCase(Locale.ROOT)));
+        Table table = new Table(headers.toArray(String[]::new));
+        for (MergedGroup group : groups) {
+            List<String> cells = new ArrayList<>(List.of(
+                    group.name(),
+                    formatEnum(group.protection()),
+                    formatSeconds(group.lagSeconds()),
+                    formatSeconds(group.ageSeconds())));
+            regionNames.forEach(
+                    regionName -> cells.add(formatSide(group.regions().get(regionName))));
+            table.addRow(cells.toArray());
+        }
+        return table.formatRows();
+    }
+
+    /** Returns text such as {@code 600 groups: 598 protected, 2 resyncing (1.5 GiB in transfer)}. */
+    static String formatSummary(List<MergedGroup> groups) {
+        if (groups.isEmpty()) {
+            return "no groups";
+        }
+        long remainingBytes =
+                groups.stream().mapToLong(MergedGroup::remainingBytes).sum();
+        return "%s: %s%s"
+                .formatted(
+                        formatCount(groups.size(), "group"),
+                        formatCounts(countByEnum(groups, MergedGroup::protection)),
+                        remainingBytes == 0 ? "" : " (%s in transfer)".formatted(formatBytes(remainingBytes)));
+    }
+
+    static String formatCustody(MergedGroup.@Nullable Side side) {
+        return side == null ? "?" : formatEnum(side.state()) + ", epoch " + side.epoch();
+    }
+
+    /** Warns of the groups that a region listed without their state. */
+    static void reportUnavailableGroups(Output output, RegionResponses<GroupList> source) {
+        source.responses()
+                .forEach((regionName, list) -> reportUnavailableGroups(
+                        output,
+                        regionName,
+                        list.groups().stream()
+                                .filter(view -> view.status() == null)
+                                .map(GroupView::name)
+                                .toList()));
+    }
+
+    static void reportUnavailableGroups(Output output, String regionName, List<String> groupNames) {
+        if (!groupNames.isEmpty()) {
+            output.printWarning("in region %s, no primary answered for %s; check: custody node list"
+                    .formatted(regionName, NameLists.abbreviate(groupNames)));
+        }
+    }
+
+    private static String formatSide(MergedGroup.@Nullable Side side) {
+        return side != null && side.splitBrainRisk()
+                ? "%s, split_brain_risk, %s diverged".formatted(formatCustody(side), formatBytes(side.divergedBytes()))
+                : formatCustody(side);
+    }
+}

@@ -1,0 +1,55 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.commands.Formats.formatEnum;
+
+import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.Deadline;
+import dev.custody.cli.client.GroupCondition;
+import dev.custody.cli.client.GroupWaiter;
+import dev.custody.cli.client.MergedGroup;
+import dev.custody.cli.client.NameLists;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "wait", description = "Wait until each group has been protected, mirrored or split.")
+final class GroupWaitCommand extends ClusterCommand {
+    @Mixin
+    private SelectionOptions selectionOptions;
+
+    @Option(
+            names = "--for",
+            required = true,
+            paramLabel = "STATE",
+            description = "protected, mirrored (protected with no lag) or split.")
+    private GroupCondition condition;
+
+    @Option(names = "--timeout", paramLabel = "DURATION", defaultValue = "10m", description = "Default: 10m.")
+    private Duration timeout;
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        ProgressPrinter progress = new ProgressPrinter(output);
+        List<MergedGroup> groups = new GroupWaiter(cluster, new Deadline(timeout), output::printWarning)
+                .awaitGroups(
+                        selectionOptions.requireSelection(),
+                        condition::isMetBy,
+                        current -> progress.printProgress(GroupTable.formatSummary(current)));
+        output.printResult(Map.of("groups", groups), () -> GroupTable.formatSummary(groups));
+        List<String> pendingNames = groups.stream()
+                .filter(group -> !condition.isMetBy(group))
+                .map(MergedGroup::name)
+                .toList();
+        if (!pendingNames.isEmpty()) {
+            throw new CommandException(
+                    ExitCode.INCOMPLETE,
+                    "timeout; not %s: %s".formatted(formatEnum(condition), NameLists.abbreviate(pendingNames)));
+        }
+        return ExitCode.DONE;
+    }
+}

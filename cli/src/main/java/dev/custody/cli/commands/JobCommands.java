@@ -1,0 +1,10 @@
+package dev.custody.cli.commands;
+
+import dev.custody.cli.Interruptible;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "job",
+        description = "Follow and cancel takeovers, releases and resyncs.",
+        subcommands = {JobListCommand.class, JobShowCommand.class, JobWatchCommand.class, JobCancelCommand.class})
+final class JobCommands implements Interruptible {}

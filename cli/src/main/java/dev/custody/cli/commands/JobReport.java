@@ -1,0 +1,81 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.commands.Formats.countByEnum;
+import static dev.custody.cli.commands.Formats.formatCounts;
+import static dev.custody.cli.commands.Formats.formatEnum;
+
+import dev.custody.api.model.JobView;
+import dev.custody.cli.Output;
+import dev.custody.cli.Table;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A job as the commands print it. */
+record JobReport(JobView job) {
+    static Consumer<JobView> createProgressListener(Output output) {
+        ProgressPrinter progress = new ProgressPrinter(output);
+        return job -> progress.printProgress(new JobReport(job).formatSummary());
+    }
+
+    int computeExitCode() {
+        return createOutcomeReport().computeExitCode();
+    }
+
+    void printResult(Output output) {
+        output.printResult(job, this::formatText);
+    }
+
+    /** Returns text such as {@code resync in north: 598 done, 2 running}. */
+    private String formatSummary() {
+        return "%s in %s%s: %s"
+                .formatted(
+                        formatEnum(job.action()),
+                        job.region(),
+                        job.dryRun() ? " (dry run, nothing changed)" : "",
+                        formatCounts(countByEnum(job.results(), JobView.Result::outcome)));
+    }
+
+    List<JobView.Result> listDoneResults() {
+        return job.results().stream()
+                .filter(result -> result.outcome() == Outcome.DONE)
+                .toList();
+    }
+
+    private String formatText() {
+        return formatDoneResults() + createOutcomeReport().formatProblems() + formatSummary() + "\n" + formatNextStep();
+    }
+
+    private String formatDoneResults() {
+        List<JobView.Result> results = listDoneResults();
+        if (results.isEmpty()) {
+            return "";
+        }
+        Table table = new Table("GROUP", "EPOCH", "RESULT");
+        results.stream()
+                .limit(OutcomeReport.MAX_ROW_COUNT)
+                .forEach(result -> table.addRow(
+                        result.group(),
+                        result.epoch(),
+                        result.backupId() == null ? result.message() : "stood down, backup " + result.backupId()));
+        return table.formatRows() + OutcomeReport.formatOmittedRows(results.size());
+    }
+
+    private String formatNextStep() {
+        if (!job.finished()) {
+            return "The job continues. To follow it: custody job watch " + job.requestId();
+        }
+        boolean retryable = job.results().stream()
+                .anyMatch(result ->
+                        result.outcome() == Outcome.INTERRUPTED || result.reason() == RefusalReason.PEER_UNREACHABLE);
+        return retryable && !job.dryRun() ? "To retry, repeat the command with --request-id " + job.requestId() : "";
+    }
+
+    private OutcomeReport createOutcomeReport() {
+        return new OutcomeReport(job.results().stream()
+                .map(result ->
+                        new OutcomeReport.Entry(result.group(), result.outcome(), result.reason(), result.message()))
+                .toList());
+    }
+}

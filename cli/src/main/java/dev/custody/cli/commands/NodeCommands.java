@@ -1,0 +1,9 @@
+package dev.custody.cli.commands;
+
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "node",
+        description = "Run and list nodes.",
+        subcommands = {NodeListCommand.class})
+final class NodeCommands {}

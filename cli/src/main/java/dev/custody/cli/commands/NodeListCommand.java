@@ -1,0 +1,49 @@
+package dev.custody.cli.commands;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.custody.api.model.NodeList;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Table;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.RegionResponses;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "list", description = "List the nodes of both regions.")
+final class NodeListCommand extends ClusterCommand {
+    record Entry(String region, @JsonUnwrapped NodeList.NodeView node) {}
+
+    @Mixin
+    private RegionFilter regionFilter;
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        RegionResponses<NodeList> lists =
+                reportFailures(regionFilter.restrictClient(cluster).queryRegions(ApiClient::listNodes));
+        List<Entry> entries = lists.responses().values().stream()
+                .flatMap(list -> list.nodes().stream().map(node -> new Entry(list.region(), node)))
+                .toList();
+        output.printResult(Map.of("nodes", entries), () -> formatRows(entries));
+        return ExitCode.DONE;
+    }
+
+    private static String formatRows(List<Entry> entries) {
+        Table table = new Table("NODE", "REGION", "STATE", "ROLE", "REPLICAS", "PRIMARIES", "API", "NBD");
+        for (Entry entry : entries) {
+            NodeList.NodeView node = entry.node();
+            table.addRow(
+                    node.name(),
+                    entry.region(),
+                    node.live() ? "up" : "down",
+                    (node.storage() ? "storage" : "gateway") + (node.controller() ? ", controller" : ""),
+                    node.replicaCount(),
+                    node.primaryCount(),
+                    node.apiUrl(),
+                    node.nbdUrl());
+        }
+        return table.formatRows();
+    }
+}

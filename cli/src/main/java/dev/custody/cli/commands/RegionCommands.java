@@ -1,0 +1,10 @@
+package dev.custody.cli.commands;
+
+import dev.custody.cli.Interruptible;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "region",
+        description = "Pair the two regions.",
+        subcommands = {RegionPairCommand.class})
+final class RegionCommands implements Interruptible {}

@@ -1,0 +1,39 @@
+package dev.custody.cli.commands;
+
+import dev.custody.api.model.RegionView;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Table;
+import dev.custody.cli.client.ClusterClient;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "pair", description = "Pair the regions of the client configuration. Safe to repeat.")
+final class RegionPairCommand extends ClusterCommand {
+    @Mixin
+    private ChangeOptions changeOptions;
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        if (changeOptions.dryRun) {
+            output.printProgress("dry run: showing the current pairing");
+        }
+        List<RegionView> regions = changeOptions.dryRun ? cluster.describeRegions() : cluster.pairRegions();
+        output.printResult(Map.of("regions", regions), () -> formatRows(regions));
+        return ExitCode.DONE;
+    }
+
+    private static String formatRows(List<RegionView> regions) {
+        Table table = new Table("REGION", "PEER", "EPOCHS", "ID");
+        for (RegionView region : regions) {
+            Boolean issuesOddEpochs = region.issuesOddEpochs();
+            table.addRow(
+                    region.name(),
+                    region.peerRegion(),
+                    issuesOddEpochs == null ? null : issuesOddEpochs ? "odd" : "even",
+                    region.regionId());
+        }
+        return table.formatRows();
+    }
+}

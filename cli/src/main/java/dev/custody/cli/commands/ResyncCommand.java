@@ -1,0 +1,136 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.commands.Formats.formatCount;
+
+import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.JobView;
+import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.Deadline;
+import dev.custody.cli.client.GroupCondition;
+import dev.custody.cli.client.GroupWaiter;
+import dev.custody.cli.client.JobRunner;
+import dev.custody.cli.client.MergedGroup;
+import dev.custody.cli.client.NameLists;
+import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
+import java.io.Console;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "resync", description = "End a split: stand one region down, keep its writes as backups, reprotect.")
+final class ResyncCommand extends JobSubmitCommand {
+    /** When the command returns. */
+    enum Milestone {
+        STOOD_DOWN,
+        PROTECTED;
+
+        /** picocli accepts and displays this spelling. */
+        @Override
+        public String toString() {
+            return Formats.formatEnum(this).replace('_', '-');
+        }
+    }
+
+    @Option(
+            names = "--stand-down",
+            required = true,
+            paramLabel = "REGION",
+            description = "The region that becomes the standby. The other must be active at a higher epoch.")
+    private String losingRegion;
+
+    @Option(
+            names = "--until",
+            paramLabel = "STATE",
+            description = "Return when the groups are stood-down or, by default, protected.")
+    Milestone milestone = Milestone.PROTECTED;
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        ApiClient region = cluster.getRegion(losingRegion);
+        JobRunner.Order order = createOrder(JobAction.RESYNC, false);
+        ResyncPreview preview = readPreview(cluster, order.groups());
+        if (!preview.groups().isEmpty()) {
+            output.printProgress(preview.formatText());
+        }
+        if (!changeOptions.confirmed && !changeOptions.dryRun) {
+            askForConfirmation();
+            if (!preview.hasSameCustody(readPreview(cluster, order.groups()))) {
+                throw new CommandException(
+                        "the selected groups or their custody changed after they were shown; nothing was changed. Run the command again");
+            }
+        }
+        return runJob(
+                region,
+                order,
+                milestone == Milestone.STOOD_DOWN
+                        ? FollowUp.NONE
+                        : (job, deadline) -> awaitProtection(cluster, job, deadline));
+    }
+
+    /** An empty match is left to the job: a retry with {@code --split} matches nothing once the flags have cleared. */
+    private ResyncPreview readPreview(ClusterClient cluster, GroupSelection selection) {
+        ClusterClient.GroupListing listing = cluster.queryGroups(selection);
+        reportFailures(listing.source());
+        return ResyncPreview.createPreview(cluster, losingRegion, selection, listing.groups());
+    }
+
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal; JDK 22 to 24 did not.
+    private void askForConfirmation() {
+        Console console = System.console();
+        if (console == null || !console.isTerminal()) {
+            throw new CommandException(
+                    ExitCode.USAGE,
+                    "resync needs confirmation, but there is no terminal; nothing was changed. Pass --yes to confirm");
+        }
+        String answer = console.readLine("Stand down %s? [y/N] ", losingRegion);
+        if (answer == null || !answer.strip().matches("(?i)y|yes")) {
+            throw new CommandException(ExitCode.INCOMPLETE, "not confirmed; nothing was changed");
+        }
+    }
+
+    private int awaitProtection(ClusterClient cluster, JobView job, Deadline deadline) {
+        List<String> groupNames = new JobReport(job)
+                .listDoneResults().stream().map(JobView.Result::group).toList();
+        if (groupNames.isEmpty()) {
+            return ExitCode.DONE;
+        }
+        ProgressPrinter progress = new ProgressPrinter(output);
+        List<MergedGroup> groups = new GroupWaiter(cluster, deadline, output::printWarning)
+                .awaitGroups(
+                        GroupSelection.selectNames(groupNames),
+                        group -> GroupCondition.PROTECTED.isMetBy(group) || hasLaterTakeover(group),
+                        current -> progress.printProgress(GroupTable.formatSummary(current)));
+        output.printProgress("%s after %s"
+                .formatted(
+                        GroupTable.formatSummary(groups),
+                        Formats.formatSeconds(deadline.getElapsed().toMillis() / 1000.0)));
+        List<MergedGroup> unprotectedGroups = groups.stream()
+                .filter(group -> !GroupCondition.PROTECTED.isMetBy(group))
+                .toList();
+        List<String> supersededNames = unprotectedGroups.stream()
+                .filter(this::hasLaterTakeover)
+                .map(MergedGroup::name)
+                .toList();
+        if (!supersededNames.isEmpty()) {
+            output.printWarning("%s took over %s again after this request; a new split needs a new request ID"
+                    .formatted(losingRegion, NameLists.abbreviate(supersededNames)));
+        }
+        if (supersededNames.size() < unprotectedGroups.size()) {
+            throw new CommandException(
+                    ExitCode.INCOMPLETE,
+                    "timeout with %s not protected yet; the transfer continues. To follow it: custody group wait GROUPS --for protected"
+                            .formatted(formatCount(unprotectedGroups.size() - supersededNames.size(), "group")));
+        }
+        return ExitCode.DONE;
+    }
+
+    /** The request is complete for such a group, and waiting would never end. */
+    private boolean hasLaterTakeover(MergedGroup group) {
+        MergedGroup.Side side = group.regions().get(losingRegion);
+        return side != null && side.state() != CustodyState.STANDBY;
+    }
+}

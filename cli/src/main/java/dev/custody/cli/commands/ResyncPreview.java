@@ -1,0 +1,83 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.commands.Formats.formatBytes;
+import static dev.custody.cli.commands.Formats.formatCount;
+
+import dev.custody.api.model.GroupSelection;
+import dev.custody.cli.Table;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.MergedGroup;
+import dev.custody.model.CustodyState;
+import java.util.Comparator;
+import java.util.List;
+
+/** What a resync would stand down, as shown to the operator before it starts. */
+record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGroup> groups) {
+    /** {@code groups} is the result of {@link ClusterClient#queryGroups} for {@code selection}. */
+    static ResyncPreview createPreview(
+            ClusterClient cluster, String losingRegion, GroupSelection selection, List<MergedGroup> groups) {
+        String survivingRegion = cluster.listRegionNames().stream()
+                .filter(name -> !name.equals(losingRegion))
+                .findFirst()
+                .orElseThrow();
+        // The job resolves --split by the losing region's own flags.
+        List<MergedGroup> selectedGroups = groups.stream()
+                .filter(group -> !selection.split() || group.isFlaggedIn(losingRegion))
+                .toList();
+        return new ResyncPreview(losingRegion, survivingRegion, selectedGroups);
+    }
+
+    /** Returns whether both previews hold the same groups under the same custody, whatever was written meanwhile. */
+    boolean hasSameCustody(ResyncPreview other) {
+        return listCustody().equals(other.listCustody());
+    }
+
+    String formatText() {
+        List<MergedGroup> largestFirst = groups.stream()
+                .sorted(Comparator.comparingLong((MergedGroup group) -> -getDivergedBytes(group, losingRegion)))
+                .toList();
+        Table table = new Table(
+                "GROUP", "STAND DOWN " + losingRegion, "TO BACKUP", "KEEP " + survivingRegion, "TO SEND", "FORK");
+        for (MergedGroup group : largestFirst.subList(0, Math.min(groups.size(), OutcomeReport.MAX_ROW_COUNT))) {
+            MergedGroup.Side loser = group.regions().get(losingRegion);
+            table.addRow(
+                    group.name(),
+                    GroupTable.formatCustody(loser),
+                    formatBytes(getDivergedBytes(group, losingRegion)),
+                    GroupTable.formatCustody(group.regions().get(survivingRegion)),
+                    formatBytes(getDivergedBytes(group, survivingRegion)),
+                    loser == null ? null : loser.forkSnapshot());
+        }
+        return "%sStanding down %s for %s stops its servers and keeps %s of diverged data as backups. %s then sends %s."
+                .formatted(
+                        table.formatRows()
+                                + (groups.size() > OutcomeReport.MAX_ROW_COUNT
+                                        ? "... and %d smaller%n".formatted(groups.size() - OutcomeReport.MAX_ROW_COUNT)
+                                        : ""),
+                        losingRegion,
+                        formatCount(groups.size(), "group"),
+                        formatBytes(sumDivergedBytes(losingRegion)),
+                        survivingRegion,
+                        formatBytes(sumDivergedBytes(survivingRegion)));
+    }
+
+    private List<List<String>> listCustody() {
+        return groups.stream()
+                .map(group -> List.of(
+                        group.name(),
+                        GroupTable.formatCustody(group.regions().get(losingRegion)),
+                        GroupTable.formatCustody(group.regions().get(survivingRegion))))
+                .toList();
+    }
+
+    private long sumDivergedBytes(String regionName) {
+        return groups.stream()
+                .mapToLong(group -> getDivergedBytes(group, regionName))
+                .sum();
+    }
+
+    private static long getDivergedBytes(MergedGroup group, String regionName) {
+        MergedGroup.Side side = group.regions().get(regionName);
+        return side == null || side.state() == CustodyState.STANDBY ? 0 : side.divergedBytes();
+    }
+}

@@ -1,0 +1,21 @@
+package dev.custody.cli.commands;
+
+import dev.custody.cli.CommandProvider;
+import java.util.List;
+
+/** The commands that run and operate the service. */
+public final class ServiceCommands implements CommandProvider {
+    @Override
+    public List<Class<?>> listCommandClasses() {
+        return List.of(
+                BackupCommands.class,
+                GroupCommands.class,
+                JobCommands.class,
+                NodeCommands.class,
+                RegionCommands.class,
+                ReleaseCommand.class,
+                ResyncCommand.class,
+                StatusCommand.class,
+                TakeoverCommand.class);
+    }
+}

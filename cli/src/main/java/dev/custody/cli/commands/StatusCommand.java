@@ -1,0 +1,70 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.commands.Formats.countByEnum;
+import static dev.custody.cli.commands.Formats.formatCounts;
+
+import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.RegionStatus;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Table;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.MergedGroup;
+import dev.custody.cli.client.RegionResponses;
+import dev.custody.model.Protection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+
+@Command(name = "status", description = "Summarize both regions and the protection of their groups.")
+final class StatusCommand extends ClusterCommand {
+    record Document(
+            Map<String, @Nullable RegionStatus> regions, int groupCount, Map<String, Long> groupCountByProtection) {}
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        RegionResponses<RegionStatus> statuses = reportFailures(cluster.queryRegions(ApiClient::getStatus));
+        ClusterClient.GroupListing listing =
+                cluster.restrictToAnsweredRegions(statuses).queryGroups(GroupSelection.ALL);
+        GroupTable.reportUnavailableGroups(output, reportFailures(listing.source()));
+        List<MergedGroup> groups = listing.groups();
+        output.printResult(
+                new Document(statuses.mapAllRegions(), groups.size(), countByEnum(groups, MergedGroup::protection)),
+                () -> "%s%n%s%n%s"
+                        .formatted(
+                                formatRegions(statuses),
+                                GroupTable.formatSummary(groups),
+                                suggestNextStep(statuses, groups)));
+        return ExitCode.DONE;
+    }
+
+    private static String formatRegions(RegionResponses<RegionStatus> statuses) {
+        Table table = new Table("REGION", "NODES UP", "CONTROLLER", "PEER", "GROUPS", "FLAGGED", "UNAVAILABLE");
+        statuses.mapAllRegions().forEach((regionName, status) -> {
+            if (status == null) {
+                table.addRow(regionName, "no answer");
+            } else {
+                table.addRow(
+                        regionName,
+                        status.liveNodeCount() + "/" + status.nodeCount(),
+                        status.controller(),
+                        status.peerRegion(),
+                        formatCounts(status.groupCountByState()),
+                        status.splitGroupCount(),
+                        status.unavailableGroupCount());
+            }
+        });
+        return table.formatRows();
+    }
+
+    private static String suggestNextStep(RegionResponses<RegionStatus> statuses, List<MergedGroup> groups) {
+        if (statuses.responses().values().stream().anyMatch(status -> status.peerRegion() == null)) {
+            return "The regions are not paired. Run: custody region pair";
+        }
+        return groups.stream().anyMatch(group -> group.protection() == Protection.SPLIT)
+                ? "To compare the sides: custody group list --split\n"
+                        + "To end the split:     custody resync --split --stand-down REGION"
+                : "";
+    }
+}
