@@ -27,11 +27,13 @@ public final class ShardLoops implements AutoCloseable {
 
     private final List<IoEventLoopGroup> threadGroups = new ArrayList<>();
     private final IoEventLoop acceptorThread;
+    private final NettyEventLoop acceptorLoop;
     private final List<NettyEventLoop> shardLoops;
 
     /** {@code fatalHandler} receives, on any thread, each exception that escapes a task. It should halt the node. */
     public ShardLoops(Consumer<Throwable> fatalHandler) {
         acceptorThread = createThread("acceptor");
+        acceptorLoop = new NettyEventLoop(acceptorThread, backgroundPool, fatalHandler);
         shardLoops = IntStream.range(0, Shards.COUNT)
                 .mapToObj(index -> new NettyEventLoop(createThread("shard" + index), backgroundPool, fatalHandler))
                 .toList();
@@ -39,6 +41,10 @@ public final class ShardLoops implements AutoCloseable {
 
     public NettyEventLoop getLoop(int shardIndex) {
         return shardLoops.get(shardIndex);
+    }
+
+    public NettyEventLoop getAcceptorLoop() {
+        return acceptorLoop;
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.custody.transport;
 
 import dev.custody.model.NodeId;
+import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.NettyEventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -27,8 +28,7 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
     private final Channel channel;
     private final Handshake remote;
     private final Consumer<byte[]> onFrame;
-    private final Runnable flushTask = this::flushChannel;
-    private boolean flushScheduled;
+    private final CoalescedTask flushTask;
     private int ticksSinceReceive;
     private int ticksSinceSend;
 
@@ -41,6 +41,7 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
         this.channel = channel;
         this.remote = remote;
         this.onFrame = onFrame;
+        flushTask = new CoalescedTask(loop, channel::flush);
     }
 
     void startReading() {
@@ -85,10 +86,7 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
         }
         ticksSinceSend = 0;
         channel.write(Frames.encodeFrame(body), channel.voidPromise());
-        if (!flushScheduled) {
-            flushScheduled = true;
-            loop.execute(flushTask);
-        }
+        flushTask.scheduleRun();
     }
 
     void handleTick() {
@@ -114,10 +112,5 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
             LOG.warn("closing the connection with {} after a malformed frame: {}", remote.sender(), cause.toString());
         }
         closeChannel();
-    }
-
-    private void flushChannel() {
-        flushScheduled = false;
-        channel.flush();
     }
 }

@@ -1,0 +1,53 @@
+package dev.custody.gateway;
+
+import dev.custody.model.Names;
+import dev.custody.model.Shards;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The name of an export: {@code GROUP/DISK}, {@code GROUP/DISK@EPOCH} or {@code backup:ID/DISK}. */
+public record ExportName(
+        String groupName,
+        String diskName,
+        @Nullable Long epoch,
+        @Nullable String backupId) {
+    public static final String SYNTAX = "GROUP/DISK, GROUP/DISK@EPOCH or backup:ID/DISK";
+
+    private static final Pattern LIVE_DISK = Pattern.compile("([^/]+)/([^@]+)(?:@([0-9]{1,18}))?");
+    private static final Pattern BACKUP_DISK = Pattern.compile("backup:([A-Za-z0-9._-]{1,128})/(.+)");
+
+    /** Returns null if {@code text} is malformed. */
+    public static @Nullable ExportName parseName(String text) {
+        Matcher backup = BACKUP_DISK.matcher(text);
+        if (backup.matches()) {
+            String groupName = Names.findGroupOfBackup(backup.group(1));
+            return groupName != null && Names.isValidName(backup.group(2))
+                    ? new ExportName(groupName, backup.group(2), null, backup.group(1))
+                    : null;
+        }
+        Matcher live = LIVE_DISK.matcher(text);
+        if (!live.matches() || !Names.isValidName(live.group(1)) || !Names.isValidName(live.group(2))) {
+            return null;
+        }
+        Long epoch = live.group(3) == null ? null : Long.valueOf(live.group(3));
+        return new ExportName(live.group(1), live.group(2), epoch, null);
+    }
+
+    public UUID getGroupId() {
+        return Names.deriveGroupId(groupName);
+    }
+
+    public int getShardIndex() {
+        return Shards.getShardIndex(getGroupId());
+    }
+
+    @Override
+    public String toString() {
+        if (backupId != null) {
+            return "backup:" + backupId + "/" + diskName;
+        }
+        return groupName + "/" + diskName + (epoch == null ? "" : "@" + epoch);
+    }
+}

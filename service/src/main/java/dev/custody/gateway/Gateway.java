@@ -1,0 +1,109 @@
+package dev.custody.gateway;
+
+import dev.custody.group.Attachment;
+import dev.custody.group.GroupClient;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.replication.Catalog;
+import dev.custody.runtime.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * One shard's access to the disks of its groups, from any node of the region. All calls and callbacks, including those
+ * of its {@link DiskHandle}s, run on the shard's event loop.
+ */
+public final class Gateway {
+    static final Duration ATTACH_TIMEOUT = Duration.ofSeconds(60);
+
+    /** A group created through another node reaches this node's catalog a moment later. */
+    private static final Duration CATALOG_LAG_ALLOWANCE = Duration.ofMillis(250);
+
+    private final EventLoop loop;
+    private final GroupClient client;
+    private final Catalog catalog;
+    private final Map<WriterKey, DiskWriter> writers = new HashMap<>();
+
+    /** With the epoch in the key, a handle from an earlier custody cannot fail the writes of a current one. */
+    private record WriterKey(UUID groupId, int diskNumber, long activeSinceEpoch) {}
+
+    public Gateway(EventLoop loop, GroupClient client, Catalog catalog) {
+        this.loop = loop;
+        this.client = client;
+        this.catalog = catalog;
+    }
+
+    public void attachDisk(ExportName export, Consumer<AttachResult> callback) {
+        if (isKnownGroup(export)) {
+            sendAttach(export, 0, callback);
+            return;
+        }
+        loop.schedule(CATALOG_LAG_ALLOWANCE, () -> {
+            if (isKnownGroup(export)) {
+                sendAttach(export, 0, callback);
+            } else {
+                callback.accept(new AttachResult.Refused(
+                        "group \"%s\" does not exist in this region".formatted(export.groupName())));
+            }
+        });
+    }
+
+    /** Lists the disks of this shard's active groups and backups. A group that does not answer is omitted. */
+    public void listExports(Consumer<List<ExportName>> callback) {
+        List<GroupCaller> groups = catalog.listPlacements().stream()
+                .map(placement -> new GroupCaller(loop, client, placement.groupId()))
+                .toList();
+        new ExportListing(groups, callback).sendCalls();
+    }
+
+    private boolean isKnownGroup(ExportName export) {
+        return catalog.findPlacement(export.getGroupId()) != null;
+    }
+
+    /** {@code suspectSessionId} is a session of this gateway that was open before this call, or 0. */
+    private void sendAttach(ExportName export, long suspectSessionId, Consumer<AttachResult> callback) {
+        var group = new GroupCaller(loop, client, export.getGroupId());
+        group.callWithTimeout(
+                new GroupRequest.Attach(export.diskName(), export.epoch(), export.backupId()),
+                ATTACH_TIMEOUT,
+                reply -> finishAttach(export, group, reply, suspectSessionId, callback),
+                () -> callback.accept(new AttachResult.Refused("group \"%s\" did not answer within %d s"
+                        .formatted(export.groupName(), ATTACH_TIMEOUT.toSeconds()))));
+    }
+
+    private void finishAttach(
+            ExportName export,
+            GroupCaller group,
+            GroupReply.Attached reply,
+            long suspectSessionId,
+            Consumer<AttachResult> callback) {
+        Attachment attachment = reply.attachment();
+        if (reply.error() != null || attachment == null) {
+            callback.accept(new AttachResult.Refused(reply.message()));
+            return;
+        }
+        if (attachment.backupId() != null) {
+            callback.accept(new AttachResult.Attached(new DiskHandle(group, attachment, null)));
+            return;
+        }
+        var key = new WriterKey(group.groupId(), attachment.diskNumber(), attachment.activeSinceEpoch());
+        DiskWriter existing = writers.get(key);
+        if (existing != null && existing.isContradictedBy(reply.writerSessionId())) {
+            // The reply may predate the session. Only an attach sent after it opened proves that it was replaced.
+            if (existing.getSessionId() != suspectSessionId) {
+                sendAttach(export, existing.getSessionId(), callback);
+                return;
+            }
+            existing.handleFence();
+        }
+        DiskWriter writer = writers.computeIfAbsent(
+                key, _ -> new DiskWriter(group, attachment, finished -> writers.remove(key, finished)));
+        var handle = new DiskHandle(group, attachment, writer);
+        writer.addHandle(handle, reply.writerSessionId());
+        callback.accept(new AttachResult.Attached(handle));
+    }
+}

@@ -1,0 +1,9 @@
+package dev.custody.gateway;
+
+import dev.custody.group.DiskError;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A validated write that has no answer yet. Null {@code data} means zeroes. */
+record PendingWrite(
+        DiskHandle handle, long offset, long length, byte @Nullable [] data, Consumer<@Nullable DiskError> callback) {}

@@ -1,0 +1,99 @@
+package dev.custody.nbd;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Feeds a client's bytes to the current {@link Phase}, and reads from the socket only while that needs input. */
+final class ClientConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+
+    private final Channel channel;
+    private ByteBuf input = Unpooled.EMPTY_BUFFER;
+    private @Nullable Phase phase;
+    private boolean inputEnded;
+
+    ClientConnection(Channel channel) {
+        this.channel = channel;
+    }
+
+    Channel getChannel() {
+        return channel;
+    }
+
+    /** Input that the previous phase left unread goes to {@code nextPhase}. */
+    void startPhase(Phase nextPhase) {
+        phase = nextPhase;
+        processInput();
+    }
+
+    /** Parses as much as possible. It must not be called from within {@link Phase#parseNext}. */
+    void processInput() {
+        if (phase == null) {
+            return;
+        }
+        Phase.Step step = Phase.Step.CONTINUE;
+        try {
+            while (step == Phase.Step.CONTINUE && channel.isOpen()) {
+                step = phase.parseNext(input);
+            }
+        } catch (RuntimeException exception) {
+            // A defect in a parser affects one connection, and must not let a client halt the node.
+            channel.pipeline().fireExceptionCaught(exception);
+        }
+        if (!input.isReadable()) {
+            releaseInput();
+        }
+        if (inputEnded && step == Phase.Step.NEED_INPUT) {
+            channel.close();
+        }
+        channel.config().setAutoRead(step == Phase.Step.NEED_INPUT);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        // The buffer of a busy client may never become empty, so its consumed prefix is dropped here.
+        input.discardSomeReadBytes();
+        input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) bytes);
+        processInput();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            if (phase == null || !phase.outlivesInput(input)) {
+                channel.close();
+            }
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        releaseInput();
+        if (phase != null) {
+            phase.handleClose();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.error("closing the NBD connection from {}", channel.remoteAddress(), cause);
+        }
+        channel.close();
+    }
+
+    private void releaseInput() {
+        input.release();
+        input = Unpooled.EMPTY_BUFFER;
+    }
+}

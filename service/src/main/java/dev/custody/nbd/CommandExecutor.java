@@ -1,0 +1,129 @@
+package dev.custody.nbd;
+
+import dev.custody.gateway.DiskHandle;
+import dev.custody.group.DiskError;
+import dev.custody.group.GroupReply;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a connection's commands on its disk, and encodes their replies. A structured reply is always one chunk. */
+final class CommandExecutor {
+    private static final int SIMPLE_HEADER_BYTES = 16;
+    private static final int CHUNK_HEADER_BYTES = 20;
+
+    /** Keeps a reply within the memory reserved for its request. The client asks again for the rest. */
+    private static final int MAX_DESCRIPTOR_COUNT = 2000;
+
+    private final DiskHandle disk;
+    private final Features features;
+    private final ByteBufAllocator allocator;
+
+    CommandExecutor(DiskHandle disk, Features features, ByteBufAllocator allocator) {
+        this.disk = disk;
+        this.features = features;
+        this.allocator = allocator;
+    }
+
+    /** Calls {@code onReply} once, possibly before returning. {@code payload} is the data of a valid write. */
+    void executeCommand(Request request, byte[] payload, Consumer<ByteBuf> onReply) {
+        String defect = request.findDefect(features);
+        if (defect != null) {
+            onReply.accept(encodeError(request, Protocol.EINVAL, defect));
+            return;
+        }
+        long offset = request.offset();
+        long length = request.length();
+        switch (request.command()) {
+            case Protocol.CMD_READ ->
+                disk.readData(offset, (int) length, reply -> onReply.accept(encodeData(request, reply)));
+            case Protocol.CMD_WRITE ->
+                disk.writeData(offset, payload, error -> onReply.accept(encodeOutcome(request, error)));
+            case Protocol.CMD_TRIM, Protocol.CMD_WRITE_ZEROES ->
+                disk.writeZeroes(offset, length, error -> onReply.accept(encodeOutcome(request, error)));
+            case Protocol.CMD_BLOCK_STATUS ->
+                disk.listAllocation(offset, length, reply -> onReply.accept(encodeBlockStatus(request, reply)));
+            // Every answered write is durable already.
+            case Protocol.CMD_FLUSH -> onReply.accept(encodeOutcome(request, null));
+            default -> throw new IllegalStateException("command=%d passed validation".formatted(request.command()));
+        }
+    }
+
+    private ByteBuf encodeData(Request request, GroupReply.Data reply) {
+        if (reply.error() != null) {
+            return encodeOutcome(request, reply.error());
+        }
+        byte[] data = reply.data();
+        if (!features.structuredReplies()) {
+            return encodeSimpleHeader(request, 0, data.length).writeBytes(data);
+        }
+        return encodeChunkHeader(request, Protocol.REPLY_TYPE_OFFSET_DATA, Long.BYTES + data.length)
+                .writeLong(request.offset())
+                .writeBytes(data);
+    }
+
+    private ByteBuf encodeBlockStatus(Request request, GroupReply.Allocation reply) {
+        if (reply.error() != null) {
+            return encodeOutcome(request, reply.error());
+        }
+        List<BlockStatus> descriptors = BlockStatus.describeAllocation(request.offset(), request.length(), reply);
+        int maxCount = (request.flags() & Protocol.CMD_FLAG_REQ_ONE) != 0 ? 1 : MAX_DESCRIPTOR_COUNT;
+        int count = Math.min(descriptors.size(), maxCount);
+        ByteBuf output = encodeChunkHeader(request, Protocol.REPLY_TYPE_BLOCK_STATUS, (1 + 2 * count) * Integer.BYTES)
+                .writeInt(Protocol.ALLOCATION_CONTEXT_ID);
+        for (BlockStatus descriptor : descriptors.subList(0, count)) {
+            output.writeInt((int) descriptor.length())
+                    .writeInt(descriptor.hole() ? Protocol.STATE_HOLE | Protocol.STATE_ZERO : 0);
+        }
+        return output;
+    }
+
+    private ByteBuf encodeOutcome(Request request, @Nullable DiskError error) {
+        if (error == null) {
+            return encodeSimpleHeader(request, 0, 0);
+        }
+        boolean needsSpace = request.command() == Protocol.CMD_WRITE || request.command() == Protocol.CMD_WRITE_ZEROES;
+        int errorCode = switch (error) {
+            case READ_ONLY -> Protocol.EPERM;
+            case OUT_OF_RANGE -> needsSpace ? Protocol.ENOSPC : Protocol.EINVAL;
+            case NO_SPACE -> Protocol.ENOSPC;
+            case NOT_ACTIVE, WRITER_FENCED -> Protocol.ESHUTDOWN;
+            case UNKNOWN_DISK, UNKNOWN_BACKUP, CORRUPT_DATA -> Protocol.EIO;
+        };
+        String message = "%s: offset=%s, length=%d, disk size=%d"
+                .formatted(error, Long.toUnsignedString(request.offset()), request.length(), disk.getSizeBytes());
+        return encodeError(request, errorCode, message);
+    }
+
+    private ByteBuf encodeError(Request request, int errorCode, String message) {
+        if (!features.structuredReplies()) {
+            return encodeSimpleHeader(request, errorCode, 0);
+        }
+        byte[] text = message.getBytes(StandardCharsets.UTF_8);
+        return encodeChunkHeader(request, Protocol.REPLY_TYPE_ERROR, Integer.BYTES + Short.BYTES + text.length)
+                .writeInt(errorCode)
+                .writeShort(text.length)
+                .writeBytes(text);
+    }
+
+    private ByteBuf encodeSimpleHeader(Request request, int errorCode, int payloadBytes) {
+        return allocator
+                .ioBuffer(SIMPLE_HEADER_BYTES + payloadBytes)
+                .writeInt(Protocol.SIMPLE_REPLY_MAGIC)
+                .writeInt(errorCode)
+                .writeLong(request.cookie());
+    }
+
+    private ByteBuf encodeChunkHeader(Request request, int replyType, int payloadBytes) {
+        return allocator
+                .ioBuffer(CHUNK_HEADER_BYTES + payloadBytes)
+                .writeInt(Protocol.STRUCTURED_REPLY_MAGIC)
+                .writeShort(Protocol.REPLY_FLAG_DONE)
+                .writeShort(replyType)
+                .writeLong(request.cookie())
+                .writeInt(payloadBytes);
+    }
+}

@@ -1,0 +1,49 @@
+package dev.custody.nbd;
+
+import dev.custody.gateway.Gateway;
+import dev.custody.model.Shards;
+import dev.custody.runtime.ShardLoops;
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A node's NBD listener. A connection negotiates on the acceptor thread, and then moves to the loop of its group's
+ * shard. The server is closed with its {@link ShardLoops}.
+ */
+public final class NbdServer {
+    private static final Duration DEFAULT_CLIENT_TIMEOUT = Duration.ofSeconds(30);
+
+    private final ShardLoops loops;
+    private final List<ShardEndpoint> shards;
+    private final Duration clientTimeout;
+
+    /** {@code gateways} has one element for each shard. */
+    public NbdServer(ShardLoops loops, List<Gateway> gateways) {
+        this(loops, gateways, DEFAULT_CLIENT_TIMEOUT);
+    }
+
+    /** {@code clientTimeout} limits each step of a negotiation, and how long a silent client can hold scarce memory. */
+    NbdServer(ShardLoops loops, List<Gateway> gateways, Duration clientTimeout) {
+        this.loops = loops;
+        this.clientTimeout = clientTimeout;
+        shards = IntStream.range(0, Shards.COUNT)
+                .mapToObj(index -> new ShardEndpoint(loops.getLoop(index), gateways.get(index), new MemoryBudget()))
+                .toList();
+    }
+
+    /** Binds {@code address} and returns the bound address. Call it once, not from a loop. */
+    public InetSocketAddress start(InetSocketAddress address) {
+        Channel listener = loops.openListener(address, this::acceptChannel);
+        shards.forEach(shard -> shard.loop().scheduleRepeatedly(clientTimeout, shard.budget()::evictStalledClients));
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    private void acceptChannel(Channel channel) {
+        var connection = new ClientConnection(channel);
+        channel.pipeline().addLast(connection);
+        new Negotiation(connection, loops.getAcceptorLoop(), shards, clientTimeout).sendGreeting();
+    }
+}

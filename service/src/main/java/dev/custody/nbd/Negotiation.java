@@ -1,0 +1,261 @@
+package dev.custody.nbd;
+
+import dev.custody.gateway.AttachResult;
+import dev.custody.gateway.DiskHandle;
+import dev.custody.gateway.ExportName;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fixed newstyle handshake. It reads an option only after the previous answer has been sent, which bounds its
+ * memory and leaves the channel idle when it moves to a shard.
+ */
+final class Negotiation implements Phase {
+    static final int MAX_OPTION_BYTES = 64 << 10;
+    private static final int OPTION_HEADER_BYTES = 16;
+
+    private final ClientConnection connection;
+    private final Channel channel;
+    private final Executor acceptor;
+    private final List<ShardEndpoint> shards;
+    private final Duration clientTimeout;
+    private @Nullable Future<?> timeout;
+    private @Nullable Integer clientFlags;
+    private boolean answering;
+    private boolean structuredReplies;
+
+    /** The export for which the client selected {@code base:allocation}. */
+    private @Nullable String allocationExportName;
+
+    Negotiation(ClientConnection connection, Executor acceptor, List<ShardEndpoint> shards, Duration clientTimeout) {
+        this.connection = connection;
+        this.acceptor = acceptor;
+        this.shards = shards;
+        this.clientTimeout = clientTimeout;
+        channel = connection.getChannel();
+    }
+
+    void sendGreeting() {
+        answering = true;
+        connection.startPhase(this);
+        sendAnswer(OptionReplies.encodeGreeting());
+    }
+
+    @Override
+    public Step parseNext(ByteBuf input) {
+        if (answering) {
+            return Step.PAUSE;
+        }
+        return clientFlags == null ? parseClientFlags(input) : parseOption(input);
+    }
+
+    @Override
+    public boolean outlivesInput(ByteBuf input) {
+        return false;
+    }
+
+    @Override
+    public void handleClose() {
+        cancelTimeout();
+    }
+
+    private Step parseClientFlags(ByteBuf input) {
+        if (input.readableBytes() < Integer.BYTES) {
+            return Step.NEED_INPUT;
+        }
+        clientFlags = input.readInt();
+        if ((clientFlags & ~(Protocol.FLAG_FIXED_NEWSTYLE | Protocol.FLAG_NO_ZEROES)) != 0) {
+            channel.close();
+        }
+        return Step.CONTINUE;
+    }
+
+    private Step parseOption(ByteBuf input) {
+        if (input.readableBytes() < OPTION_HEADER_BYTES) {
+            return Step.NEED_INPUT;
+        }
+        int start = input.readerIndex();
+        int option = input.getInt(start + Long.BYTES);
+        long length = input.getUnsignedInt(start + Long.BYTES + Integer.BYTES);
+        if (input.getLong(start) != Protocol.OPTION_MAGIC) {
+            channel.close();
+        } else if (length > MAX_OPTION_BYTES) {
+            rejectOversizedOption(option, length);
+        } else if (input.readableBytes() < OPTION_HEADER_BYTES + length) {
+            return Step.NEED_INPUT;
+        } else {
+            byte[] payload = new byte[(int) length];
+            input.skipBytes(OPTION_HEADER_BYTES).readBytes(payload);
+            answering = true;
+            handleOption(option, payload);
+        }
+        return Step.PAUSE;
+    }
+
+    private void rejectOversizedOption(int option, long length) {
+        answering = true;
+        if (option == Protocol.OPT_EXPORT_NAME) {
+            channel.close();
+            return;
+        }
+        String message = "option length=%d exceeds the limit of %d bytes".formatted(length, MAX_OPTION_BYTES);
+        sendLastAnswer(OptionReplies.encodeError(option, Protocol.REP_ERR_TOO_BIG, message));
+    }
+
+    private void handleOption(int option, byte[] payload) {
+        switch (option) {
+            case Protocol.OPT_EXPORT_NAME -> attachExport(option, new String(payload, StandardCharsets.UTF_8));
+            case Protocol.OPT_ABORT -> sendLastAnswer(OptionReplies.encodeAck(option));
+            case Protocol.OPT_LIST, Protocol.OPT_STRUCTURED_REPLY -> handleEmptyOption(option, payload);
+            case Protocol.OPT_INFO, Protocol.OPT_GO -> handleInfo(option, OptionPayload.parseInfo(payload));
+            case Protocol.OPT_LIST_META_CONTEXT, Protocol.OPT_SET_META_CONTEXT ->
+                handleMetaContext(option, OptionPayload.parseMetaContext(payload));
+            default -> sendError(option, Protocol.REP_ERR_UNSUP, "option=%d is not supported".formatted(option));
+        }
+    }
+
+    private void handleEmptyOption(int option, byte[] payload) {
+        if (payload.length > 0) {
+            sendError(option, Protocol.REP_ERR_INVALID, "option=%d takes no payload".formatted(option));
+        } else if (option == Protocol.OPT_LIST) {
+            cancelTimeout();
+            listExports(0, new ArrayList<>());
+        } else {
+            structuredReplies = true;
+            sendAnswer(OptionReplies.encodeAck(option));
+        }
+    }
+
+    /** Visits the shards one after another, so {@code exportNames} is used by one thread at a time. */
+    private void listExports(int shardIndex, List<String> exportNames) {
+        if (shardIndex == shards.size()) {
+            acceptor.execute(() -> sendAnswer(
+                    OptionReplies.encodeExportList(exportNames.stream().sorted().toList())));
+            return;
+        }
+        ShardEndpoint shard = shards.get(shardIndex);
+        shard.loop()
+                .execute(() -> shard.gateway().listExports(exports -> {
+                    exports.forEach(export -> exportNames.add(export.toString()));
+                    listExports(shardIndex + 1, exportNames);
+                }));
+    }
+
+    private void handleMetaContext(int option, @Nullable OptionPayload payload) {
+        boolean selecting = option == Protocol.OPT_SET_META_CONTEXT;
+        if (selecting) {
+            allocationExportName = null;
+        }
+        if (payload == null) {
+            sendMalformedError(option);
+            return;
+        }
+        if (selecting && !structuredReplies) {
+            sendError(option, Protocol.REP_ERR_INVALID, "meta contexts require structured replies");
+            return;
+        }
+        List<String> queries = payload.queries();
+        boolean matches = queries.contains(Protocol.ALLOCATION_CONTEXT)
+                || (!selecting && (queries.isEmpty() || queries.contains("base:")));
+        if (selecting && matches) {
+            allocationExportName = payload.exportName();
+        }
+        sendAnswer(matches ? OptionReplies.encodeAllocationContext(option) : OptionReplies.encodeAck(option));
+    }
+
+    private void handleInfo(int option, @Nullable OptionPayload payload) {
+        if (payload == null) {
+            sendMalformedError(option);
+        } else {
+            attachExport(option, payload.exportName());
+        }
+    }
+
+    private void attachExport(int option, String exportName) {
+        ExportName export = ExportName.parseName(exportName);
+        if (export == null) {
+            refuseExport(option, "export name \"%.200s\" is invalid: use %s".formatted(exportName, ExportName.SYNTAX));
+            return;
+        }
+        cancelTimeout();
+        ShardEndpoint shard = shards.get(export.getShardIndex());
+        var features = new Features(structuredReplies, exportName.equals(allocationExportName));
+        shard.loop()
+                .execute(() -> shard.gateway()
+                        .attachDisk(
+                                export,
+                                result -> acceptor.execute(() -> {
+                                    switch (result) {
+                                        case AttachResult.Refused(var message) -> refuseExport(option, message);
+                                        case AttachResult.Attached(var handle) ->
+                                            acceptExport(option, shard, handle, features);
+                                    }
+                                })));
+    }
+
+    /** EXPORT_NAME has no error reply. */
+    private void refuseExport(int option, String message) {
+        if (option == Protocol.OPT_EXPORT_NAME) {
+            channel.close();
+        } else {
+            sendError(option, Protocol.REP_ERR_UNKNOWN, message);
+        }
+    }
+
+    private void acceptExport(int option, ShardEndpoint shard, DiskHandle handle, Features features) {
+        int flags = features.getTransmissionFlags(handle.isReadOnly());
+        boolean padded = clientFlags == null || (clientFlags & Protocol.FLAG_NO_ZEROES) == 0;
+        ByteBuf answer = option == Protocol.OPT_EXPORT_NAME
+                ? OptionReplies.encodeExportNameReply(handle.getSizeBytes(), flags, padded)
+                : OptionReplies.encodeExportInfo(option, handle.getSizeBytes(), flags);
+        if (option == Protocol.OPT_INFO || !channel.isOpen()) {
+            shard.loop().execute(handle::closeHandle);
+            sendAnswer(answer);
+            return;
+        }
+        channel.closeFuture().addListener(_ -> shard.loop().execute(handle::closeHandle));
+        shard.loop().adoptChannel(channel, () -> {
+            channel.writeAndFlush(answer);
+            new Transmission(connection, shard, handle, features).startPhase();
+        });
+    }
+
+    private void sendMalformedError(int option) {
+        sendError(option, Protocol.REP_ERR_INVALID, "the lengths within option=%d are inconsistent".formatted(option));
+    }
+
+    private void sendError(int option, int errorType, String message) {
+        sendAnswer(OptionReplies.encodeError(option, errorType, message));
+    }
+
+    /** The client must read the answer and send its next option within the timeout. */
+    private void sendAnswer(ByteBuf answer) {
+        cancelTimeout();
+        Runnable closeChannel = channel::close;
+        timeout = channel.eventLoop().schedule(closeChannel, clientTimeout.toMillis(), TimeUnit.MILLISECONDS);
+        channel.writeAndFlush(answer)
+                .addListener(_ -> acceptor.execute(() -> {
+                    answering = false;
+                    connection.processInput();
+                }));
+    }
+
+    private void sendLastAnswer(ByteBuf answer) {
+        channel.writeAndFlush(answer).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private void cancelTimeout() {
+        if (timeout != null) {
+            timeout.cancel(false);
+        }
+    }
+}

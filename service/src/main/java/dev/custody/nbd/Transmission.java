@@ -1,0 +1,198 @@
+package dev.custody.nbd;
+
+import dev.custody.gateway.DiskHandle;
+import dev.custody.model.Blocks;
+import dev.custody.runtime.CoalescedTask;
+import dev.custody.runtime.NettyEventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The transmission phase of a connection: reads requests while the memory budget allows, and sends their replies. */
+final class Transmission implements Phase, MemoryBudget.Client {
+    /** An oversized payload up to this size, the most that common clients send, is skipped. More ends the connection. */
+    static final long MAX_SKIPPED_BYTES = 2L * Blocks.MAX_REQUEST_BYTES;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Transmission.class);
+    private static final byte[] NO_PAYLOAD = new byte[0];
+
+    private final ClientConnection connection;
+    private final Channel channel;
+    private final NettyEventLoop loop;
+    private final MemoryBudget budget;
+    private final DiskHandle disk;
+    private final CommandExecutor executor;
+    private final CoalescedTask flushTask;
+    private final CoalescedTask retryTask;
+
+    /** The write whose payload is arriving. */
+    private @Nullable Request incompleteWrite;
+
+    private byte[] payload = NO_PAYLOAD;
+    private int receivedPayloadBytes;
+    private int activeRequestCount;
+    private int unsentReplyCount;
+    private boolean waitingForMemory;
+    private boolean madeProgress;
+
+    /** No more requests are read, and the connection closes once those in progress have been answered. */
+    private boolean draining;
+
+    Transmission(ClientConnection connection, ShardEndpoint shard, DiskHandle disk, Features features) {
+        this.connection = connection;
+        this.disk = disk;
+        channel = connection.getChannel();
+        loop = shard.loop();
+        budget = shard.budget();
+        executor = new CommandExecutor(disk, features, channel.alloc());
+        flushTask = new CoalescedTask(loop, channel::flush);
+        retryTask = new CoalescedTask(loop, connection::processInput);
+    }
+
+    void startPhase() {
+        // Clients shut down their output after DISC, and still expect the outstanding replies.
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        disk.setRevocationListener(this::startDraining);
+        if (disk.isRevoked()) {
+            startDraining();
+        }
+        connection.startPhase(this);
+    }
+
+    @Override
+    public Step parseNext(ByteBuf input) {
+        if (draining) {
+            return Step.PAUSE;
+        }
+        return incompleteWrite == null ? parseHeader(input) : parsePayload(incompleteWrite, input);
+    }
+
+    /**
+     * A client that leaves without DISC may resend its requests on a new connection and then overwrite them, so those
+     * still waiting in {@code input} must never run.
+     */
+    @Override
+    public boolean outlivesInput(ByteBuf input) {
+        Request last = input.readableBytes() < Request.HEADER_BYTES
+                ? null
+                : Request.decodeHeader(input, input.writerIndex() - Request.HEADER_BYTES);
+        return draining || (last != null && last.command() == Protocol.CMD_DISC);
+    }
+
+    @Override
+    public void handleClose() {
+        startDraining();
+    }
+
+    @Override
+    public void scheduleRetry() {
+        retryTask.scheduleRun();
+    }
+
+    @Override
+    public void closeIfStalled() {
+        if (!madeProgress && (incompleteWrite != null || unsentReplyCount > 0)) {
+            LOG.warn("closing the stalled NBD connection from {}: others need its memory", channel.remoteAddress());
+            channel.close();
+        }
+        madeProgress = false;
+    }
+
+    private Step parseHeader(ByteBuf input) {
+        if (input.readableBytes() < Request.HEADER_BYTES) {
+            return Step.NEED_INPUT;
+        }
+        Request request = Request.decodeHeader(input, input.readerIndex());
+        if (request == null || request.command() == Protocol.CMD_DISC) {
+            startDraining();
+            return Step.PAUSE;
+        }
+        waitingForMemory = !budget.tryReserve(this, request.getMemoryBytes());
+        if (waitingForMemory) {
+            return Step.PAUSE;
+        }
+        input.skipBytes(Request.HEADER_BYTES);
+        activeRequestCount++;
+        madeProgress = true;
+        if (request.getPayloadBytes() == 0) {
+            executeRequest(request, NO_PAYLOAD);
+        } else if (request.getPayloadBytes() > MAX_SKIPPED_BYTES) {
+            executeRequest(request, NO_PAYLOAD);
+            startDraining();
+        } else {
+            incompleteWrite = request;
+            payload = request.isOversized() ? NO_PAYLOAD : new byte[(int) request.length()];
+            receivedPayloadBytes = 0;
+        }
+        return Step.CONTINUE;
+    }
+
+    private Step parsePayload(Request request, ByteBuf input) {
+        int byteCount = Math.min(input.readableBytes(), (int) request.length() - receivedPayloadBytes);
+        if (byteCount == 0) {
+            return Step.NEED_INPUT;
+        }
+        if (request.isOversized()) {
+            input.skipBytes(byteCount);
+        } else {
+            input.readBytes(payload, receivedPayloadBytes, byteCount);
+        }
+        receivedPayloadBytes += byteCount;
+        madeProgress = true;
+        if (receivedPayloadBytes == request.length()) {
+            executeRequest(request, payload);
+            clearIncompleteWrite();
+        }
+        return Step.CONTINUE;
+    }
+
+    private void executeRequest(Request request, byte[] data) {
+        loop.runGuarded(() -> executor.executeCommand(request, data, reply -> sendReply(request, reply)));
+    }
+
+    private void sendReply(Request request, ByteBuf reply) {
+        madeProgress |= unsentReplyCount == 0;
+        unsentReplyCount++;
+        channel.write(reply).addListener(_ -> {
+            unsentReplyCount--;
+            madeProgress = true;
+            finishRequest(request);
+        });
+        flushTask.scheduleRun();
+    }
+
+    private void finishRequest(Request request) {
+        activeRequestCount--;
+        budget.releaseBytes(this, request.getMemoryBytes());
+        if (draining) {
+            closeIfDrained();
+        } else if (waitingForMemory) {
+            scheduleRetry();
+        }
+    }
+
+    private void startDraining() {
+        draining = true;
+        budget.cancelRetry(this);
+        Request truncatedWrite = incompleteWrite;
+        if (truncatedWrite != null) {
+            clearIncompleteWrite();
+            finishRequest(truncatedWrite);
+        }
+        closeIfDrained();
+    }
+
+    private void clearIncompleteWrite() {
+        incompleteWrite = null;
+        payload = NO_PAYLOAD;
+    }
+
+    private void closeIfDrained() {
+        if (activeRequestCount == 0) {
+            channel.close();
+        }
+    }
+}

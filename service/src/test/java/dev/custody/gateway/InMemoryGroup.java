@@ -1,0 +1,191 @@
+package dev.custody.gateway;
+
+import dev.custody.group.Attachment;
+import dev.custody.group.DiskError;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.Backup;
+import dev.custody.model.Blocks;
+import dev.custody.model.CustodyState;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.Names;
+import dev.custody.model.Placement;
+import dev.custody.model.Protection;
+import dev.custody.model.ServerSpec;
+import dev.custody.replication.Catalog;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** The primary of a group with one disk, and one backup that shares its content. It follows {@link GroupRequest}. */
+public final class InMemoryGroup {
+    public static final String EXPORT_NAME = "orders/data";
+    public static final String BACKUP_EXPORT_NAME = "backup:orders.e1-0000002a/data";
+    private static final String BACKUP_ID = "orders.e1-0000002a";
+
+    private final byte[] content;
+    private final BitSet allocatedBlocks = new BitSet();
+    private long activeSinceEpoch = 1;
+    private long sessionId;
+    private long nextSequence;
+    private boolean full;
+
+    public InMemoryGroup(int sizeBytes) {
+        content = new byte[sizeBytes];
+    }
+
+    /** Returns a catalog that lists {@code groupNames} and never changes. */
+    public static Catalog createCatalog(List<String> groupNames) {
+        List<Placement> placements = groupNames.stream()
+                .map(name -> new Placement(Names.deriveGroupId(name), name, 0, "a", List.of("a"), 1, null, List.of()))
+                .toList();
+        return new Catalog() {
+            @Override
+            public Placement findPlacement(UUID groupId) {
+                return placements.stream()
+                        .filter(placement -> placement.groupId().equals(groupId))
+                        .findAny()
+                        .orElse(null);
+            }
+
+            @Override
+            public Collection<Placement> listPlacements() {
+                return placements;
+            }
+
+            @Override
+            public void addListener(Consumer<Placement> listener) {
+                placements.forEach(listener);
+            }
+
+            @Override
+            public void proposePlacement(Placement proposal) {
+                throw new UnsupportedOperationException("a gateway only reads the catalog");
+            }
+
+            @Override
+            public void requestPlacement(String groupName) {
+                throw new UnsupportedOperationException("a gateway only reads the catalog");
+            }
+        };
+    }
+
+    public synchronized byte[] readContent(int offset, int length) {
+        return Arrays.copyOfRange(content, offset, offset + length);
+    }
+
+    public synchronized long getSessionId() {
+        return sessionId;
+    }
+
+    public synchronized void setFull(boolean full) {
+        this.full = full;
+    }
+
+    /** Stands the region down and makes it active again, which invalidates all attachments. */
+    public synchronized void startNewCustody() {
+        activeSinceEpoch += 2;
+    }
+
+    /** Returns null for a write that is ahead of its session's sequence, which a primary does not answer. */
+    public synchronized GroupReply handleRequest(GroupRequest<?> request) {
+        return switch (request) {
+            case GroupRequest.GetStatus _ -> createStatus();
+            case GroupRequest.Attach attach -> attachDisk(attach);
+            case GroupRequest.OpenWriter open -> openWriter(open);
+            case GroupRequest.Write write -> applyWrite(write);
+            case GroupRequest.Read read ->
+                new GroupReply.Data(findError(read.attachment()), readContent((int) read.offset(), read.length()));
+            case GroupRequest.ListAllocation list -> listAllocation(list);
+            default -> throw new IllegalArgumentException("a gateway must not send " + request);
+        };
+    }
+
+    private GroupReply.Attached attachDisk(GroupRequest.Attach attach) {
+        if (!attach.diskName().equals("data")) {
+            return new GroupReply.Attached(DiskError.UNKNOWN_DISK, "no disk " + attach.diskName(), null, 0);
+        }
+        if (attach.epoch() != null && attach.epoch() != activeSinceEpoch) {
+            return new GroupReply.Attached(DiskError.NOT_ACTIVE, "not active since " + attach.epoch(), null, 0);
+        }
+        var attachment = new Attachment(0, content.length, activeSinceEpoch, attach.backupId());
+        return new GroupReply.Attached(null, "", attachment, sessionId);
+    }
+
+    private GroupReply.WriterOpened openWriter(GroupRequest.OpenWriter open) {
+        DiskError error = findError(open.attachment());
+        if (error == null && open.expectedSessionId() == sessionId) {
+            sessionId = open.sessionId();
+            nextSequence = 1;
+        }
+        return new GroupReply.WriterOpened(error, sessionId);
+    }
+
+    private GroupReply.Written applyWrite(GroupRequest.Write write) {
+        if (findError(write.attachment()) != null || write.sessionId() != sessionId) {
+            boolean active = findError(write.attachment()) == null;
+            return new GroupReply.Written(active ? DiskError.WRITER_FENCED : DiskError.NOT_ACTIVE);
+        }
+        if (write.sequence() != nextSequence) {
+            return write.sequence() < nextSequence ? new GroupReply.Written(null) : null;
+        }
+        if (full) {
+            return new GroupReply.Written(DiskError.NO_SPACE);
+        }
+        nextSequence++;
+        int start = (int) write.offset();
+        int end = (int) (start + write.length());
+        if (write.data() == null) {
+            Arrays.fill(content, start, end, (byte) 0);
+            int firstWholeBlock = Math.ceilDiv(start, Blocks.BLOCK_BYTES);
+            allocatedBlocks.clear(firstWholeBlock, Math.max(firstWholeBlock, end / Blocks.BLOCK_BYTES));
+        } else {
+            System.arraycopy(write.data(), 0, content, start, end - start);
+            allocatedBlocks.set(start / Blocks.BLOCK_BYTES, Math.ceilDiv(end, Blocks.BLOCK_BYTES));
+        }
+        return new GroupReply.Written(null);
+    }
+
+    private GroupReply.Allocation listAllocation(GroupRequest.ListAllocation list) {
+        long endOffset = list.offset() + list.length();
+        List<GroupReply.ByteRange> ranges = allocatedBlocks.stream()
+                .mapToObj(block -> new GroupReply.ByteRange((long) block * Blocks.BLOCK_BYTES, Blocks.BLOCK_BYTES))
+                .filter(range -> range.offset() < endOffset && range.offset() + range.length() > list.offset())
+                .toList();
+        return new GroupReply.Allocation(findError(list.attachment()), ranges, endOffset);
+    }
+
+    private DiskError findError(Attachment attachment) {
+        boolean valid = attachment.backupId() != null || attachment.activeSinceEpoch() == activeSinceEpoch;
+        return valid ? null : DiskError.NOT_ACTIVE;
+    }
+
+    private GroupReply.Status createStatus() {
+        var server = new ServerSpec("db", 1, null, Map.of(), Map.of(), List.of(new DiskSpec("data", content.length)));
+        var spec = new GroupSpec("orders", 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server));
+        var backup =
+                new Backup(BACKUP_ID, "orders", "north", 1, List.of(1L), new UUID(0, 1), 0, 0, "r", "o", spec, 0, 0L);
+        return new GroupReply.Status(
+                "orders",
+                1,
+                spec,
+                CustodyState.ACTIVE,
+                activeSinceEpoch,
+                false,
+                Protection.PROTECTED,
+                0.0,
+                0.0,
+                0,
+                null,
+                null,
+                0,
+                List.of(),
+                List.of(backup),
+                List.of());
+    }
+}

@@ -1,0 +1,72 @@
+package dev.custody.nbd;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.gateway.ExportName;
+import dev.custody.gateway.Gateway;
+import dev.custody.gateway.InMemoryGroup;
+import dev.custody.gateway.ManualGroupClient;
+import dev.custody.group.GroupClient;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.Shards;
+import dev.custody.runtime.ShardLoops;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+
+/** An NBD server on loopback in front of an {@link InMemoryGroup}. */
+final class TestServer implements GroupClient, AutoCloseable {
+    static final int DISK_BYTES = 40 << 20;
+
+    final InMemoryGroup group = new InMemoryGroup(DISK_BYTES);
+    final InetSocketAddress address;
+    private final ManualGroupClient client = new ManualGroupClient();
+    private final Queue<Throwable> fatalFailures = new ConcurrentLinkedQueue<>();
+    private final ShardLoops loops = new ShardLoops(fatalFailures::add);
+    private boolean stalled;
+
+    TestServer(Duration clientTimeout) {
+        int groupShardIndex = ExportName.parseName(InMemoryGroup.EXPORT_NAME).getShardIndex();
+        List<Gateway> gateways = IntStream.range(0, Shards.COUNT)
+                .mapToObj(index -> new Gateway(
+                        loops.getLoop(index),
+                        this,
+                        InMemoryGroup.createCatalog(index == groupShardIndex ? List.of("orders") : List.of())))
+                .toList();
+        address = new NbdServer(loops, gateways, clientTimeout)
+                .start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    }
+
+    @Override
+    public synchronized <R extends GroupReply> CompletableFuture<R> call(
+            UUID groupId, GroupRequest<R> request, Duration timeout) {
+        CompletableFuture<R> future = client.call(groupId, request, timeout);
+        setStalled(stalled);
+        return future;
+    }
+
+    /** While the group is stalled, calls are queued. */
+    synchronized void setStalled(boolean stalled) {
+        this.stalled = stalled;
+        while (!stalled && client.countCalls() > 0) {
+            client.pollCall().deliverTo(group);
+        }
+    }
+
+    int countStalledCalls() {
+        return client.countCalls();
+    }
+
+    @Override
+    public void close() {
+        loops.close();
+        assertThat(fatalFailures).isEmpty();
+    }
+}
