@@ -41,15 +41,27 @@ final class ParseErrors {
                                 syntaxError.getProblem());
             }
         }
-        List<Reference> path = exception instanceof JsonMappingException mapping ? mapping.getPath() : List.of();
-        boolean isBindingError =
-                exception instanceof MismatchedInputException || exception instanceof ValueInstantiationException;
-        return "%s:%d: %s%s"
-                .formatted(
-                        document.fileName(),
-                        isBindingError ? findLine(document, path) : getLine(exception.getLocation()),
-                        path.isEmpty() ? "" : formatPath(path) + ": ",
-                        describeProblem(exception));
+        JsonPointer pointer =
+                toPointer(exception instanceof JsonMappingException mapping ? mapping.getPath() : List.of());
+        return exception instanceof MismatchedInputException || exception instanceof ValueInstantiationException
+                ? describeValue(document, pointer, describeProblem(exception))
+                : formatError(document, getLine(exception.getLocation()), pointer, describeProblem(exception));
+    }
+
+    static String describeValue(Document document, JsonPointer pointer, String problem) {
+        return formatError(document, findLine(document, pointer), pointer, problem);
+    }
+
+    private static String formatError(Document document, int line, JsonPointer pointer, String problem) {
+        StringBuilder key = new StringBuilder();
+        for (JsonPointer rest = pointer; !rest.matches(); rest = rest.tail()) {
+            if (rest.mayMatchElement()) {
+                key.append('[').append(rest.getMatchingIndex()).append(']');
+            } else {
+                key.append(key.isEmpty() ? "" : ".").append(rest.getMatchingProperty());
+            }
+        }
+        return "%s:%d: %s%s".formatted(document.fileName(), line, key.isEmpty() ? "" : key + ": ", problem);
     }
 
     private static String describeProblem(JsonProcessingException exception) {
@@ -90,24 +102,21 @@ final class ParseErrors {
         return type.isPrimitive() || Number.class.isAssignableFrom(type) ? "a whole number" : "a single text value";
     }
 
-    private static String formatPath(List<Reference> path) {
-        return path.stream()
-                .map(step -> step.getFieldName() == null ? "[" + step.getIndex() + "]" : "." + step.getFieldName())
-                .collect(joining())
-                .replaceFirst("^\\.", "");
-    }
-
-    /**
-     * Returns the line of the longest prefix of {@code path} that the document contains. Jackson constructs a record only
-     * after its last key, so the exception's own location is often the start of the next record.
-     */
-    private static int findLine(Document document, List<Reference> path) {
+    private static JsonPointer toPointer(List<Reference> path) {
         JsonPointer pointer = JsonPointer.empty();
         for (Reference step : path) {
             pointer = step.getFieldName() == null
                     ? pointer.appendIndex(Math.max(0, step.getIndex()))
                     : pointer.appendProperty(step.getFieldName());
         }
+        return pointer;
+    }
+
+    /**
+     * Returns the line of the longest prefix of {@code pointer} that the document contains. Jackson constructs a record only
+     * after its last key, so the exception's own location is often the start of the next record.
+     */
+    private static int findLine(Document document, JsonPointer pointer) {
         String target = pointer + "/";
         int line = 1;
         int matchedLength = 0;

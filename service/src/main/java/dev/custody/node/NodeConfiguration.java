@@ -1,20 +1,28 @@
 package dev.custody.node;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.custody.config.YamlFiles;
+import dev.custody.control.ensemble.ZooKeeperMember;
+import dev.custody.model.Addresses;
+import dev.custody.model.Units;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's configuration file, whose keys are these components in snake_case.
+ * A node's configuration file, whose keys are these components in snake_case. docs/configuration.md describes them.
  *
- * @param bindHost default 127.0.0.1
- * @param advertisedHost how the region's other nodes and clients reach this one; default {@code bindHost}
+ * @param advertisedHost how the region's other nodes and clients reach this one
  * @param nodePort traffic within the region
  * @param linkPort traffic from the peer region
- * @param advertisedLinkAddress the HOST:PORT that the peer region dials; default {@code advertisedHost:linkPort}
- * @param storage false for a gateway that holds no replica; default true
+ * @param advertisedLinkAddress the HOST:PORT that the peer region dials
+ * @param storage false for a gateway that holds no replica
  * @param zookeeperMembers the region's ensemble, identical on all its nodes; a node listed by name embeds a member
+ * @param repairDelay how long a node may be absent before this node, as the controller, replaces its replicas
  */
 public record NodeConfiguration(
         String name,
@@ -30,12 +38,91 @@ public record NodeConfiguration(
         String advertisedLinkAddress,
         boolean storage,
         List<ZooKeeperMember> zookeeperMembers,
-        Map<String, Driver> drivers) {
-    /** {@code recoveryPort} is where restarted members compare their state before any of them votes. */
-    public record ZooKeeperMember(
-            String name, String host, int clientPort, int quorumPort, int electionPort, int recoveryPort) {}
+        Map<String, Driver> drivers,
+        String repairDelay) {
+    public static final String DEFAULT_REPAIR_DELAY = "5m";
+    private static final String DEFAULT_BIND_HOST = "127.0.0.1";
 
     /** A server driver. {@code type} is {@code process}; {@code stopGrace} is a duration such as {@code 10s}. */
     public record Driver(
-            String type, List<String> command, @Nullable String stopGrace) {}
+            String type, List<String> command, @Nullable String stopGrace) {
+        public Driver {
+            if (!type.equals("process")) {
+                throw new IllegalArgumentException("type=\"%s\" is unknown; expected process".formatted(type));
+            }
+            if (command.isEmpty()) {
+                throw new IllegalArgumentException("command must name a program");
+            }
+            if (stopGrace != null) {
+                Units.parseDuration(stopGrace);
+            }
+        }
+    }
+
+    /** Reads and validates a file. Relative paths in it start at the file's directory. */
+    public static NodeConfiguration load(Path file) {
+        NodeConfiguration configuration = YamlFiles.read(file, NodeConfiguration.class);
+        ConfigurationChecks.checkConfiguration(file, configuration);
+        return configuration.resolvePaths(file.toAbsolutePath());
+    }
+
+    @JsonCreator
+    static NodeConfiguration applyDefaults(
+            @JsonProperty("name") String name,
+            @JsonProperty("region") String region,
+            @JsonProperty("data_directory") Path dataDirectory,
+            @JsonProperty("api_token_file") Path apiTokenFile,
+            @JsonProperty("bind_host") @Nullable String bindHost,
+            @JsonProperty("advertised_host") @Nullable String advertisedHost,
+            @JsonProperty("api_port") int apiPort,
+            @JsonProperty("nbd_port") int nbdPort,
+            @JsonProperty("node_port") int nodePort,
+            @JsonProperty("link_port") int linkPort,
+            @JsonProperty("advertised_link_address") @Nullable String advertisedLinkAddress,
+            @JsonProperty("storage") @Nullable Boolean storage,
+            @JsonProperty("zookeeper_members") List<ZooKeeperMember> zookeeperMembers,
+            @JsonProperty("drivers") @Nullable Map<String, Driver> drivers,
+            @JsonProperty("repair_delay") @Nullable String repairDelay) {
+        String effectiveBindHost = requireNonNullElse(bindHost, DEFAULT_BIND_HOST);
+        String effectiveAdvertisedHost = requireNonNullElse(advertisedHost, effectiveBindHost);
+        return new NodeConfiguration(
+                name,
+                region,
+                dataDirectory,
+                apiTokenFile,
+                effectiveBindHost,
+                effectiveAdvertisedHost,
+                apiPort,
+                nbdPort,
+                nodePort,
+                linkPort,
+                requireNonNullElse(advertisedLinkAddress, Addresses.formatAddress(effectiveAdvertisedHost, linkPort)),
+                requireNonNullElse(storage, true),
+                zookeeperMembers,
+                requireNonNullElse(drivers, Map.of()),
+                requireNonNullElse(repairDelay, DEFAULT_REPAIR_DELAY));
+    }
+
+    String formatAdvertisedAddress(int port) {
+        return Addresses.formatAddress(advertisedHost, port);
+    }
+
+    private NodeConfiguration resolvePaths(Path file) {
+        return new NodeConfiguration(
+                name,
+                region,
+                file.resolveSibling(dataDirectory),
+                file.resolveSibling(apiTokenFile),
+                bindHost,
+                advertisedHost,
+                apiPort,
+                nbdPort,
+                nodePort,
+                linkPort,
+                advertisedLinkAddress,
+                storage,
+                zookeeperMembers,
+                drivers,
+                repairDelay);
+    }
 }

@@ -2,10 +2,10 @@ package dev.custody.lab.local;
 
 import dev.custody.cli.client.ClientConfiguration;
 import dev.custody.config.YamlFiles;
+import dev.custody.control.ensemble.ZooKeeperMember;
 import dev.custody.lab.link.LinkConfiguration;
 import dev.custody.node.NodeConfiguration;
 import dev.custody.node.NodeConfiguration.Driver;
-import dev.custody.node.NodeConfiguration.ZooKeeperMember;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -118,7 +118,8 @@ final class ClusterProvisioner {
                 LOOPBACK_HOST + ":" + route.listenPort(),
                 true,
                 members,
-                createDrivers());
+                createDrivers(),
+                NodeConfiguration.DEFAULT_REPAIR_DELAY);
         YamlFiles.write(layout.getConfigurationFile(name), configuration);
         return new LocalNode(
                 name,

@@ -1,0 +1,121 @@
+package dev.custody.control;
+
+import dev.custody.model.Names;
+import dev.custody.model.Placement;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.api.transaction.CuratorOp;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives new groups their first placement. Any node may do so, because creating a znode succeeds only once; a group can
+ * therefore be created while no controller is elected.
+ */
+final class GroupCreator {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupCreator.class);
+
+    /** With names of the maximum length, a transaction stays far below ZooKeeper's limit of 1 MiB. */
+    private static final int GROUPS_PER_TRANSACTION = 500;
+
+    private final CuratorFramework curator;
+    private final RegionCaches caches;
+    private final Executor executor;
+    private final Set<String> requestedNames = ConcurrentHashMap.newKeySet();
+    private String loggedFailure = "";
+
+    /** {@code executor} has one thread, so that each batch is balanced against those before it. */
+    GroupCreator(CuratorFramework curator, RegionCaches caches, Executor executor) {
+        this.curator = curator;
+        this.caches = caches;
+        this.executor = executor;
+    }
+
+    CompletableFuture<Void> createGroups(Collection<String> groupNames) {
+        List<String> names = groupNames.stream()
+                .map(name -> Names.checkName("group", name))
+                .distinct()
+                .toList();
+        return listUnplaced(names).isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(() -> placeGroups(names), executor);
+    }
+
+    /** A failed request is dropped: the peer region announces the group again. */
+    void requestGroup(String groupName) {
+        if (Names.isValidName(groupName) && requestedNames.add(groupName)) {
+            executor.execute(this::placeRequestedGroups);
+        }
+    }
+
+    private void placeRequestedGroups() {
+        List<String> names = List.copyOf(requestedNames);
+        try {
+            placeGroups(names);
+        } catch (RegionException failure) {
+            if (!loggedFailure.equals(failure.getMessage())) {
+                loggedFailure = String.valueOf(failure.getMessage());
+                LOG.warn("cannot place the groups that the peer region announced: {}", loggedFailure);
+            }
+        } finally {
+            names.forEach(requestedNames::remove);
+        }
+    }
+
+    private void placeGroups(List<String> names) {
+        while (!listUnplaced(names).isEmpty()) {
+            caches.synchronizeAll();
+            LoadTable loads = createLoadTable();
+            List<String> unplaced = listUnplaced(names);
+            for (int start = 0; start < unplaced.size(); start += GROUPS_PER_TRANSACTION) {
+                List<String> batch = unplaced.subList(start, Math.min(unplaced.size(), start + GROUPS_PER_TRANSACTION));
+                if (!tryCreatePlacements(batch.stream().map(loads::placeGroup).toList())) {
+                    break;
+                }
+            }
+            StoreClient.awaitResult(caches.placements().synchronizeValues());
+        }
+    }
+
+    private LoadTable createLoadTable() {
+        String regionName = caches.getRegionState().name();
+        if (caches.getRegionState().peer() == null) {
+            throw RegionException.createRefusal(
+                    "region %s is not paired, so it cannot hold groups; run `custody region pair`"
+                            .formatted(regionName));
+        }
+        LoadTable loads = new LoadTable(
+                caches.listNodes(), caches.placements().getValues().values());
+        if (loads.listCandidates().size() < LoadTable.REPLICA_COUNT) {
+            throw RegionException.createRefusal(
+                    "region %s has %d storage nodes that are not draining, and a group needs %d; start more with `custody node run`"
+                            .formatted(regionName, loads.listCandidates().size(), LoadTable.REPLICA_COUNT));
+        }
+        return loads;
+    }
+
+    /** Returns false, having created nothing, if another node has created one of the groups. */
+    private boolean tryCreatePlacements(List<Placement> placements) {
+        return StoreClient.tryWrite(() -> {
+            List<CuratorOp> operations = new ArrayList<>();
+            for (Placement placement : placements) {
+                operations.add(curator.transactionOp()
+                        .create()
+                        .forPath(Znodes.getGroupPath(placement.groupName()), Znodes.CBOR.encode(placement)));
+            }
+            return curator.transaction().forOperations(operations);
+        });
+    }
+
+    private List<String> listUnplaced(List<String> names) {
+        return names.stream()
+                .filter(name -> !caches.placements().getValues().containsKey(name))
+                .toList();
+    }
+}

@@ -1,0 +1,65 @@
+package dev.custody.control;
+
+import static dev.custody.control.Znodes.CBOR;
+
+import dev.custody.control.Znodes.Liveness;
+import java.util.function.LongSupplier;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.data.Stat;
+
+/** Keeps this node's registration and liveness in the configuration store. */
+record Membership(
+        CuratorFramework curator, RegionCaches caches, NodeRegistration registration, LongSupplier availableBytes) {
+    /** Free space is published when it has changed by this fraction of the capacity, as every node reads each write. */
+    private static final double PUBLISHED_CHANGE_FRACTION = 0.005;
+
+    /** Writes what is missing or outdated. Call it after each connection, and periodically. */
+    void publishNode() {
+        String name = registration.name();
+        if (!registration.equals(caches.nodes().getValues().get(name))) {
+            StoreClient.callStore(
+                    () -> curator.create().orSetData().forPath(Znodes.NODES + "/" + name, CBOR.encode(registration)));
+        }
+        String path = Znodes.LIVE + "/" + name;
+        Liveness liveness = new Liveness(availableBytes.getAsLong());
+        if (!deleteUnlessOwned(path)) {
+            StoreClient.tryWrite(
+                    () -> curator.create().withMode(CreateMode.EPHEMERAL).forPath(path, CBOR.encode(liveness)));
+        } else if (isOutdated(liveness)) {
+            StoreClient.tryWrite(() -> curator.setData().forPath(path, CBOR.encode(liveness)));
+        }
+    }
+
+    /** Withdraws the node's candidacies of earlier sessions, which would delay an election until they expire. */
+    void deleteStaleCandidacies() {
+        caches.controllerCandidates().getValues().forEach((childName, nodeName) -> {
+            if (nodeName.equals(registration.name())) {
+                deleteUnlessOwned(Znodes.CONTROLLER + "/" + childName);
+            }
+        });
+    }
+
+    /** Returns whether the ephemeral znode exists and belongs to the current session. */
+    private boolean deleteUnlessOwned(String path) {
+        return StoreClient.callStore(() -> {
+            Stat stat = curator.checkExists().forPath(path);
+            if (stat == null) {
+                return false;
+            }
+            if (stat.getEphemeralOwner()
+                    == curator.getZookeeperClient().getZooKeeper().getSessionId()) {
+                return true;
+            }
+            curator.delete().quietly().forPath(path);
+            return false;
+        });
+    }
+
+    private boolean isOutdated(Liveness current) {
+        Liveness published = caches.liveNodes().getValues().get(registration.name());
+        return published == null
+                || Math.abs(published.availableBytes() - current.availableBytes())
+                        > registration.capacityBytes() * PUBLISHED_CHANGE_FRACTION;
+    }
+}

@@ -1,0 +1,86 @@
+package dev.custody.control;
+
+import static dev.custody.control.Znodes.CBOR;
+
+import dev.custody.control.Znodes.RegionState;
+import dev.custody.model.Addresses;
+import dev.custody.model.Names;
+import dev.custody.model.RegionPair;
+import java.util.UUID;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.data.Stat;
+
+/** Writes the region's own identity, once, and that of its peer. */
+record Pairing(CuratorFramework curator, RegionCaches caches) {
+    private static final String PATH = Znodes.REGION + "/" + Znodes.REGION_STATE;
+
+    /** Gives a new configuration store its random ID, and refuses a store that this node cannot use. */
+    RegionState initializeRegion(String regionName) {
+        RegionState initial = new RegionState(Znodes.FORMAT_VERSION, regionName, UUID.randomUUID(), null, false);
+        StoreClient.tryWrite(() -> curator.create().creatingParentsIfNeeded().forPath(PATH, CBOR.encode(initial)));
+        RegionState state = readState(new Stat());
+        if (state.formatVersion() != Znodes.FORMAT_VERSION || !state.name().equals(regionName)) {
+            throw RegionException.createRefusal(
+                    "zookeeper_members hold region=%s with format_version=%d, expected region=%s with format_version=%d"
+                            .formatted(state.name(), state.formatVersion(), regionName, Znodes.FORMAT_VERSION));
+        }
+        return state;
+    }
+
+    RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs) {
+        checkIdentity(peer);
+        while (true) {
+            Stat stat = new Stat();
+            RegionState state = readState(stat);
+            checkPairable(state, peer, issuesOddEpochs);
+            RegionState paired =
+                    new RegionState(state.formatVersion(), state.name(), state.id(), peer, issuesOddEpochs);
+            if (StoreClient.tryWrite(
+                    () -> curator.setData().withVersion(stat.getVersion()).forPath(PATH, CBOR.encode(paired)))) {
+                StoreClient.awaitResult(caches.region().synchronizeValues());
+                return new RegionPair(state.name(), peer.name(), issuesOddEpochs);
+            }
+        }
+    }
+
+    private RegionState readState(Stat stat) {
+        return CBOR.decode(
+                StoreClient.callStore(
+                        () -> curator.getData().storingStatIn(stat).forPath(PATH)),
+                RegionState.class);
+    }
+
+    private static void checkIdentity(RegionIdentity peer) {
+        try {
+            Names.checkName("region", peer.name());
+            peer.linkAddresses().forEach((nodeName, address) -> {
+                Names.checkName("node", nodeName);
+                Addresses.parseAddress(address);
+            });
+        } catch (IllegalArgumentException invalid) {
+            throw RegionException.createRefusal("the peer's identity is invalid: " + invalid.getMessage());
+        }
+        if (peer.linkAddresses().isEmpty()) {
+            throw RegionException.createRefusal("region %s has no storage node to pair with".formatted(peer.name()));
+        }
+    }
+
+    private static void checkPairable(RegionState state, RegionIdentity peer, boolean issuesOddEpochs) {
+        if (peer.name().equals(state.name()) || peer.id().equals(state.id())) {
+            throw RegionException.createRefusal(
+                    "region %s cannot be paired with itself or with a region of the same name".formatted(state.name()));
+        }
+        RegionIdentity storedPeer = state.peer();
+        if (storedPeer == null) {
+            return;
+        }
+        if (!storedPeer.id().equals(peer.id()) || !storedPeer.name().equals(peer.name())) {
+            throw RegionException.createRefusal("region %s is already paired with %s (id=%s), not with %s (id=%s)"
+                    .formatted(state.name(), storedPeer.name(), storedPeer.id(), peer.name(), peer.id()));
+        }
+        if (state.issuesOddEpochs() != issuesOddEpochs) {
+            throw RegionException.createRefusal("region %s is already paired with issues_odd_epochs=%s, which is final"
+                    .formatted(state.name(), state.issuesOddEpochs()));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.custody.control;
+
+import static dev.custody.control.Znodes.CBOR;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.custody.control.Znodes.Liveness;
+import dev.custody.control.Znodes.RegionState;
+import dev.custody.model.Placement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.curator.framework.CuratorFramework;
+
+/** This node's copy of the configuration store, with one cache for each entry of {@link Znodes}. */
+record RegionCaches(
+        ZnodeCache<RegionState> region,
+        ZnodeCache<NodeRegistration> nodes,
+        ZnodeCache<Liveness> liveNodes,
+        ZnodeCache<Boolean> drainingNodes,
+        ZnodeCache<String> controllerCandidates,
+        ZnodeCache<Placement> placements) {
+
+    static RegionCaches createCaches(CuratorFramework curator, Consumer<Throwable> fatalHandler) {
+        class Factory {
+            <T> ZnodeCache<T> createCache(String path, ZnodeCache.Decoder<T> decoder) {
+                return new ZnodeCache<>(curator, path, List.of(path), decoder, fatalHandler);
+            }
+        }
+        Factory factory = new Factory();
+        return new RegionCaches(
+                factory.createCache(Znodes.REGION, (data, _) -> CBOR.decode(data, RegionState.class)),
+                factory.createCache(Znodes.NODES, (data, _) -> CBOR.decode(data, NodeRegistration.class)),
+                factory.createCache(Znodes.LIVE, (data, _) -> CBOR.decode(data, Liveness.class)),
+                factory.createCache(Znodes.DRAINING, (_, _) -> true),
+                factory.createCache(Znodes.CONTROLLER, (data, _) -> new String(data, UTF_8)),
+                new ZnodeCache<>(
+                        curator,
+                        Znodes.GROUPS,
+                        Znodes.listGroupBuckets(),
+                        RegionCaches::decodePlacement,
+                        fatalHandler));
+    }
+
+    List<ZnodeCache<?>> listCaches() {
+        return List.of(region, nodes, liveNodes, drainingNodes, controllerCandidates, placements);
+    }
+
+    /** Blocks until the caches hold everything that was committed before this call. */
+    void synchronizeAll() {
+        StoreClient.awaitResult(CompletableFuture.allOf(
+                listCaches().stream().map(ZnodeCache::synchronizeValues).toArray(CompletableFuture[]::new)));
+    }
+
+    RegionState getRegionState() {
+        RegionState state = region.getValues().get(Znodes.REGION_STATE);
+        if (state == null) {
+            throw StoreClient.createUnavailable(null);
+        }
+        return state;
+    }
+
+    List<NodeStatus> listNodes() {
+        Map<String, Integer> replicaCounts = new HashMap<>();
+        Map<String, Integer> primaryCounts = new HashMap<>();
+        for (Placement placement : placements.getValues().values()) {
+            placement.replicas().forEach(name -> replicaCounts.merge(name, 1, Integer::sum));
+            if (placement.primary() != null) {
+                primaryCounts.merge(placement.primary().name(), 1, Integer::sum);
+            }
+        }
+        return nodes.getValues().values().stream()
+                .map(node -> {
+                    Liveness liveness = liveNodes.getValues().get(node.name());
+                    return new NodeStatus(
+                            node.name(),
+                            liveness != null,
+                            node.storage(),
+                            drainingNodes.getValues().containsKey(node.name()),
+                            node.apiAddress(),
+                            node.nbdAddress(),
+                            node.nodeAddress(),
+                            node.linkAddress(),
+                            node.capacityBytes(),
+                            liveness == null ? 0 : liveness.availableBytes(),
+                            replicaCounts.getOrDefault(node.name(), 0),
+                            primaryCounts.getOrDefault(node.name(), 0));
+                })
+                .toList();
+    }
+
+    private static Placement decodePlacement(byte[] data, int version) {
+        Placement stored = CBOR.decode(data, Placement.class);
+        return new Placement(
+                stored.groupId(),
+                stored.groupName(),
+                version,
+                stored.homeNode(),
+                stored.replicas(),
+                stored.term(),
+                stored.primary(),
+                stored.inSync());
+    }
+}

@@ -1,0 +1,122 @@
+package dev.custody.control;
+
+import dev.custody.model.Names;
+import dev.custody.model.Placement;
+import dev.custody.model.Shards;
+import dev.custody.replication.Catalog;
+import dev.custody.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's {@link Catalog}. Proposals are pipelined one by one, so a conflict of one does not fail the others. */
+final class ShardCatalog implements Catalog {
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+    private final EventLoop loop;
+    private final CuratorFramework curator;
+    private final GroupCreator groupCreator;
+    private final Map<UUID, Placement> placements = new LinkedHashMap<>();
+    private final List<Consumer<Placement>> listeners = new ArrayList<>();
+
+    /** The version of each group's undecided proposal. A second proposal for that version would add nothing. */
+    private final Map<UUID, Integer> proposedVersions = new HashMap<>();
+
+    private List<Placement> unsentProposals = new ArrayList<>();
+
+    ShardCatalog(EventLoop loop, CuratorFramework curator, GroupCreator groupCreator) {
+        this.loop = loop;
+        this.curator = curator;
+        this.groupCreator = groupCreator;
+    }
+
+    /** Tasks that are queued on the loop after this call see all the placements that {@code cache} holds now. */
+    void followCache(ZnodeCache<Placement> cache, int shardIndex) {
+        cache.addListener((groupName, placement) -> {
+            if (Shards.getShardIndex(Names.deriveGroupId(groupName)) == shardIndex) {
+                loop.execute(() -> acceptPlacement(groupName, placement));
+            }
+        });
+        loop.execute(() -> loop.scheduleRepeatedly(RETRY_INTERVAL, this::resendProposals));
+    }
+
+    @Override
+    public @Nullable Placement findPlacement(UUID groupId) {
+        return placements.get(groupId);
+    }
+
+    @Override
+    public Collection<Placement> listPlacements() {
+        return Collections.unmodifiableCollection(placements.values());
+    }
+
+    @Override
+    public void addListener(Consumer<Placement> listener) {
+        listeners.add(listener);
+        placements.values().forEach(listener);
+    }
+
+    @Override
+    public void proposePlacement(Placement proposal) {
+        Integer proposedVersion = proposedVersions.get(proposal.groupId());
+        if (proposedVersion == null || proposedVersion < proposal.version()) {
+            proposedVersions.put(proposal.groupId(), proposal.version());
+            sendProposal(proposal);
+        }
+    }
+
+    @Override
+    public void requestPlacement(String groupName) {
+        groupCreator.requestGroup(groupName);
+    }
+
+    private void acceptPlacement(String groupName, @Nullable Placement placement) {
+        Placement previous = placements.get(Names.deriveGroupId(groupName));
+        if (placement == null || (previous != null && placement.version() <= previous.version())) {
+            // Only a forced recovery loses commits. Replication relies on monotonic versions within one process.
+            throw new IllegalStateException("the placement of group=%s went back from %s to %s; restart this node"
+                    .formatted(groupName, previous, placement));
+        }
+        placements.put(placement.groupId(), placement);
+        List.copyOf(listeners).forEach(listener -> listener.accept(placement));
+    }
+
+    private void sendProposal(Placement proposal) {
+        ZooKeeper handle = StoreClient.findConnectedHandle(curator);
+        if (handle == null) {
+            unsentProposals.add(proposal);
+            return;
+        }
+        handle.setData(
+                Znodes.getGroupPath(proposal.groupName()),
+                Znodes.CBOR.encode(proposal),
+                proposal.version(),
+                (code, _, _, _) -> loop.execute(() -> handleResult(proposal, Code.get(code))),
+                null);
+    }
+
+    private void handleResult(Placement proposal, Code code) {
+        if (code == Code.OK || code == Code.BADVERSION || code == Code.NONODE) {
+            proposedVersions.remove(proposal.groupId(), proposal.version());
+        } else {
+            unsentProposals.add(proposal);
+        }
+    }
+
+    private void resendProposals() {
+        List<Placement> proposals = unsentProposals;
+        unsentProposals = new ArrayList<>();
+        proposals.forEach(this::sendProposal);
+    }
+}

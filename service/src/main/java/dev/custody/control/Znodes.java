@@ -1,0 +1,62 @@
+package dev.custody.control;
+
+import dev.custody.model.Cbor;
+import dev.custody.model.RegionPair;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The layout of the configuration store. Values are CBOR, so the names of record components are part of the format. */
+final class Znodes {
+    static final int FORMAT_VERSION = 1;
+    static final Cbor CBOR = new Cbor(List.of());
+
+    /** Has one child, {@link #REGION_STATE}, with a {@link RegionState}. */
+    static final String REGION = "/region";
+
+    static final String REGION_STATE = "state";
+
+    /** Has a persistent {@link NodeRegistration} per node. */
+    static final String NODES = "/nodes";
+
+    /** Has an ephemeral {@link Liveness} per running node. */
+    static final String LIVE = "/live";
+
+    /** Has an empty child per node whose replicas are to be moved away. */
+    static final String DRAINING = "/draining";
+
+    /** Has the controller election's ephemeral sequential children, each holding its node's name. */
+    static final String CONTROLLER = "/controller";
+
+    /** Has buckets, which have a placement per group. Listing all groups at once would exceed ZooKeeper's 1 MiB limit. */
+    static final String GROUPS = "/groups";
+
+    private static final int GROUP_BUCKET_COUNT = 64;
+
+    record RegionState(
+            int formatVersion,
+            String name,
+            UUID id,
+            @Nullable RegionIdentity peer,
+            boolean issuesOddEpochs) {
+        @Nullable
+        RegionPair findPair() {
+            return peer == null ? null : new RegionPair(name, peer.name(), issuesOddEpochs);
+        }
+    }
+
+    record Liveness(long availableBytes) {}
+
+    private Znodes() {}
+
+    static List<String> listGroupBuckets() {
+        return IntStream.range(0, GROUP_BUCKET_COUNT)
+                .mapToObj(index -> GROUPS + "/" + index)
+                .toList();
+    }
+
+    static String getGroupPath(String groupName) {
+        return GROUPS + "/" + Math.floorMod(groupName.hashCode(), GROUP_BUCKET_COUNT) + "/" + groupName;
+    }
+}

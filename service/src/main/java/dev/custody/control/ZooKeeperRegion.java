@@ -1,0 +1,234 @@
+package dev.custody.control;
+
+import dev.custody.control.Znodes.RegionState;
+import dev.custody.model.Placement;
+import dev.custody.model.RegionPair;
+import dev.custody.replication.Catalog;
+import dev.custody.runtime.EventLoop;
+import dev.custody.transport.Network;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.state.ConnectionState;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Region} on ZooKeeper. Start it in three steps: {@link #connect}, {@link #join}, {@link #startElection}. */
+public final class ZooKeeperRegion implements Region, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperRegion.class);
+    private static final Duration PUBLISH_INTERVAL = Duration.ofSeconds(5);
+
+    private final String name;
+    private final CuratorFramework curator;
+    private final RegionCaches caches;
+    private final Pairing pairing;
+    private final Membership membership;
+    private final GroupCreator groupCreator;
+    private final ControllerElection election;
+    private final Worker sessionWorker;
+    private final Worker placementWorker;
+    private final Worker electionWorker;
+
+    public ZooKeeperRegion(
+            String name,
+            String connectString,
+            NodeRegistration registration,
+            LongSupplier availableBytes,
+            Consumer<Throwable> fatalHandler) {
+        this.name = name;
+        sessionWorker = new Worker("region-session", fatalHandler);
+        placementWorker = new Worker("region-placement", fatalHandler);
+        electionWorker = new Worker("region-election", fatalHandler);
+        curator = StoreClient.createCurator(connectString);
+        caches = RegionCaches.createCaches(curator, fatalHandler);
+        pairing = new Pairing(curator, caches);
+        membership = new Membership(curator, caches, registration, availableBytes);
+        groupCreator = new GroupCreator(curator, caches, placementWorker);
+        election = new ControllerElection(curator, caches.controllerCandidates(), registration.name(), electionWorker);
+    }
+
+    /** Blocks until the caches are loaded, for as long as that takes. Nothing about this node is published yet. */
+    public void connect() throws InterruptedException {
+        curator.start();
+        retryUntilAvailable(() -> {
+            pairing.initializeRegion(name);
+            createParentZnodes();
+        });
+        curator.getConnectionStateListenable().addListener((_, state) -> handleConnectionState(state));
+        retryUntilAvailable(() -> {
+            reloadCaches();
+            caches.synchronizeAll();
+        });
+    }
+
+    /** Publishes this node as registered and live, replacing what an earlier boot left, and keeps it so. */
+    public void join() throws InterruptedException {
+        retryUntilAvailable(() -> {
+            publishNode();
+            caches.synchronizeAll();
+        });
+        curator.getConnectionStateListenable().addListener((_, state) -> {
+            if (state.isConnected()) {
+                sessionWorker.execute(this::publishNode);
+            }
+        });
+        sessionWorker.scheduleRepeatedly(PUBLISH_INTERVAL, this::publishNode);
+    }
+
+    public void startElection() {
+        election.start();
+    }
+
+    /** Tasks that are queued on {@code loop} after this call find the catalog loaded. */
+    public Catalog createCatalog(int shardIndex, EventLoop loop) {
+        ShardCatalog catalog = new ShardCatalog(loop, curator, groupCreator);
+        catalog.followCache(caches.placements(), shardIndex);
+        return catalog;
+    }
+
+    /** Exchanges node directories with the peer region. Call it on {@code loop}, which owns {@code linkNetwork}. */
+    public void startPeerDirectory(EventLoop loop, Network linkNetwork) {
+        new PeerDirectory(this, linkNetwork, sessionWorker).start(loop);
+    }
+
+    /** Calls {@code listener}, which must not block, now and whenever the nodes of either region may have changed. */
+    public void addTopologyListener(Runnable listener) {
+        caches.nodes().addListener((_, _) -> listener.run());
+        caches.region().addListener((_, _) -> listener.run());
+    }
+
+    public Collection<NodeRegistration> listRegistrations() {
+        return caches.nodes().getValues().values();
+    }
+
+    @Override
+    public String getName() {
+        return name;
+    }
+
+    @Override
+    public UUID getId() {
+        return caches.getRegionState().id();
+    }
+
+    @Override
+    public List<NodeStatus> listNodes() {
+        return caches.listNodes();
+    }
+
+    @Override
+    public @Nullable String findControllerName() {
+        return election.findControllerName();
+    }
+
+    @Override
+    public List<Placement> listPlacements() {
+        return List.copyOf(caches.placements().getValues().values());
+    }
+
+    @Override
+    public @Nullable Placement findPlacement(String groupName) {
+        return caches.placements().getValues().get(groupName);
+    }
+
+    @Override
+    public CompletableFuture<Void> createGroups(Collection<String> groupNames) {
+        return groupCreator.createGroups(groupNames);
+    }
+
+    @Override
+    public RegionIdentity getIdentity() {
+        Map<String, String> linkAddresses = new TreeMap<>();
+        listRegistrations().stream()
+                .filter(NodeRegistration::storage)
+                .forEach(node -> linkAddresses.put(node.name(), node.linkAddress()));
+        return new RegionIdentity(name, getId(), linkAddresses);
+    }
+
+    @Override
+    public @Nullable RegionPair findRegionPair() {
+        RegionState state = findState();
+        return state == null ? null : state.findPair();
+    }
+
+    @Override
+    public @Nullable RegionIdentity findPeerIdentity() {
+        RegionState state = findState();
+        return state == null ? null : state.peer();
+    }
+
+    @Override
+    public RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs) {
+        return pairing.pairWith(peer, issuesOddEpochs);
+    }
+
+    @Override
+    public CuratorFramework getCurator() {
+        return curator;
+    }
+
+    @Override
+    public void addControllerListener(ControllerListener listener) {
+        election.addListener(listener);
+    }
+
+    @Override
+    public void close() {
+        List.of(sessionWorker, placementWorker, electionWorker).forEach(Worker::close);
+        curator.close();
+    }
+
+    private @Nullable RegionState findState() {
+        return caches.region().getValues().get(Znodes.REGION_STATE);
+    }
+
+    private void handleConnectionState(ConnectionState state) {
+        LOG.info("ZooKeeper connection state={}", state);
+        if (state.isConnected()) {
+            reloadCaches();
+        }
+    }
+
+    private void reloadCaches() {
+        caches.listCaches().forEach(ZnodeCache::reloadValues);
+    }
+
+    private void publishNode() {
+        membership.publishNode();
+        membership.deleteStaleCandidacies();
+    }
+
+    /** The paths are created in order, so the last one exists only if all do. */
+    private void createParentZnodes() {
+        List<String> paths = caches.listCaches().stream()
+                .flatMap(cache -> cache.getParentPaths().stream())
+                .toList();
+        if (StoreClient.callStore(() -> curator.checkExists().forPath(paths.getLast()) == null)) {
+            paths.forEach(path -> StoreClient.tryWrite(
+                    () -> curator.create().creatingParentsIfNeeded().forPath(path)));
+        }
+    }
+
+    private void retryUntilAvailable(Runnable operation) throws InterruptedException {
+        while (true) {
+            curator.blockUntilConnected();
+            try {
+                operation.run();
+                return;
+            } catch (RegionException failure) {
+                if (failure.getKind() != RegionException.Kind.UNAVAILABLE) {
+                    throw failure;
+                }
+                Thread.sleep(Duration.ofMillis(100));
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package dev.custody.control.ensemble;
+
+import dev.custody.control.ensemble.MemberReport.Phase;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs this node's ZooKeeper server, which starts only once {@link Admission} allows it. */
+public final class EmbeddedMember implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(EmbeddedMember.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration PURGE_INTERVAL = Duration.ofMinutes(10);
+    private static final Duration RECOVERY_ORDER_TIMEOUT = Duration.ofMinutes(1);
+    private static final int RETAINED_SNAPSHOT_COUNT = 3;
+
+    static {
+        // ZooKeeper reads these settings only from system properties.
+        Map.of(
+                        "zookeeper.db.autocreate", "false",
+                        "zookeeper.admin.enableServer", "false",
+                        "zookeeper.4lw.commands.whitelist", "",
+                        "zookeeper.fastleader.maxNotificationInterval", "400",
+                        "zookeeper.leader.maxTimeToWaitForEpoch", "1000",
+                        "zookeeper.nio.numSelectorThreads", "1",
+                        "zookeeper.nio.numWorkerThreads", "2",
+                        "zookeeper.commitProcessor.numWorkerThreads", "2",
+                        "zookeeper.preAllocSize", "1024")
+                .forEach(System::setProperty);
+        QuorumPeerConfig.setStandaloneEnabled(false);
+    }
+
+    private record RecoveryOrder(List<String> excludedMembers, long expiryNanos) {}
+
+    private final Ensemble ensemble;
+    private final ZooKeeperMember localMember;
+    private final String bindHost;
+    private final MemberDirectory directory;
+    private final RecoveryPort recoveryPort;
+    private final Thread thread;
+    private volatile History storedHistory;
+    private volatile @Nullable GuardedPeer peer;
+    private volatile @Nullable RecoveryOrder recoveryOrder;
+    private volatile boolean closed;
+
+    /** Loads the database and binds the recovery port. {@code fatalHandler} learns if the server fails later. */
+    public EmbeddedMember(
+            Ensemble ensemble,
+            ZooKeeperMember localMember,
+            String bindHost,
+            Path dataDirectory,
+            Consumer<Throwable> fatalHandler)
+            throws IOException {
+        this.ensemble = ensemble;
+        this.localMember = localMember;
+        this.bindHost = bindHost;
+        directory = new MemberDirectory(dataDirectory);
+        storedHistory = directory.loadHistory();
+        recoveryPort = new RecoveryPort(new InetSocketAddress(bindHost, localMember.recoveryPort()));
+        thread = Thread.ofPlatform().name("zookeeper-member").daemon().unstarted(() -> {
+            try {
+                runServer();
+            } catch (IOException | InterruptedException | RuntimeException failure) {
+                if (!closed) {
+                    fatalHandler.accept(failure);
+                }
+            }
+        });
+    }
+
+    public void start() {
+        recoveryPort.start(this::createReport);
+        thread.start();
+    }
+
+    public boolean isServing() {
+        return createReport().phase() == Phase.SERVING;
+    }
+
+    /** Lets the reachable members elect a leader without {@code excludedMembers}, and lets empty members vote. */
+    public void orderRecovery(List<String> excludedMembers) {
+        recoveryOrder = new RecoveryOrder(excludedMembers, System.nanoTime() + RECOVERY_ORDER_TIMEOUT.toNanos());
+    }
+
+    @Override
+    public void close() throws IOException {
+        closed = true;
+        recoveryPort.close();
+        thread.interrupt();
+        try {
+            thread.join();
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void runServer() throws IOException, InterruptedException {
+        while (true) {
+            History requiredHistory = awaitAdmission();
+            GuardedPeer server = new GuardedPeer(ensemble, localMember, bindHost, directory, requiredHistory);
+            peer = server;
+            try {
+                server.start();
+                if (awaitSynchronization(server)) {
+                    LOG.info(
+                            "ZooKeeper is serving as {} in epoch {}",
+                            server.getServerState(),
+                            server.getCurrentEpoch());
+                    purgeWhileAlive(server);
+                    throw new IllegalStateException("the ZooKeeper server has stopped");
+                }
+            } finally {
+                server.shutdown();
+                server.join();
+            }
+            storedHistory = directory.loadHistory();
+            peer = null;
+        }
+    }
+
+    /** Prepares the directory, and returns the history that a leader must have for this member to elect it. */
+    private History awaitAdmission() throws IOException, InterruptedException {
+        String loggedReason = "";
+        for (int roundCount = 0; ; roundCount++) {
+            Admission admission = Admission.decideAdmission(ensemble, RecoveryPort.fetchReports(ensemble));
+            switch (admission) {
+                case Admission.Join _ -> {
+                    directory.setDatabaseAside();
+                    return History.UNREACHABLE;
+                }
+                case Admission.Bootstrap(History newest) -> {
+                    directory.initializeDatabase();
+                    return newest;
+                }
+                case Admission.Elect(History newest) -> {
+                    discardSupersededGeneration(newest);
+                    return newest;
+                }
+                case Admission.Recover(History newest) -> {
+                    LOG.warn("recovering ZooKeeper on an operator's order from {}", newest);
+                    discardSupersededGeneration(newest);
+                    directory.initializeDatabase();
+                    directory.raiseAcceptedEpoch(newest.getNextGenerationEpoch());
+                    return newest;
+                }
+                case Admission.Wait(String reason) -> {
+                    if (!reason.equals(loggedReason)) {
+                        LOG.info("ZooKeeper has no quorum: {}", reason);
+                    }
+                    loggedReason = reason;
+                    Thread.sleep(roundCount < 100 ? POLL_INTERVAL : MAX_POLL_INTERVAL);
+                }
+            }
+        }
+    }
+
+    /** A member that a recovery excluded may hold commits that were given up, which ZooKeeper cannot always undo. */
+    private void discardSupersededGeneration(History newest) throws IOException {
+        if (storedHistory.getGeneration() < newest.getGeneration()) {
+            directory.setDatabaseAside();
+        }
+    }
+
+    /** Returns false if the election outlasts its timeout: the reports that admitted the server may be outdated. */
+    private static boolean awaitSynchronization(GuardedPeer server) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + ELECTION_TIMEOUT.toNanos();
+        while (!server.hasSynchronized()) {
+            if (!server.isAlive() || (server.getPhase() == Phase.ELECTING && System.nanoTime() - deadlineNanos > 0)) {
+                return false;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        return true;
+    }
+
+    private void purgeWhileAlive(GuardedPeer server) throws IOException, InterruptedException {
+        do {
+            PurgeTxnLog.purge(directory.path().toFile(), directory.path().toFile(), RETAINED_SNAPSHOT_COUNT);
+        } while (!server.join(PURGE_INTERVAL));
+    }
+
+    private MemberReport createReport() {
+        GuardedPeer server = peer;
+        History history = server == null ? storedHistory : server.findElectingHistory();
+        Phase phase = server == null ? Phase.ELECTING : server.getPhase();
+        RecoveryOrder order = recoveryOrder;
+        if (order != null && (phase == Phase.SERVING || System.nanoTime() - order.expiryNanos() > 0)) {
+            recoveryOrder = null;
+            order = null;
+        }
+        return new MemberReport(
+                ensemble, localMember.name(), phase, history, order == null ? null : order.excludedMembers());
+    }
+}

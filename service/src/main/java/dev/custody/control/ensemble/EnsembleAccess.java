@@ -1,0 +1,42 @@
+package dev.custody.control.ensemble;
+
+import dev.custody.control.ensemble.MemberReport.Phase;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's relation to its region's ensemble. {@code localMember} is null unless the node embeds a member. */
+public record EnsembleAccess(Ensemble ensemble, @Nullable EmbeddedMember localMember) {
+    private static final Logger LOG = LoggerFactory.getLogger(EnsembleAccess.class);
+    private static final Duration LOCAL_POLL_INTERVAL = Duration.ofMillis(10);
+    private static final Duration REMOTE_POLL_INTERVAL = Duration.ofMillis(200);
+
+    /** Starts a member in {@code dataDirectory} if the ensemble lists {@code nodeName}. */
+    public static EnsembleAccess start(
+            Ensemble ensemble, String nodeName, String bindHost, Path dataDirectory, Consumer<Throwable> fatalHandler)
+            throws IOException {
+        ZooKeeperMember member = ensemble.findMember(nodeName);
+        if (member == null) {
+            return new EnsembleAccess(ensemble, null);
+        }
+        EmbeddedMember localMember = new EmbeddedMember(ensemble, member, bindHost, dataDirectory, fatalHandler);
+        localMember.start();
+        return new EnsembleAccess(ensemble, localMember);
+    }
+
+    /** Blocks until a client can connect. ZooKeeper's own client would sleep for up to 2 s between attempts. */
+    public void awaitQuorum() throws InterruptedException {
+        LOG.info("waiting for a ZooKeeper quorum of {}", ensemble.listNames());
+        while (localMember == null ? !hasServingMember() : !localMember.isServing()) {
+            Thread.sleep(localMember == null ? REMOTE_POLL_INTERVAL : LOCAL_POLL_INTERVAL);
+        }
+    }
+
+    private boolean hasServingMember() {
+        return RecoveryPort.fetchReports(ensemble).stream().anyMatch(report -> report.phase() == Phase.SERVING);
+    }
+}

@@ -1,0 +1,142 @@
+package dev.custody.control.ensemble;
+
+import dev.custody.control.ensemble.MemberReport.Phase;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.FastLeaderElection;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.SyncedLearnerTracker;
+import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ZooKeeper server that, until it has first synchronized with a quorum, helps to elect only a leader whose history is
+ * at least {@code requiredHistory}.
+ */
+final class GuardedPeer extends QuorumPeer {
+    private static final int TICK_MILLIS = 500;
+    private static final int INITIAL_SYNC_TICKS = 20;
+    private static final int HEARTBEAT_TIMEOUT_TICKS = 6;
+    private static final int FAST_LEADER_ELECTION = 3;
+    private static final int UNLIMITED_CONNECTIONS = 0;
+
+    private final History requiredHistory;
+    private volatile boolean synchronizedOnce;
+    private volatile @Nullable History electingHistory;
+
+    GuardedPeer(
+            Ensemble ensemble,
+            ZooKeeperMember localMember,
+            String bindHost,
+            MemberDirectory directory,
+            History requiredHistory)
+            throws IOException {
+        this.requiredHistory = requiredHistory;
+        InetSocketAddress clientAddress = new InetSocketAddress(bindHost, localMember.clientPort());
+        setDaemon(true);
+        setMyid(ensemble.getServerId(localMember));
+        setElectionType(FAST_LEADER_ELECTION);
+        setTickTime(TICK_MILLIS);
+        setInitLimit(INITIAL_SYNC_TICKS);
+        setSyncLimit(HEARTBEAT_TIMEOUT_TICKS);
+        setMinSessionTimeout(2 * TICK_MILLIS);
+        setMaxSessionTimeout(60 * TICK_MILLIS);
+        setTxnFactory(directory.openLog());
+        setZKDatabase(new ZKDatabase(getTxnFactory()));
+        setQuorumVerifier(new QuorumMaj(describeServers(ensemble)), false);
+        initConfigInZKDatabase();
+        // Otherwise the quorum and election ports bind the member's host, which must then be bindHost.
+        setQuorumListenOnAllIPs(clientAddress.getAddress().isAnyLocalAddress());
+        setMultiAddressEnabled(false);
+        setCnxnFactory(ServerCnxnFactory.createFactory(clientAddress, UNLIMITED_CONNECTIONS));
+        initialize();
+    }
+
+    boolean hasSynchronized() {
+        return synchronizedOnce;
+    }
+
+    /** Returns the complete history during an election, and null at any other time. */
+    @Nullable
+    History findElectingHistory() {
+        return electingHistory;
+    }
+
+    Phase getPhase() {
+        if (electingHistory != null) {
+            return Phase.ELECTING;
+        }
+        return getZabState() == ZabState.BROADCAST ? Phase.SERVING : Phase.SYNCHRONIZING;
+    }
+
+    @Override
+    public void setZabState(ZabState state) {
+        super.setZabState(state);
+        if (state == ZabState.BROADCAST) {
+            synchronizedOnce = true;
+        }
+    }
+
+    @Override
+    protected Election createElectionAlgorithm(int electionAlgorithm) {
+        QuorumCnxManager connections = createCnxnManager();
+        connections.listener.start();
+        GuardedElection election = new GuardedElection(connections);
+        election.start();
+        return election;
+    }
+
+    private static Map<Long, QuorumServer> describeServers(Ensemble ensemble) {
+        Map<Long, QuorumServer> servers = new HashMap<>();
+        for (ZooKeeperMember member : ensemble.members()) {
+            long serverId = ensemble.getServerId(member);
+            servers.put(
+                    serverId,
+                    new QuorumServer(
+                            serverId,
+                            new InetSocketAddress(member.host(), member.quorumPort()),
+                            new InetSocketAddress(member.host(), member.electionPort())));
+        }
+        return servers;
+    }
+
+    private final class GuardedElection extends FastLeaderElection {
+        GuardedElection(QuorumCnxManager connections) {
+            super(GuardedPeer.this, connections);
+        }
+
+        @Override
+        public Vote lookForLeader() throws InterruptedException {
+            try {
+                electingHistory = new History(getCurrentEpoch(), getLastLoggedZxid());
+                return super.lookForLeader();
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            } finally {
+                electingHistory = null;
+            }
+        }
+
+        /**
+         * For a candidate that is too old, counts only the members that already lead or follow. Each of them either has
+         * not restarted or has applied this rule, so a quorum of them is safe to join.
+         */
+        @Override
+        protected SyncedLearnerTracker getVoteTracker(Map<Long, Vote> votes, Vote candidate) {
+            Map<Long, Vote> countedVotes = new HashMap<>(votes);
+            History candidateHistory = new History(candidate.getPeerEpoch(), candidate.getZxid());
+            if (!synchronizedOnce && candidateHistory.compareTo(requiredHistory) < 0) {
+                countedVotes.values().removeIf(vote -> vote.getState() == ServerState.LOOKING);
+            }
+            return super.getVoteTracker(countedVotes, candidate);
+        }
+    }
+}

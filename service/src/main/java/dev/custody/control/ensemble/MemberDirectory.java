@@ -1,0 +1,109 @@
+package dev.custody.control.ensemble;
+
+import static org.apache.zookeeper.server.quorum.QuorumPeer.ACCEPTED_EPOCH_FILENAME;
+import static org.apache.zookeeper.server.quorum.QuorumPeer.CURRENT_EPOCH_FILENAME;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.apache.zookeeper.common.AtomicFileWritingIdiom;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** ZooKeeper's data directory, accessed while its server is not running. */
+record MemberDirectory(Path path) {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberDirectory.class);
+
+    FileTxnSnapLog openLog() throws IOException {
+        return new FileTxnSnapLog(path.toFile(), path.toFile());
+    }
+
+    /** A database that cannot be loaded is set aside: the other members hold its content. */
+    History loadHistory() throws IOException {
+        try {
+            long zxid = loadLastZxid();
+            if (zxid < 0) {
+                return History.NONE;
+            }
+            // A crash during synchronization leaves transactions of a later epoch than the files name, which
+            // ZooKeeper refuses to load. Those transactions imply that epoch's complete initial history.
+            long epoch = raiseEpoch(CURRENT_EPOCH_FILENAME, ZxidUtils.getEpochFromZxid(zxid));
+            raiseAcceptedEpoch(epoch);
+            return new History(epoch, zxid);
+        } catch (IOException | RuntimeException exception) {
+            LOG.error(
+                    "the ZooKeeper database in {} is damaged, and will be copied from another member", path, exception);
+            setDatabaseAside();
+            return History.NONE;
+        }
+    }
+
+    /** Makes an empty database valid, so that the member can vote. ZooKeeper consumes the marker when it loads. */
+    void initializeDatabase() throws IOException {
+        Files.write(path.resolve("initialize"), new byte[0]);
+        loadHistory();
+    }
+
+    /** The next leader whose quorum includes this member chooses an epoch above {@code epoch}. */
+    void raiseAcceptedEpoch(long epoch) throws IOException {
+        raiseEpoch(ACCEPTED_EPOCH_FILENAME, epoch);
+    }
+
+    /** Leaves the member without a database. The last one that had content stays in {@code previous}. */
+    void setDatabaseAside() throws IOException {
+        Path previous = path.resolve("previous");
+        boolean hasContent =
+                listFiles(getDatabasePath()).anyMatch(file -> !file.toString().endsWith("Epoch"));
+        if (hasContent) {
+            deleteDirectory(previous);
+            Files.move(getDatabasePath(), previous);
+        } else {
+            deleteDirectory(getDatabasePath());
+        }
+    }
+
+    private long loadLastZxid() throws IOException {
+        ZKDatabase database = new ZKDatabase(openLog());
+        try {
+            return database.loadDataBase();
+        } finally {
+            database.close();
+        }
+    }
+
+    private long raiseEpoch(String fileName, long minimumEpoch) throws IOException {
+        Path file = getDatabasePath().resolve(fileName);
+        long storedEpoch =
+                Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : -1;
+        if (storedEpoch < minimumEpoch) {
+            var _ = new AtomicFileWritingIdiom(
+                    file.toFile(), (Writer writer) -> writer.write(Long.toString(minimumEpoch)));
+        }
+        return Math.max(storedEpoch, minimumEpoch);
+    }
+
+    private Path getDatabasePath() {
+        return path.resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
+    }
+
+    private static void deleteDirectory(Path directory) throws IOException {
+        for (Path file : listFiles(directory).toList()) {
+            Files.delete(file);
+        }
+        Files.deleteIfExists(directory);
+    }
+
+    private static Stream<Path> listFiles(Path directory) throws IOException {
+        if (!Files.exists(directory)) {
+            return Stream.empty();
+        }
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.toList().stream();
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package dev.custody.control.ensemble;
+
+import dev.custody.model.Cbor;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A listener that writes the member's report to each connection and closes it. It reads nothing. */
+final class RecoveryPort implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(RecoveryPort.class);
+    private static final Cbor CBOR = new Cbor(List.of());
+    private static final int TIMEOUT_MILLIS = 1000;
+    private static final int MAX_REPORT_BYTES = 64 << 10;
+
+    private final ServerSocket listener = new ServerSocket();
+
+    RecoveryPort(InetSocketAddress address) throws IOException {
+        listener.setReuseAddress(true);
+        try {
+            listener.bind(address);
+        } catch (IOException exception) {
+            listener.close();
+            throw new IOException("cannot listen on %s: %s".formatted(address, exception.getMessage()), exception);
+        }
+    }
+
+    /** Asks all members at once, and returns the reports of those that answered with the same ensemble. */
+    static List<MemberReport> fetchReports(Ensemble ensemble) {
+        List<CompletableFuture<MemberReport>> requests = ensemble.members().stream()
+                .map(member ->
+                        CompletableFuture.supplyAsync(() -> fetchReport(ensemble, member), Thread::startVirtualThread))
+                .toList();
+        return requests.stream()
+                .map(CompletableFuture::join)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    void start(Supplier<MemberReport> reportSource) {
+        Thread.ofPlatform().name("zookeeper-recovery-port").daemon().start(() -> {
+            while (!listener.isClosed()) {
+                try (Socket socket = listener.accept()) {
+                    socket.getOutputStream().write(CBOR.encode(reportSource.get()));
+                } catch (IOException exception) {
+                    LOG.debug("cannot send a report", exception);
+                }
+            }
+        });
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+    }
+
+    private static @Nullable MemberReport fetchReport(Ensemble ensemble, ZooKeeperMember member) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(member.host(), member.recoveryPort()), TIMEOUT_MILLIS);
+            socket.setSoTimeout(TIMEOUT_MILLIS);
+            MemberReport report = CBOR.decode(socket.getInputStream().readNBytes(MAX_REPORT_BYTES), MemberReport.class);
+            return ensemble.equals(report.ensemble()) && member.name().equals(report.name()) ? report : null;
+        } catch (IOException | UncheckedIOException exception) {
+            LOG.debug("member {} sent no report", member.name(), exception);
+            return null;
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package dev.custody.node;
+
+import dev.custody.config.YamlFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A node's data directory, locked against other processes and labelled with the node that owns it. */
+final class DataDirectory implements Closeable {
+    private static final int FORMAT_VERSION = 1;
+    private static final String IDENTITY_FILE = "identity.json";
+    private static final String LOCK_FILE = ".lock";
+
+    /** {@code regionId} is null until the node has first reached its region. */
+    record Identity(
+            int formatVersion,
+            String node,
+            String region,
+            @Nullable UUID regionId) {}
+
+    private final Path path;
+    private final FileChannel lockChannel;
+    private final FileStore fileStore;
+
+    private DataDirectory(Path path, FileChannel lockChannel) throws IOException {
+        this.path = path;
+        this.lockChannel = lockChannel;
+        fileStore = Files.getFileStore(path);
+    }
+
+    /** Throws {@link IllegalArgumentException}, having changed nothing, if the directory is in use or not this node's. */
+    static DataDirectory open(Path path, String nodeName, String regionName) throws IOException {
+        Files.createDirectories(path);
+        Identity expected = new Identity(FORMAT_VERSION, nodeName, regionName, null);
+        checkOwner(path, expected);
+        FileChannel lockChannel =
+                FileChannel.open(path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (lockChannel.tryLock() == null) {
+                throw createRefusal(path, "is in use by another process");
+            }
+            // Checked again under the lock, because another node may have claimed the directory in between.
+            if (!checkOwner(path, expected)) {
+                YamlFiles.write(path.resolve(IDENTITY_FILE), expected);
+            }
+            return new DataDirectory(path, lockChannel);
+        } catch (IOException | RuntimeException failure) {
+            lockChannel.close();
+            throw failure;
+        }
+    }
+
+    /** Records the region's ID on first contact. Data of another region with the same name must never be served. */
+    void bindToRegion(UUID regionId) {
+        Identity identity = YamlFiles.read(path.resolve(IDENTITY_FILE), Identity.class);
+        if (identity.regionId() == null) {
+            YamlFiles.write(
+                    path.resolve(IDENTITY_FILE),
+                    new Identity(FORMAT_VERSION, identity.node(), identity.region(), regionId));
+        } else if (!identity.regionId().equals(regionId)) {
+            throw createRefusal(
+                    path,
+                    "belongs to region_id=%s, but zookeeper_members hold region_id=%s; check zookeeper_members and their disks"
+                            .formatted(identity.regionId(), regionId));
+        }
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    Path getZooKeeperPath() {
+        return path.resolve("zookeeper");
+    }
+
+    Path getShardPath(int shardIndex) {
+        return path.resolve("shard-" + shardIndex);
+    }
+
+    long getCapacityBytes() throws IOException {
+        return fileStore.getTotalSpace();
+    }
+
+    long getAvailableBytes() {
+        try {
+            return fileStore.getUsableSpace();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read the free space of " + path, exception);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+    }
+
+    /** Returns true if the directory is the expected node's, and false if it is unused. */
+    private static boolean checkOwner(Path path, Identity expected) throws IOException {
+        if (!Files.exists(path.resolve(IDENTITY_FILE))) {
+            try (Stream<String> names =
+                    Files.list(path).map(file -> file.getFileName().toString())) {
+                if (names.anyMatch(name -> !name.startsWith(".") && !name.equals("lost+found"))) {
+                    throw createRefusal(path, "has files but no " + IDENTITY_FILE + "; choose an empty directory");
+                }
+            }
+            return false;
+        }
+        Identity actual = YamlFiles.read(path.resolve(IDENTITY_FILE), Identity.class);
+        if (actual.formatVersion() != FORMAT_VERSION) {
+            throw createRefusal(
+                    path,
+                    "has format_version=%d; this release reads %d".formatted(actual.formatVersion(), FORMAT_VERSION));
+        }
+        if (!actual.node().equals(expected.node()) || !actual.region().equals(expected.region())) {
+            throw createRefusal(
+                    path,
+                    "belongs to node %s of region %s, not to node %s of region %s"
+                            .formatted(actual.node(), actual.region(), expected.node(), expected.region()));
+        }
+        return true;
+    }
+
+    private static IllegalArgumentException createRefusal(Path path, String problem) {
+        return new IllegalArgumentException("data_directory %s %s".formatted(path, problem));
+    }
+}

@@ -1,0 +1,49 @@
+package dev.custody.node;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.custody.control.NodeRegistration;
+import dev.custody.control.RegionIdentity;
+import dev.custody.control.Worker;
+import dev.custody.control.ZooKeeperRegion;
+import dev.custody.model.Addresses;
+import dev.custody.transport.Transport;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Keeps the transports' addresses equal to those in the configuration store. */
+record Routes(ZooKeeperRegion region, Transport regionTransport, Transport linkTransport) {
+    private static final Duration DNS_REFRESH_INTERVAL = Duration.ofSeconds(30);
+
+    /** Opens the transports for traffic, so all handlers must be registered. {@code worker} may block on DNS. */
+    void start(Worker worker) {
+        updateRoutes();
+        region.addTopologyListener(() -> worker.execute(this::updateRoutes));
+        worker.scheduleRepeatedly(DNS_REFRESH_INTERVAL, this::updateRoutes);
+    }
+
+    private void updateRoutes() {
+        String regionId = region.getId().toString();
+        regionTransport.setNodeAddresses(resolveAddresses(region.listRegistrations().stream()
+                .collect(toMap(NodeRegistration::name, NodeRegistration::nodeAddress))));
+        regionTransport.setRegionIds(regionId, regionId);
+        RegionIdentity peer = region.findPeerIdentity();
+        if (peer != null) {
+            linkTransport.setNodeAddresses(resolveAddresses(peer.linkAddresses()));
+            linkTransport.setRegionIds(regionId, peer.id().toString());
+        }
+    }
+
+    /** A node whose host does not resolve is left out until it does. */
+    private static Map<String, InetSocketAddress> resolveAddresses(Map<String, String> addressesByName) {
+        Map<String, InetSocketAddress> resolved = new HashMap<>();
+        addressesByName.forEach((name, text) -> {
+            InetSocketAddress parsed = Addresses.parseAddress(text);
+            resolved.put(name, new InetSocketAddress(parsed.getHostString(), parsed.getPort()));
+        });
+        resolved.values().removeIf(InetSocketAddress::isUnresolved);
+        return resolved;
+    }
+}

@@ -1,0 +1,80 @@
+package dev.custody.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.control.ensemble.TestEnsemble;
+import dev.custody.runtime.ShardLoops;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The control planes of a region's nodes, in the test's process, on a ZooKeeper ensemble of one member. */
+final class TestRegion implements Closeable {
+    static final RegionIdentity PEER = new RegionIdentity("south", new UUID(1, 2), Map.of("south-1", "127.0.0.1:1"));
+    private static final String MEMBER_NAME = "member";
+    private static final long CAPACITY_BYTES = 1L << 40;
+
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final List<ZooKeeperRegion> nodes = new ArrayList<>();
+    private final ShardLoops loops = new ShardLoops(failures::add);
+    private final TestEnsemble ensemble;
+
+    TestRegion(Path directory) throws IOException {
+        ensemble = new TestEnsemble(directory, MEMBER_NAME);
+        startStore();
+    }
+
+    ShardLoops getLoops() {
+        return loops;
+    }
+
+    void startStore() throws IOException {
+        ensemble.startMembers(MEMBER_NAME);
+        ensemble.awaitServing();
+    }
+
+    void stopStore() throws IOException {
+        ensemble.stopMembers(MEMBER_NAME);
+    }
+
+    ZooKeeperRegion startNode(String nodeName) throws InterruptedException {
+        return startNode("north", nodeName);
+    }
+
+    ZooKeeperRegion startNode(String regionName, String nodeName) throws InterruptedException {
+        String address = "127.0.0.1:1";
+        ZooKeeperRegion node = new ZooKeeperRegion(
+                regionName,
+                ensemble.getEnsemble().formatConnectString(nodeName),
+                new NodeRegistration(nodeName, true, address, address, address, address, CAPACITY_BYTES),
+                () -> CAPACITY_BYTES,
+                failures::add);
+        nodes.add(node);
+        node.connect();
+        node.join();
+        node.startElection();
+        return node;
+    }
+
+    /** Starts nodes n1, n2 and so on, and pairs the region. */
+    List<ZooKeeperRegion> startPairedNodes(int nodeCount) throws InterruptedException {
+        for (int number = 1; number <= nodeCount; number++) {
+            startNode("n" + number);
+        }
+        nodes.getFirst().pairWith(PEER, true);
+        return List.copyOf(nodes);
+    }
+
+    @Override
+    public void close() throws IOException {
+        nodes.forEach(ZooKeeperRegion::close);
+        loops.close();
+        ensemble.close();
+        assertThat(failures).isEmpty();
+    }
+}

@@ -1,0 +1,217 @@
+package dev.custody.control;
+
+import static dev.custody.control.TestRegion.PEER;
+import static dev.custody.control.ensemble.TestEnsemble.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.custody.model.Names;
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import dev.custody.model.RegionPair;
+import dev.custody.model.Shards;
+import dev.custody.replication.Catalog;
+import dev.custody.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ZooKeeperRegionTest {
+    private TestRegion region;
+
+    @BeforeEach
+    void startStore(@TempDir Path directory) throws IOException {
+        region = new TestRegion(directory);
+    }
+
+    @AfterEach
+    void stopRegion() throws IOException {
+        region.close();
+    }
+
+    @Test
+    void refusesGroupsUntilPairedWithThreeStorageNodes() throws InterruptedException {
+        Region node = region.startNode("n1");
+        region.startNode("n2");
+        assertThatThrownBy(() -> node.createGroups(List.of("orders")).join()).hasMessageContaining("region pair");
+
+        node.pairWith(PEER, true);
+        assertThatThrownBy(() -> node.createGroups(List.of("orders")).join()).hasMessageContaining("has 2 storage");
+
+        region.startNode("n3");
+        node.createGroups(List.of("orders")).join();
+        assertThat(node.findPlacement("orders").replicas()).containsExactlyInAnyOrder("n1", "n2", "n3");
+    }
+
+    @Test
+    void pairsOnceAndThenOnlyRefreshesAddresses() throws InterruptedException {
+        Region node = region.startNode("n1");
+        RegionIdentity movedPeer = new RegionIdentity("south", PEER.id(), Map.of("south-2", "127.0.0.1:2"));
+        assertThatThrownBy(() -> node.pairWith(new RegionIdentity("north", PEER.id(), PEER.linkAddresses()), true))
+                .hasMessageContaining("same name");
+        assertThatThrownBy(() -> node.pairWith(new RegionIdentity("south", PEER.id(), Map.of("a", "no-port")), true))
+                .hasMessageContaining("not HOST:PORT");
+        assertThat(node.findRegionPair()).isNull();
+
+        node.pairWith(PEER, true);
+        node.pairWith(movedPeer, true);
+
+        assertThatThrownBy(() -> node.pairWith(PEER, false)).hasMessageContaining("issues_odd_epochs=true");
+        assertThatThrownBy(() -> node.pairWith(new RegionIdentity("south", new UUID(3, 4), PEER.linkAddresses()), true))
+                .hasMessageContaining("already paired");
+        Region laterNode = region.startNode("n2");
+        assertThat(laterNode.findRegionPair()).isEqualTo(new RegionPair("north", "south", true));
+        assertThat(laterNode.findPeerIdentity()).isEqualTo(movedPeer);
+        assertThat(laterNode.getId()).isEqualTo(node.getId());
+    }
+
+    @Test
+    void refusesStoreOfAnotherRegion() throws InterruptedException {
+        Region node = region.startNode("n1");
+
+        assertThatThrownBy(() -> region.startNode("south", "s1")).hasMessageContaining("hold region=north");
+        assertThat(node.listNodes()).extracting(NodeStatus::name).containsExactly("n1");
+    }
+
+    @Test
+    void concurrentCreatorsAgreeOnEveryPlacement() throws InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(4);
+
+        IntStream.range(0, nodes.size())
+                .mapToObj(index -> nodes.get(index).createGroups(createNames("g", 1200 + index)))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        List<Placement> expected = nodes.getLast().listPlacements();
+        assertThat(expected).hasSize(1203);
+        await().atMost(TIMEOUT)
+                .until(() -> nodes.stream().map(Region::listPlacements).allMatch(expected::equals));
+    }
+
+    @Test
+    void loadsMoreGroupNamesThanFitInOneZooKeeperReply() throws InterruptedException {
+        List<String> names = createNames("g".repeat(58), 40_000);
+        region.startPairedNodes(3).getFirst().createGroups(names).join();
+
+        assertThat(region.startNode("n4").listPlacements()).hasSameSizeAs(names);
+    }
+
+    @Test
+    void storesProposalsThroughOutageAndOnlyAtTheirVersion() throws Exception {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
+        List<String> names = createNames("g", 40).stream()
+                .filter(name -> Shards.getShardIndex(Names.deriveGroupId(name)) == 0)
+                .toList();
+        EventLoop loop = region.getLoops().getLoop(0);
+        Catalog catalog = nodes.get(0).createCatalog(0, loop);
+        Catalog otherCatalog = nodes.get(1).createCatalog(0, loop);
+        Map<String, Long> termByGroup = new ConcurrentHashMap<>();
+        loop.execute(() -> {
+            catalog.addListener(placement -> termByGroup.put(placement.groupName(), placement.term()));
+            createNames("g", 40).forEach(catalog::requestPlacement);
+        });
+        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(termByGroup).containsOnlyKeys(names));
+        List<Placement> originals =
+                names.stream().map(nodes.get(0)::findPlacement).toList();
+        loop.execute(() -> otherCatalog.proposePlacement(changeTerm(originals.getFirst(), 7)));
+        await().atMost(TIMEOUT).until(() -> termByGroup.get(names.getFirst()) == 7);
+
+        region.stopStore();
+        loop.execute(() -> originals.forEach(placement -> catalog.proposePlacement(changeTerm(placement, 1))));
+        region.startStore();
+
+        await().atMost(TIMEOUT).until(() -> !termByGroup.containsValue(0L));
+        names.forEach(name -> assertThat(termByGroup.get(name)).isEqualTo(name.equals(names.getFirst()) ? 7 : 1));
+    }
+
+    @Test
+    void recoversFromSessionExpiryAndHandsOverControllerRole() throws Exception {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
+        await().atMost(TIMEOUT).until(() -> nodes.getFirst().findControllerName() != null);
+        String controllerName = nodes.getFirst().findControllerName();
+        Region controller = nodes.get(Integer.parseInt(controllerName.substring(1)) - 1);
+        Region other = nodes.stream()
+                .filter(node -> !node.equals(controller))
+                .findFirst()
+                .orElseThrow();
+        List<String> events = recordControllerEvents(controller);
+        await().atMost(TIMEOUT).until(() -> events.equals(List.of("start")));
+
+        controller
+                .getCurator()
+                .getZookeeperClient()
+                .getZooKeeper()
+                .getTestable()
+                .injectSessionExpiration();
+        other.createGroups(List.of("orders")).join();
+
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            assertThat(events).containsExactly("start", "stop");
+            assertThat(other.findControllerName()).isNotNull().isNotEqualTo(controllerName);
+            assertThat(controller.findPlacement("orders")).isNotNull();
+            assertThat(findLivenessOwner(other, controllerName)).isEqualTo(getSessionId(controller));
+        });
+    }
+
+    @Test
+    void newBootReplacesLivenessOfPreviousOneAtOnce() throws Exception {
+        region.startNode("n1");
+
+        Region newBoot = region.startNode("n1");
+
+        assertThat(findLivenessOwner(newBoot, "n1")).isEqualTo(getSessionId(newBoot));
+    }
+
+    private static Long findLivenessOwner(Region observer, String nodeName) throws Exception {
+        var stat = observer.getCurator().checkExists().forPath(Znodes.LIVE + "/" + nodeName);
+        return stat == null ? null : stat.getEphemeralOwner();
+    }
+
+    private static long getSessionId(Region node) throws Exception {
+        return node.getCurator().getZookeeperClient().getZooKeeper().getSessionId();
+    }
+
+    private static List<String> recordControllerEvents(Region node) {
+        List<String> events = new CopyOnWriteArrayList<>();
+        node.addControllerListener(new ControllerListener() {
+            @Override
+            public void startControlling() {
+                events.add("start");
+            }
+
+            @Override
+            public void stopControlling() {
+                events.add("stop");
+            }
+        });
+        return events;
+    }
+
+    private static List<String> createNames(String prefix, int count) {
+        return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
+    }
+
+    private static Placement changeTerm(Placement placement, long term) {
+        NodeId primary = new NodeId(placement.homeNode(), 1);
+        return new Placement(
+                placement.groupId(),
+                placement.groupName(),
+                placement.version(),
+                placement.homeNode(),
+                placement.replicas(),
+                term,
+                primary,
+                List.of(primary));
+    }
+}

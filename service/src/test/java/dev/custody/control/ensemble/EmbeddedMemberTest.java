@@ -1,0 +1,187 @@
+package dev.custody.control.ensemble;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryNTimes;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** In every test, members a and b have committed /data/second while c was down, and then all have stopped. */
+class EmbeddedMemberTest {
+    /** Several times what unguarded members need for an election. */
+    private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(2);
+
+    enum Fault {
+        WIPED,
+        ROLLED_BACK,
+        CORRUPTED
+    }
+
+    private TestEnsemble ensemble;
+
+    @BeforeEach
+    void commitWithoutMemberC(@TempDir Path directory) throws Exception {
+        ensemble = new TestEnsemble(directory, "a", "b", "c");
+        ensemble.startMembers("a", "b", "c");
+        ensemble.awaitServing();
+        createZnode("c", "first");
+        ensemble.stopMembers("c");
+        ensemble.awaitServing();
+        createZnode("a", "second");
+        ensemble.stopMembers("a", "b");
+    }
+
+    @AfterEach
+    void stopEnsemble() throws IOException {
+        ensemble.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsCommitThatOnlyOneMemberStillHolds(Fault fault) throws Exception {
+        injectFault(fault, "b");
+        ensemble.startMembers("b", "c");
+        assertNotServing("b", "c");
+
+        ensemble.startMembers("a");
+
+        assertAllMembersHold("first", "second");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void joinsRunningQuorumAndThenCountsInElections(Fault fault) throws Exception {
+        ensemble.copyDirectory("c", "old");
+        ensemble.startMembers("a", "b", "c");
+        ensemble.awaitServing();
+        ensemble.stopMembers("b");
+        injectFault(fault, "b", "old");
+        ensemble.awaitServing();
+        createZnode("a", "third");
+
+        ensemble.startMembers("b");
+        assertAllMembersHold("first", "second", "third");
+
+        ensemble.stopMembers("a");
+        createZnode("b", "fourth");
+        assertThat(listZnodes("c")).contains("fourth");
+    }
+
+    @Test
+    void refusesToElectOutdatedLeaderAfterNewestMemberHasReported() throws Exception {
+        injectFault(Fault.ROLLED_BACK, "b");
+        Ensemble members = ensemble.getEnsemble();
+        History newest = new MemberDirectory(ensemble.getDirectory("a")).loadHistory();
+        MemberReport report = new MemberReport(members, "a", MemberReport.Phase.ELECTING, newest, null);
+        int portNumber = members.findMember("a").recoveryPort();
+        // Member a reports its history but never votes, as if it had crashed right after the comparison.
+        try (RecoveryPort port =
+                new RecoveryPort(new InetSocketAddress(InetAddress.getLoopbackAddress(), portNumber))) {
+            port.start(() -> report);
+            ensemble.startMembers("b", "c");
+            assertNotServing("b", "c");
+        }
+
+        ensemble.startMembers("a");
+
+        assertAllMembersHold("first", "second");
+    }
+
+    @Test
+    void waitsForRecoveryOrderWhenMajorityIsEmpty() throws Exception {
+        ensemble.wipeDirectory("b");
+        ensemble.wipeDirectory("c");
+        ensemble.startMembers("a", "b", "c");
+        assertNotServing("a", "b", "c");
+
+        ensemble.getMember("b").orderRecovery(List.of());
+
+        assertAllMembersHold("first", "second");
+    }
+
+    @Test
+    void excludedMemberAdoptsRecoveredHistoryWhenItReturns() throws Exception {
+        injectFault(Fault.ROLLED_BACK, "b");
+        ensemble.startMembers("b", "c");
+        ensemble.getMember("c").orderRecovery(List.of("a"));
+        ensemble.awaitServing();
+        createZnode("b", "third");
+        ensemble.stopMembers("b", "c");
+
+        ensemble.startMembers("a", "b", "c");
+
+        assertAllMembersHold("first", "third");
+    }
+
+    private void injectFault(Fault fault, String name) throws IOException {
+        injectFault(fault, name, "c");
+    }
+
+    private void injectFault(Fault fault, String name, String outdatedCopyName) throws IOException {
+        switch (fault) {
+            case WIPED -> ensemble.wipeDirectory(name);
+            case ROLLED_BACK -> {
+                ensemble.wipeDirectory(name);
+                ensemble.copyDirectory(outdatedCopyName, name);
+            }
+            case CORRUPTED -> {
+                try (Stream<Path> files = Files.walk(ensemble.getDirectory(name))) {
+                    for (Path file : files.filter(Files::isRegularFile).toList()) {
+                        Files.writeString(file, "not a ZooKeeper file");
+                    }
+                }
+            }
+        }
+    }
+
+    private void assertNotServing(String... names) {
+        await().during(OBSERVATION_PERIOD)
+                .atMost(OBSERVATION_PERIOD.multipliedBy(5))
+                .until(() -> Stream.of(names).map(ensemble::getMember).noneMatch(EmbeddedMember::isServing));
+    }
+
+    private void assertAllMembersHold(String... expectedNames) throws Exception {
+        ensemble.awaitServing();
+        for (String member : ensemble.getEnsemble().listNames()) {
+            assertThat(listZnodes(member)).as("member %s", member).containsExactlyInAnyOrder(expectedNames);
+        }
+    }
+
+    private void createZnode(String member, String name) throws Exception {
+        try (CuratorFramework client = connectClient(member)) {
+            client.create().idempotent().creatingParentsIfNeeded().forPath("/data/" + name);
+        }
+    }
+
+    private List<String> listZnodes(String member) throws Exception {
+        try (CuratorFramework client = connectClient(member)) {
+            return client.getChildren().forPath("/data");
+        }
+    }
+
+    /** Opening a session is a commit, so the member has applied all earlier ones. */
+    private CuratorFramework connectClient(String member) {
+        CuratorFramework client = CuratorFrameworkFactory.builder()
+                .connectString(ensemble.getEnsemble().formatConnectString(member))
+                .ensembleTracker(false)
+                .retryPolicy(new RetryNTimes(5, 100))
+                .build();
+        client.start();
+        return client;
+    }
+}
