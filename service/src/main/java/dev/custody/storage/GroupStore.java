@@ -1,6 +1,7 @@
 package dev.custody.storage;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import java.util.function.Supplier;
 
 /**
@@ -27,10 +28,11 @@ public interface GroupStore {
     ReplicaExport startExport();
 
     /**
-     * Overwrites damaged stored blocks with {@code blocks}: the data of {@code layerId} as read from another replica. A
-     * block is written only if it matches the checksum recorded here, so data from another state changes nothing.
+     * Overwrites damaged stored blocks with {@code blocks}: the result of {@link Layers#readChanges} against {@link
+     * Layers#EMPTY} for the same layer and range on another replica. A block is written only if it matches the checksum
+     * recorded here, so data from another state changes nothing.
      *
-     * @return whether every data block in {@code blocks} can now be read; if not, the replica must be copied again
+     * @return false if the range is still damaged
      */
-    boolean repairBlocks(long layerId, BlockBatch blocks);
+    boolean repairBlocks(DamagedBlocks damagedBlocks, BlockBatch blocks);
 }

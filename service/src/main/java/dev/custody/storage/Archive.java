@@ -1,0 +1,55 @@
+package dev.custody.storage;
+
+import java.nio.ByteBuffer;
+
+/**
+ * A file with consecutive entries of one group and one term, moved out of the shared log. A sparse table of slots, one
+ * per entry, precedes the records, so entries can be appended and none of them costs heap or manifest space.
+ */
+record Archive(String fileName, long term, long firstIndex, long lastIndex, int endPosition) {
+    private static final int SLOT_COUNT = 16_384;
+
+    /** A slot holds the record's position, its length and a checksum of the two. */
+    private static final int SLOT_BYTES = 12;
+
+    private static final int RECORDS_POSITION = FileKind.HEADER_BYTES + SLOT_COUNT * SLOT_BYTES;
+
+    static Archive create(OutputFiles output, long term, long firstIndex) {
+        return new Archive(
+                output.createFileWithHeader(FileKind.ARCHIVE), term, firstIndex, firstIndex - 1, RECORDS_POSITION);
+    }
+
+    int countRecordBytes() {
+        return endPosition - RECORDS_POSITION;
+    }
+
+    boolean canAppend(EntryLocation location, int maxBytes) {
+        return location.term() == term && lastIndex - firstIndex + 1 < SLOT_COUNT && countRecordBytes() < maxBytes;
+    }
+
+    /** Copies a record unchanged, so that damage to it stays detectable. */
+    Archive appendEntry(Volume volume, OutputFiles output, EntryLocation source) {
+        ByteBuffer record = ByteBuffer.allocate(source.length());
+        volume.readIfPresent(source.fileName(), source.position(), record);
+        output.write(fileName, endPosition, record.clear());
+        ByteBuffer slot = ByteBuffer.allocate(SLOT_BYTES).putInt(endPosition).putInt(source.length());
+        output.write(fileName, getSlotPosition(lastIndex + 1), Checksums.appendChecksum(slot));
+        return new Archive(fileName, term, firstIndex, lastIndex + 1, endPosition + source.length());
+    }
+
+    Archive truncateAfter(long index) {
+        return new Archive(fileName, term, firstIndex, Math.min(lastIndex, index), endPosition);
+    }
+
+    EntryLocation locateEntry(Volume volume, long index) {
+        ByteBuffer slot = volume.readBytes(fileName, getSlotPosition(index), SLOT_BYTES);
+        if (!Checksums.endsWithChecksum(slot)) {
+            throw new CorruptDataException("slot of index=%d in file=%s fails its checksum".formatted(index, fileName));
+        }
+        return new EntryLocation(term, fileName, slot.getInt(), slot.getInt());
+    }
+
+    private long getSlotPosition(long index) {
+        return FileKind.HEADER_BYTES + (index - firstIndex) * SLOT_BYTES;
+    }
+}

@@ -1,0 +1,176 @@
+package dev.custody.storage;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Moves the changes of dirty groups out of the shared log, one checkpoint at a time, so that it can be truncated. */
+final class Checkpointer {
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    /** Writers wait once the log holds this many times the checkpoint threshold. */
+    private static final int BACKLOG_FACTOR = 4;
+
+    /** An idle shard does not wait for the interval if it can reclaim this fraction of the checkpoint threshold. */
+    private static final int IDLE_THRESHOLD_DIVISOR = 16;
+
+    private final StorageContext context;
+    private final WriteAheadLog writeAheadLog;
+    private final long salt;
+    private final Collection<DiskGroupStore> groups;
+    private final Consumer<GroupCheckpoint.Result> completionListener;
+    private final Set<DiskGroupStore> dirtyGroups = new LinkedHashSet<>();
+    private final List<FileRegistry.Hold> retiredHolds = new ArrayList<>();
+
+    /** Also true during recovery, so that no checkpoint captures a half-replayed log. */
+    private boolean inProgress = true;
+
+    private long checkpointedOffset;
+    private long previousTickOffset;
+    private long lastCleanMillis;
+    private long availableBytes;
+
+    /** {@code groups} is a live view of the shard's groups. */
+    Checkpointer(
+            StorageContext context,
+            WriteAheadLog writeAheadLog,
+            long salt,
+            Collection<DiskGroupStore> groups,
+            Consumer<GroupCheckpoint.Result> completionListener) {
+        this.context = context;
+        this.writeAheadLog = writeAheadLog;
+        this.salt = salt;
+        this.groups = groups;
+        this.completionListener = completionListener;
+        lastCleanMillis = context.loop().getMonotonicMillis();
+        measureAvailableBytes();
+    }
+
+    void start() {
+        inProgress = false;
+        context.loop().scheduleRepeatedly(CHECK_INTERVAL, this::runPeriodicCheck);
+        startIfLogIsLong();
+    }
+
+    void markDirty(DiskGroupStore group) {
+        dirtyGroups.add(group);
+        startIfLogIsLong();
+    }
+
+    /** Keeps a removed group's files until a manifest without it is durable. */
+    void retireGroup(DiskGroupStore group, FileRegistry.Hold hold) {
+        dirtyGroups.remove(group);
+        retiredHolds.add(hold);
+    }
+
+    boolean isBacklogged() {
+        return countLogBytes() >= BACKLOG_FACTOR * context.options().checkpointBytes();
+    }
+
+    long getAvailableBytes() {
+        return availableBytes;
+    }
+
+    private void runPeriodicCheck() {
+        measureAvailableBytes();
+        long nowMillis = context.loop().getMonotonicMillis();
+        boolean isIdle = writeAheadLog.getEndOffset() == previousTickOffset;
+        writeAheadLog.appendSyncMarkerIfIdle();
+        previousTickOffset = writeAheadLog.getEndOffset();
+        if (dirtyGroups.isEmpty() && countLogBytes() == 0) {
+            lastCleanMillis = nowMillis;
+        } else if (nowMillis - lastCleanMillis
+                        >= context.options().checkpointInterval().toMillis()
+                || (isIdle
+                        && countReclaimableBytes() >= context.options().checkpointBytes() / IDLE_THRESHOLD_DIVISOR)) {
+            startCheckpoint();
+        }
+    }
+
+    private void measureAvailableBytes() {
+        availableBytes = Math.max(0, context.volume().getFreeBytes() - context.getReservedBytes());
+    }
+
+    private long countLogBytes() {
+        return writeAheadLog.getEndOffset() - checkpointedOffset;
+    }
+
+    private long countReclaimableBytes() {
+        return countLogBytes()
+                + dirtyGroups.stream()
+                        .mapToLong(DiskGroupStore::countReclaimableBytes)
+                        .sum();
+    }
+
+    private void startIfLogIsLong() {
+        if (countLogBytes() >= context.options().checkpointBytes()) {
+            startCheckpoint();
+        }
+    }
+
+    private void startCheckpoint() {
+        if (!inProgress) {
+            inProgress = true;
+            // In a task of its own, no entry is half applied.
+            context.loop().execute(this::captureGroups);
+        }
+    }
+
+    private void captureGroups() {
+        lastCleanMillis = context.loop().getMonotonicMillis();
+        Capture capture = new Capture(
+                writeAheadLog.rollSegment(),
+                writeAheadLog.getEndOffset(),
+                groups.stream()
+                        .filter(group -> !dirtyGroups.contains(group))
+                        .map(DiskGroupStore::getEncodedImage)
+                        .toList(),
+                dirtyGroups.stream()
+                        .map(group -> group.captureCheckpoint(availableBytes == 0))
+                        .toList(),
+                List.copyOf(retiredHolds));
+        dirtyGroups.clear();
+        retiredHolds.clear();
+        // The manifest refers to unapplied entries in the ended segments, which must be durable first.
+        writeAheadLog.sync(() -> context.loop()
+                .runInBackground(() -> writeCheckpoint(capture), results -> completeCheckpoint(capture, results)));
+    }
+
+    private List<GroupCheckpoint.Result> writeCheckpoint(Capture capture) {
+        List<GroupCheckpoint.Result> results = capture.changedGroups().stream()
+                .map(group -> group.writeFiles(context))
+                .toList();
+        OutputFiles.syncAll(
+                context.volume(),
+                results.stream().map(GroupCheckpoint.Result::output).toList());
+        List<byte[]> images = new ArrayList<>(capture.unchangedImages());
+        results.forEach(result -> images.add(result.encodedImage()));
+        new Manifest(salt, capture.firstSegmentNumber(), images).writeDurably(context.volume());
+        return results;
+    }
+
+    private void completeCheckpoint(Capture capture, List<GroupCheckpoint.Result> results) {
+        for (GroupCheckpoint.Result result : results) {
+            result.capture().group().completeCheckpoint(result);
+            completionListener.accept(result);
+        }
+        // Each group now holds the old segments that it still refers to.
+        writeAheadLog.releaseSegmentsBefore(capture.firstSegmentNumber());
+        capture.retiredHolds().forEach(FileRegistry.Hold::releaseAll);
+        checkpointedOffset = capture.logEndOffset();
+        inProgress = false;
+        measureAvailableBytes();
+        startIfLogIsLong();
+    }
+
+    private record Capture(
+            long firstSegmentNumber,
+            long logEndOffset,
+            List<byte[]> unchangedImages,
+            List<GroupCheckpoint> changedGroups,
+            List<FileRegistry.Hold> retiredHolds) {}
+}

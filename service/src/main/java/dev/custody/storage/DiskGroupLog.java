@@ -1,0 +1,225 @@
+package dev.custody.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A group's view of the shared write-ahead log and of its own archives. */
+final class DiskGroupLog implements GroupLog {
+    /**
+     * The log as a checkpoint found it.
+     *
+     * @param movedCount how many entries of the image's tail the checkpoint moves to archives
+     * @param canExtendArchive whether they may be appended to the last archive
+     */
+    record Capture(GroupImage.LogImage image, int movedCount, boolean canExtendArchive) {
+        GroupImage.LogImage writeArchives(StorageContext context, OutputFiles output) {
+            List<Archive> archives = new ArrayList<>(image.archives());
+            boolean isOpen = canExtendArchive && !archives.isEmpty();
+            for (EntryLocation location : image.tail().subList(0, movedCount)) {
+                if (!isOpen
+                        || !archives.getLast()
+                                .canAppend(location, context.options().segmentBytes())) {
+                    long index = archives.isEmpty()
+                            ? image.firstIndex()
+                            : archives.getLast().lastIndex() + 1;
+                    archives.add(Archive.create(output, location.term(), index));
+                    isOpen = true;
+                }
+                archives.add(archives.removeLast().appendEntry(context.volume(), output, location));
+            }
+            List<EntryLocation> tail =
+                    image.tail().subList(movedCount, image.tail().size());
+            return new GroupImage.LogImage(
+                    image.firstIndex(),
+                    image.precedingTerm(),
+                    archives,
+                    tail,
+                    image.retainedIndex(),
+                    image.replicaState());
+        }
+    }
+
+    private final StorageContext context;
+    private final DiskGroupStore group;
+    private final WriteAheadLog writeAheadLog;
+    private final EntryCache cache;
+    private final LogIndex locations;
+    private long retainedIndex;
+    private byte[] replicaState;
+
+    /** The last entry that the previous capture saw and that has not been truncated since. */
+    private long lastCapturedIndex;
+
+    /** The last archive as it was written. It is extended only if unchanged, never over slots of truncated entries. */
+    private @Nullable Archive lastWrittenArchive;
+
+    DiskGroupLog(StorageContext context, DiskGroupStore group, ShardServices shard, GroupImage.LogImage image) {
+        this.context = context;
+        this.group = group;
+        writeAheadLog = shard.writeAheadLog();
+        cache = shard.entryCache();
+        locations = new LogIndex(image);
+        retainedIndex = image.retainedIndex();
+        replicaState = image.replicaState();
+    }
+
+    @Override
+    public long getFirstIndex() {
+        return locations.getFirstIndex();
+    }
+
+    @Override
+    public long getLastIndex() {
+        return locations.getLastIndex();
+    }
+
+    @Override
+    public long getTerm(long index) {
+        return index == 0 ? 0 : locations.getTerm(index);
+    }
+
+    @Override
+    public void append(LogEntry entry) {
+        checkNextIndex(entry.index());
+        EntryLocation location = appendRecord(LogRecord.createForEntry(group.getGroupId(), entry));
+        locations.addLocation(location);
+        cache.addEntry(location, entry);
+    }
+
+    @Override
+    public void truncateAfter(long index) {
+        if (index < group.getAppliedIndex()) {
+            throw new IllegalArgumentException("groupId=%s: cannot truncate after index=%d, below appliedIndex=%d"
+                    .formatted(group.getGroupId(), index, group.getAppliedIndex()));
+        }
+        if (index < getLastIndex()) {
+            appendRecord(LogRecord.createWithIndex(LogRecord.Type.TRUNCATE_AFTER, group.getGroupId(), index));
+            removeEntriesAfter(index);
+        }
+    }
+
+    @Override
+    public List<LogEntry> readEntries(long firstIndex, int maxBytes) {
+        List<LogEntry> entries = new ArrayList<>();
+        long byteCount = 0;
+        long index = firstIndex;
+        do {
+            EntryLocation location = locateEntry(index);
+            entries.add(readEntry(index++, location));
+            byteCount += location.length();
+        } while (index <= getLastIndex() && byteCount < maxBytes);
+        return entries;
+    }
+
+    @Override
+    public byte[] getReplicaState() {
+        return replicaState;
+    }
+
+    @Override
+    public void saveReplicaState(byte[] state) {
+        appendRecord(LogRecord.createWithPayload(LogRecord.Type.REPLICA_STATE, group.getGroupId(), state));
+        replicaState = state;
+    }
+
+    @Override
+    public void retainFrom(long index) {
+        if (index != retainedIndex) {
+            appendRecord(LogRecord.createWithIndex(LogRecord.Type.RETAIN_FROM, group.getGroupId(), index));
+            retainedIndex = index;
+        }
+    }
+
+    void replayRecord(RecordHeader header, EntryLocation location, byte[] payload) {
+        group.markDirty();
+        switch (header.type()) {
+            case ENTRY -> {
+                checkNextIndex(header.index());
+                locations.addLocation(location);
+            }
+            case TRUNCATE_AFTER -> removeEntriesAfter(header.index());
+            case RETAIN_FROM -> retainedIndex = header.index();
+            case REPLICA_STATE -> replicaState = payload;
+            default ->
+                throw new IllegalArgumentException("type=%s is not a record of a group's log".formatted(header.type()));
+        }
+    }
+
+    EntryLocation locateEntry(long index) {
+        Archive archive = locations.findArchive(index);
+        return archive == null
+                ? locations.getTailLocation(index)
+                : group.readStoredData(() -> archive.locateEntry(context.volume(), index));
+    }
+
+    /** Drops the cached copies of newly applied entries, whose blocks are read from the log's files from now on. */
+    void releaseAppliedEntries(long previousAppliedIndex, long appliedIndex) {
+        for (EntryLocation location : locations.listTailLocations(previousAppliedIndex, appliedIndex)) {
+            if (!cache.isDurable(location)) {
+                throw new IllegalStateException(
+                        "groupId=%s: appliedIndex=%d is not yet durable".formatted(group.getGroupId(), appliedIndex));
+            }
+            cache.removeEntry(location);
+        }
+    }
+
+    /**
+     * Discards the applied entries that nothing retains, and captures the rest. Retained entries are archived at once.
+     * Unapplied ones stay where they are for one checkpoint, since nearly all are about to be applied.
+     */
+    Capture captureLog(long exportedIndex, boolean isVolumeFull) {
+        long appliedIndex = group.getAppliedIndex();
+        long unneededIndex = Math.max(
+                Math.min(retainedIndex - 1, exportedIndex),
+                isVolumeFull
+                        ? appliedIndex
+                        : locations.findExcessIndex(context.options().maxArchiveBytes()));
+        locations.discardThrough(Math.min(unneededIndex, appliedIndex));
+        int movedCount = locations
+                .listTailLocations(0, Math.max(appliedIndex, lastCapturedIndex))
+                .size();
+        lastCapturedIndex = getLastIndex();
+        GroupImage.LogImage image = locations.createImage(retainedIndex, replicaState);
+        boolean canExtendArchive =
+                !image.archives().isEmpty() && image.archives().getLast().equals(lastWrittenArchive);
+        return new Capture(image, movedCount, canExtendArchive);
+    }
+
+    void completeCheckpoint(Capture capture, GroupImage.LogImage image) {
+        if (capture.movedCount() > 0) {
+            lastWrittenArchive = image.archives().getLast();
+            capture.image().tail().subList(0, capture.movedCount()).forEach(cache::removeEntry);
+            locations.replaceArchives(image.archives(), lastCapturedIndex);
+        }
+    }
+
+    List<String> listFiles() {
+        return locations.listFiles();
+    }
+
+    private EntryLocation appendRecord(LogRecord record) {
+        group.markDirty();
+        return writeAheadLog.append(record);
+    }
+
+    private LogEntry readEntry(long index, EntryLocation location) {
+        LogEntry cached = cache.findEntry(location);
+        return cached != null
+                ? cached
+                : group.readStoredData(() -> location.readEntry(context.volume(), group.getGroupId(), index));
+    }
+
+    private void removeEntriesAfter(long index) {
+        locations.listTailLocations(index, getLastIndex()).forEach(cache::removeEntry);
+        locations.truncateAfter(index);
+        lastCapturedIndex = Math.min(lastCapturedIndex, index);
+    }
+
+    private void checkNextIndex(long index) {
+        if (index != getLastIndex() + 1) {
+            throw new IllegalArgumentException("groupId=%s: index=%d does not follow lastIndex=%d"
+                    .formatted(group.getGroupId(), index, getLastIndex()));
+        }
+    }
+}

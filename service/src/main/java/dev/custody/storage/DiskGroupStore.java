@@ -1,0 +1,252 @@
+package dev.custody.storage;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One replica in a {@link DiskShardStore}. */
+final class DiskGroupStore implements GroupStore {
+    private final StorageContext context;
+    private final ShardServices shard;
+    private final UUID groupId;
+    private final byte[] loadedMachineState;
+    private final LayerTree tree;
+    private final DiskGroupLog log;
+    private final DiskLayers layers;
+
+    /** Contains the files of the durable image, and those of the live state other than current log segments. */
+    private final FileRegistry.Hold hold;
+
+    private final List<DiskReplicaExport> exports = new ArrayList<>();
+    private Supplier<byte[]> machineStateSource;
+    private long appliedIndex;
+    private byte[] encodedImage;
+    private List<Run> durableRootRuns;
+
+    /** False while the base may hold blocks from a fold that a crash interrupted. */
+    private boolean baseCountCoversFiles;
+
+    private boolean retired;
+
+    DiskGroupStore(StorageContext context, ShardServices shard, GroupImage image, byte[] encodedImage) {
+        this.context = context;
+        this.shard = shard;
+        this.encodedImage = encodedImage;
+        groupId = image.groupId();
+        appliedIndex = image.appliedIndex();
+        loadedMachineState = image.machineState();
+        machineStateSource = this::getLoadedMachineState;
+        durableRootRuns = image.layers().getFirst().runs();
+        baseCountCoversFiles = durableRootRuns.isEmpty();
+        hold = context.files().holdFiles(image.listFiles());
+        tree = new LayerTree(image.base(), image.layers());
+        log = new DiskGroupLog(context, this, shard, image.log());
+        layers = new DiskLayers(context, this, tree, log);
+    }
+
+    @Override
+    public DiskGroupLog getLog() {
+        return log;
+    }
+
+    @Override
+    public Layers getLayers() {
+        return layers;
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    @Override
+    public void setAppliedIndex(long index) {
+        if (index < appliedIndex || index > log.getLastIndex()) {
+            throw new IllegalArgumentException("groupId=%s: index=%d is outside appliedIndex=%d to lastIndex=%d"
+                    .formatted(groupId, index, appliedIndex, log.getLastIndex()));
+        }
+        markDirty();
+        log.releaseAppliedEntries(appliedIndex, index);
+        appliedIndex = index;
+    }
+
+    @Override
+    public byte[] getLoadedMachineState() {
+        return loadedMachineState;
+    }
+
+    @Override
+    public void setMachineStateSource(Supplier<byte[]> source) {
+        machineStateSource = source;
+    }
+
+    @Override
+    public ReplicaExport startExport() {
+        checkNotRetired();
+        var header =
+                new ReplicaHeader(appliedIndex, log.getTerm(appliedIndex), machineStateSource.get(), tree.listLinks());
+        DiskReplicaExport export = new DiskReplicaExport(context, this, header);
+        exports.add(export);
+        return export;
+    }
+
+    @Override
+    public boolean repairBlocks(DamagedBlocks damagedBlocks, BlockBatch blocks) {
+        checkNotRetired();
+        long layerId = damagedBlocks.layerId();
+        return tree.containsLayer(layerId)
+                && new BlockRepair(context, tree.listSources(Layers.EMPTY, layerId), damagedBlocks).repairFrom(blocks);
+    }
+
+    UUID getGroupId() {
+        return groupId;
+    }
+
+    LayerTree getTree() {
+        return tree;
+    }
+
+    /** Returns the image in the last manifest, which is current unless the group is dirty. */
+    byte[] getEncodedImage() {
+        return encodedImage;
+    }
+
+    List<String> listFiles() {
+        return Stream.concat(tree.listFiles().stream(), log.listFiles().stream())
+                .toList();
+    }
+
+    boolean isRetired() {
+        return retired;
+    }
+
+    /** Precedes every change, so that the next checkpoint captures the group. */
+    void markDirty() {
+        checkNotRetired();
+        shard.checkpointer().markDirty(this);
+    }
+
+    /** Makes this replica unusable, because it has been deleted or replaced. */
+    void retire() {
+        retired = true;
+        shard.checkpointer().retireGroup(this, hold);
+    }
+
+    /** Runs a read, and reports any damage that it meets before passing the exception on. */
+    <T> T readStoredData(Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (CorruptDataException damage) {
+            reportDamage(damage);
+            throw damage;
+        }
+    }
+
+    void reportDamage(CorruptDataException damage) {
+        shard.damageReporter().reportDamage(this, damage);
+    }
+
+    void removeExport(DiskReplicaExport export) {
+        if (exports.remove(export) && !retired) {
+            // The checkpoint discards the log that the export retained, and resumes folds.
+            markDirty();
+        }
+    }
+
+    /** Returns the size of the runs that only a checkpoint keeps from being folded or deleted. */
+    long countReclaimableBytes() {
+        List<Run> rootRuns = tree.listRunsByLayer().getFirst();
+        return Math.abs(Run.sumBytes(rootRuns) - Run.sumBytes(durableRootRuns));
+    }
+
+    GroupCheckpoint captureCheckpoint(boolean isVolumeFull) {
+        long exportedIndex = exports.stream()
+                .mapToLong(export -> export.getHeader().appliedIndex())
+                .min()
+                .orElse(appliedIndex);
+        return new GroupCheckpoint(
+                this,
+                appliedIndex,
+                machineStateSource.get(),
+                tree.getBase(),
+                tree.freezeLayers(),
+                log.captureLog(exportedIndex, isVolumeFull));
+    }
+
+    void completeCheckpoint(GroupCheckpoint.Result result) {
+        GroupImage image = result.image();
+        for (int layerIndex = 0; layerIndex < image.layers().size(); layerIndex++) {
+            List<Memtable> memtables = result.capture().layers().get(layerIndex).memtables();
+            if (!memtables.isEmpty()) {
+                tree.replaceMemtables(
+                        memtables, image.layers().get(layerIndex).runs().getLast());
+            }
+        }
+        log.completeCheckpoint(result.capture().log(), image.log());
+        encodedImage = result.encodedImage();
+        durableRootRuns = image.layers().getFirst().runs();
+        Set<String> neededFiles = new LinkedHashSet<>(image.listFiles());
+        neededFiles.addAll(listFiles());
+        hold.addFiles(neededFiles);
+        hold.releaseFiles(name -> !neededFiles.contains(name));
+        if (!image.log().tail().isEmpty() && !retired) {
+            // The next checkpoint takes these entries out of the shared log, even if the group stalls.
+            markDirty();
+        }
+    }
+
+    @Nullable
+    MaintenanceTask planMaintenance() {
+        if (retired) {
+            return null;
+        }
+        List<List<Run>> runsByLayer = tree.listRunsByLayer();
+        // An export reads the base as it was, so the root is compacted instead of folded while one is open.
+        if (exports.isEmpty()) {
+            // If a crash interrupts the fold, only runs in the durable root hide the half-written blocks again.
+            List<Run> runs = runsByLayer.getFirst().stream()
+                    .takeWhile(durableRootRuns::contains)
+                    .toList();
+            if (!runs.isEmpty()) {
+                return new MaintenanceTask.Fold(runs, tree.getBase(), baseCountCoversFiles);
+            }
+            runsByLayer = runsByLayer.subList(1, runsByLayer.size());
+        }
+        return runsByLayer.stream()
+                .map(MaintenanceTask::planCompaction)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    void completeCompaction(List<Run> mergedRuns, Run run) {
+        if (!retired) {
+            markDirty();
+            hold.addFiles(run.listFiles());
+            tree.replaceRuns(mergedRuns, run);
+        }
+    }
+
+    void completeFold(List<Run> foldedRuns, Base base) {
+        if (!retired) {
+            markDirty();
+            hold.addFiles(base.listFiles());
+            tree.replaceBase(base, foldedRuns.size());
+            baseCountCoversFiles |= tree.listRunsByLayer().getFirst().isEmpty();
+        }
+    }
+
+    private void checkNotRetired() {
+        if (retired) {
+            throw new IllegalStateException("groupId=%s: this replica has been deleted or replaced".formatted(groupId));
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package dev.custody.storage;
+
+import dev.custody.runtime.EventLoop;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+
+/** A shard's replicas in the files of one {@link Volume}. docs/storage.md describes the design and the formats. */
+public final class DiskShardStore implements ShardStore {
+    private final StorageContext context;
+    private final Map<UUID, DiskGroupStore> groups = new TreeMap<>();
+    private final ShardServices services;
+    private final Scrubber scrubber;
+    private final Maintenance maintenance;
+    private final DamageReporter damageReporter;
+
+    private DiskShardStore(StorageContext context, Manifest manifest) {
+        this.context = context;
+        scrubber = new Scrubber(context, groups.values());
+        maintenance = new Maintenance(context, scrubber);
+        damageReporter = new DamageReporter(context.loop());
+        var writeAheadLog = new WriteAheadLog(context, manifest.salt(), manifest.firstSegmentNumber());
+        services = new ShardServices(
+                writeAheadLog,
+                new EntryCache(writeAheadLog, context.options().cacheBytes()),
+                new Checkpointer(
+                        context, writeAheadLog, manifest.salt(), groups.values(), this::continueAfterCheckpoint),
+                damageReporter);
+    }
+
+    /** Opens or creates the store in {@code directory}, with the default options. */
+    public static DiskShardStore open(EventLoop loop, Path directory) {
+        return open(loop, new FileVolume(directory), StorageOptions.DEFAULT);
+    }
+
+    /**
+     * Opens or creates the store, blocking until it has recovered.
+     *
+     * @throws CorruptDataException if the manifest or the structure of the shared log is damaged
+     */
+    public static DiskShardStore open(EventLoop loop, Volume volume, StorageOptions options) {
+        Manifest manifest = Manifest.readOrCreate(volume, loop.getRandom());
+        DiskShardStore store = new DiskShardStore(StorageContext.create(loop, volume, options), manifest);
+        manifest.groupImages().forEach(image -> store.addGroup(GroupImage.decode(image), image));
+        store.replayLog(manifest);
+        store.reconcileFiles();
+        loop.execute(store::startBackgroundWork);
+        return store;
+    }
+
+    @Override
+    public List<UUID> listGroups() {
+        return List.copyOf(groups.keySet());
+    }
+
+    @Override
+    public GroupStore openGroup(UUID groupId) {
+        return getOrCreateGroup(groupId);
+    }
+
+    @Override
+    public void sync(Runnable callback) {
+        services.writeAheadLog().sync(callback);
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return services.checkpointer().isBacklogged();
+    }
+
+    @Override
+    public long getAvailableBytes() {
+        return services.checkpointer().getAvailableBytes();
+    }
+
+    @Override
+    public void deleteGroup(UUID groupId) {
+        if (groups.containsKey(groupId)) {
+            services.writeAheadLog().append(LogRecord.createWithIndex(LogRecord.Type.DELETE_GROUP, groupId, 0));
+            removeGroup(groupId);
+        }
+    }
+
+    @Override
+    public ReplicaImport startImport(UUID groupId, ReplicaHeader header) {
+        return new DiskReplicaImport(context, groupId, header, image -> {
+            byte[] encodedImage = image.encode();
+            services.writeAheadLog()
+                    .append(LogRecord.createWithPayload(LogRecord.Type.REPLACE_GROUP, groupId, encodedImage));
+            return replaceGroup(image, encodedImage);
+        });
+    }
+
+    @Override
+    public void setDamageListener(BiConsumer<UUID, CorruptDataException> listener) {
+        damageReporter.setListener(listener);
+    }
+
+    private DiskGroupStore getOrCreateGroup(UUID groupId) {
+        DiskGroupStore group = groups.get(groupId);
+        if (group != null) {
+            return group;
+        }
+        GroupImage image = GroupImage.createEmpty(groupId);
+        return replaceGroup(image, image.encode());
+    }
+
+    private DiskGroupStore addGroup(GroupImage image, byte[] encodedImage) {
+        DiskGroupStore group = new DiskGroupStore(context, services, image, encodedImage);
+        groups.put(image.groupId(), group);
+        if (!image.log().tail().isEmpty()) {
+            group.markDirty();
+        }
+        return group;
+    }
+
+    private DiskGroupStore replaceGroup(GroupImage image, byte[] encodedImage) {
+        removeGroup(image.groupId());
+        DiskGroupStore group = addGroup(image, encodedImage);
+        group.markDirty();
+        return group;
+    }
+
+    private void removeGroup(UUID groupId) {
+        DiskGroupStore group = groups.remove(groupId);
+        if (group != null) {
+            group.retire();
+        }
+    }
+
+    private void replayLog(Manifest manifest) {
+        Volume volume = context.volume();
+        long lastNumber = volume.listFiles().stream()
+                .filter(FileKind.SEGMENT::matchesName)
+                .mapToLong(FileKind::parseNumber)
+                .max()
+                .orElse(0);
+        for (long number = manifest.firstSegmentNumber(); number <= lastNumber; number++) {
+            SegmentRecovery recovery = new SegmentRecovery(volume, manifest.salt(), number, number == lastNumber);
+            services.writeAheadLog().adoptSegment(recovery.replayRecords(this::replayRecord));
+        }
+    }
+
+    private void replayRecord(RecordHeader header, EntryLocation location, byte[] payload) {
+        switch (header.type()) {
+            case SYNC_MARKER -> {}
+            case DELETE_GROUP -> removeGroup(header.groupId());
+            case REPLACE_GROUP -> replaceGroup(GroupImage.decode(payload), payload);
+            default -> getOrCreateGroup(header.groupId()).getLog().replayRecord(header, location, payload);
+        }
+    }
+
+    /** Deletes the files of interrupted work, and reports the groups whose files are missing. */
+    private void reconcileFiles() {
+        Set<String> fileNames = new TreeSet<>(context.volume().listFiles());
+        fileNames.stream()
+                .filter(name ->
+                        FileKind.isNumberedFile(name) && !context.files().isHeld(name))
+                .forEach(context.volume()::deleteFile);
+        context.volume().syncDirectory();
+        for (DiskGroupStore group : groups.values()) {
+            for (String name : group.listFiles()) {
+                if (!fileNames.contains(name)) {
+                    context.files().reserveFileNumber(FileKind.parseNumber(name));
+                    group.reportDamage(new CorruptDataException("file=%s is missing".formatted(name)));
+                }
+            }
+        }
+    }
+
+    private void startBackgroundWork() {
+        services.checkpointer().start();
+        scrubber.start();
+        groups.values().forEach(maintenance::scheduleGroup);
+    }
+
+    private void continueAfterCheckpoint(GroupCheckpoint.Result result) {
+        DiskGroupStore group = result.capture().group();
+        if (!result.intact()) {
+            scrubber.scrubGroupNext(group);
+        }
+        maintenance.scheduleGroup(group);
+    }
+}

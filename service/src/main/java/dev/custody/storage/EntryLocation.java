@@ -1,0 +1,23 @@
+package dev.custody.storage;
+
+import dev.custody.model.BlockBatch;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+
+/** Where an entry's record is stored: in a segment of the write-ahead log, or in an archive. */
+record EntryLocation(long term, String fileName, int position, int length) {
+    LogEntry readEntry(Volume volume, UUID groupId, long index) {
+        ByteBuffer content = volume.readBytes(fileName, position, length);
+        RecordHeader header = RecordHeader.decode(content, 0);
+        if (header == null
+                || !header.groupId().equals(groupId)
+                || header.index() != index
+                || header.term() != term
+                || !header.hasValidBody(content, 0)) {
+            throw new CorruptDataException("entry with index=%d of groupId=%s in file=%s at position=%d is damaged"
+                    .formatted(index, groupId, fileName, position));
+        }
+        BlockBatch blocks = header.blocksLength() == 0 ? null : BlockBatch.wrap(header.copyBlocks(content, 0));
+        return new LogEntry(term, index, header.copyPayload(content, 0), blocks);
+    }
+}

@@ -1,0 +1,55 @@
+package dev.custody.storage;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** The kinds of files in a shard's directory. A numbered file is named {@code NUMBER.EXTENSION}. */
+enum FileKind {
+    MANIFEST("manifest", "CUMF"),
+    SEGMENT("log", "CULG"),
+    ARCHIVE("archive", "CUAR"),
+    RUN("run", "CURN"),
+    BASE_DATA("base", "CUBD"),
+    BASE_CHECKSUMS("checksums", "CUBC");
+
+    static final int FORMAT_VERSION = 1;
+    static final int HEADER_BYTES = 8;
+
+    private final String extension;
+    private final String magic;
+
+    FileKind(String extension, String magic) {
+        this.extension = extension;
+        this.magic = magic;
+    }
+
+    /** Returns the number in a file's name, or 0 if it has none. */
+    static long parseNumber(String fileName) {
+        return fileName.matches("[0-9]{1,18}\\.[a-z]+") ? Long.parseLong(fileName, 0, fileName.indexOf('.'), 10) : 0;
+    }
+
+    static boolean isNumberedFile(String fileName) {
+        return Arrays.stream(values()).anyMatch(kind -> kind.matchesName(fileName));
+    }
+
+    String formatName(long number) {
+        return number + "." + extension;
+    }
+
+    boolean matchesName(String fileName) {
+        return fileName.equals(formatName(parseNumber(fileName)));
+    }
+
+    /** Returns the magic number and format version that start a file. Base files are raw and have no header. */
+    ByteBuffer encodeHeader() {
+        return ByteBuffer.allocate(HEADER_BYTES)
+                .put(magic.getBytes(StandardCharsets.US_ASCII))
+                .putInt(FORMAT_VERSION)
+                .flip();
+    }
+
+    boolean matchesHeader(ByteBuffer content) {
+        return content.limit() >= HEADER_BYTES && content.slice(0, HEADER_BYTES).equals(encodeHeader());
+    }
+}

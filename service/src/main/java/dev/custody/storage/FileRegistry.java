@@ -1,0 +1,88 @@
+package dev.custody.storage;
+
+import dev.custody.runtime.EventLoop;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+
+/** Numbers new files, and deletes a file once no {@link Hold} contains it. */
+final class FileRegistry {
+    private final EventLoop loop;
+    private final Volume volume;
+    private final AtomicLong lastFileNumber;
+    private final Map<String, Integer> holdCounts = new HashMap<>();
+
+    FileRegistry(EventLoop loop, Volume volume) {
+        this.loop = loop;
+        this.volume = volume;
+        lastFileNumber = new AtomicLong(volume.listFiles().stream()
+                .mapToLong(FileKind::parseNumber)
+                .max()
+                .orElse(0));
+    }
+
+    /** Keeps new numbers above one that a damaged group refers to although its file is missing. */
+    void reserveFileNumber(long number) {
+        lastFileNumber.accumulateAndGet(number, Math::max);
+    }
+
+    /** The only method that may be called from a background thread. */
+    long allocateFileNumber() {
+        return lastFileNumber.incrementAndGet();
+    }
+
+    Hold holdFiles(Collection<String> names) {
+        Hold hold = new Hold();
+        hold.addFiles(names);
+        return hold;
+    }
+
+    /** Deletes the files among {@code names} that nothing holds. */
+    void discardFiles(Collection<String> names) {
+        List<String> garbage =
+                names.stream().filter(name -> !holdCounts.containsKey(name)).toList();
+        if (!garbage.isEmpty()) {
+            loop.runInBackground(
+                    () -> {
+                        garbage.forEach(volume::deleteFile);
+                        return garbage;
+                    },
+                    _ -> {});
+        }
+    }
+
+    boolean isHeld(String name) {
+        return holdCounts.containsKey(name);
+    }
+
+    /** The files that one owner still needs. */
+    final class Hold {
+        private final Set<String> names = new LinkedHashSet<>();
+
+        void addFiles(Collection<String> addedNames) {
+            for (String name : addedNames) {
+                if (names.add(name)) {
+                    holdCounts.merge(name, 1, Integer::sum);
+                }
+            }
+        }
+
+        void releaseFiles(Predicate<String> isReleased) {
+            List<String> releasedNames = names.stream().filter(isReleased).toList();
+            for (String name : releasedNames) {
+                names.remove(name);
+                holdCounts.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1);
+            }
+            discardFiles(releasedNames);
+        }
+
+        void releaseAll() {
+            releaseFiles(_ -> true);
+        }
+    }
+}

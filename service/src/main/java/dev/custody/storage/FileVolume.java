@@ -1,0 +1,195 @@
+package dev.custody.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A {@link Volume} on a directory of a Linux file system. */
+public final class FileVolume implements Volume, AutoCloseable {
+    private static final int MAX_OPEN_FILE_COUNT = 512;
+
+    /** Above this count, one sync of the whole file system is cheaper than one sync per file. */
+    private static final int MAX_INDIVIDUAL_SYNC_COUNT = 128;
+
+    /** The JDK copies a heap buffer through a per-thread native buffer as large as the largest transfer. */
+    private static final int MAX_TRANSFER_BYTES = 2 << 20;
+
+    private final Path directory;
+    private final FileStore fileStore;
+    private final ChannelCache channels = new ChannelCache(MAX_OPEN_FILE_COUNT);
+
+    /** Creates {@code directory} durably if it is missing. */
+    public FileVolume(Path directory) {
+        this.directory = directory.toAbsolutePath();
+        try {
+            createDirectories(this.directory);
+            fileStore = Files.getFileStore(this.directory);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot open directory=" + directory, exception);
+        }
+    }
+
+    @Override
+    public List<String> listFiles() {
+        return access("list", "", path -> {
+            try (Stream<Path> children = Files.list(path)) {
+                return children.map(child -> child.getFileName().toString())
+                        .sorted()
+                        .toList();
+            }
+        });
+    }
+
+    @Override
+    public void createFile(String name) {
+        access("create", name, Files::createFile);
+    }
+
+    @Override
+    public void renameFile(String sourceName, String targetName) {
+        Path target = directory.resolve(targetName);
+        access("rename", sourceName, source -> {
+            channels.close(source);
+            channels.close(target);
+            return Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        });
+    }
+
+    @Override
+    public void deleteFile(String name) {
+        access("delete", name, path -> {
+            channels.close(path);
+            return Files.deleteIfExists(path);
+        });
+    }
+
+    @Override
+    public long getFileSize(String name) {
+        return access("stat", name, Files::size);
+    }
+
+    @Override
+    public void read(String name, long position, ByteBuffer target) {
+        int firstPosition = target.position();
+        accessChannel("read", name, channel -> {
+            while (target.hasRemaining()) {
+                int byteCount = channel.read(sliceTransfer(target), position + target.position() - firstPosition);
+                if (byteCount < 0) {
+                    target.put(new byte[target.remaining()]);
+                } else {
+                    target.position(target.position() + byteCount);
+                }
+            }
+        });
+    }
+
+    @Override
+    public void write(String name, long position, ByteBuffer source) {
+        int firstPosition = source.position();
+        accessChannel("write", name, channel -> {
+            while (source.hasRemaining()) {
+                int byteCount = channel.write(sliceTransfer(source), position + source.position() - firstPosition);
+                source.position(source.position() + byteCount);
+            }
+        });
+    }
+
+    @Override
+    public void punchHole(String name, long position, long length) {
+        access("punch a hole in", name, path -> {
+            LinuxFileCalls.punchHole(path, position, length);
+            return path;
+        });
+    }
+
+    @Override
+    public long findData(String name, long position) {
+        return access("seek in", name, path -> LinuxFileCalls.findData(path, position));
+    }
+
+    @Override
+    public void syncFiles(Collection<String> names) {
+        if (names.size() <= MAX_INDIVIDUAL_SYNC_COUNT) {
+            names.forEach(name -> accessChannel("sync", name, channel -> channel.force(false)));
+            return;
+        }
+        access("sync the file system of", "", path -> {
+            LinuxFileCalls.syncFileSystem(path);
+            return path;
+        });
+    }
+
+    @Override
+    public void syncDirectory() {
+        access("sync", "", FileVolume::forceDirectory);
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return access("measure", "", _ -> fileStore.getUsableSpace());
+    }
+
+    @Override
+    public long getCapacityBytes() {
+        return access("measure", "", _ -> fileStore.getTotalSpace());
+    }
+
+    @Override
+    public void close() {
+        access("close the files in", "", path -> {
+            channels.closeAll();
+            return path;
+        });
+    }
+
+    private static void createDirectories(Path path) throws IOException {
+        Path parent = path.getParent();
+        if (parent != null && !Files.isDirectory(path)) {
+            createDirectories(parent);
+            Files.createDirectories(path);
+            forceDirectory(parent);
+        }
+    }
+
+    private static Path forceDirectory(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+        return path;
+    }
+
+    private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
+        return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+    }
+
+    private void accessChannel(String verb, String name, ChannelCache.ChannelAction action) {
+        access(verb, name, path -> {
+            channels.runWithChannel(path, action);
+            return path;
+        });
+    }
+
+    private <T> T access(String verb, String name, PathAction<T> action) {
+        Path path = directory.resolve(name);
+        try {
+            return action.run(path);
+        } catch (NoSuchFileException exception) {
+            throw new CorruptDataException("cannot %s missing file=%s".formatted(verb, exception.getFile()));
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot %s path=%s".formatted(verb, path), exception);
+        }
+    }
+
+    private interface PathAction<T> {
+        T run(Path path) throws IOException;
+    }
+}

@@ -1,0 +1,35 @@
+package dev.custody.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** One changed group's part of a checkpoint: captured on the event loop, then written in the background. */
+record GroupCheckpoint(
+        DiskGroupStore group,
+        long appliedIndex,
+        byte[] machineState,
+        Base base,
+        List<LayerTree.FrozenLayer> layers,
+        DiskGroupLog.Capture log) {
+    /** @param intact false if a flushed block failed its checksum */
+    record Result(GroupCheckpoint capture, GroupImage image, byte[] encodedImage, OutputFiles output, boolean intact) {}
+
+    /** Writes one run for the memtables of each layer, and the archives. The files are not yet synced. */
+    Result writeFiles(StorageContext context) {
+        OutputFiles output = new OutputFiles(context);
+        List<GroupImage.LayerImage> layerImages = new ArrayList<>();
+        boolean intact = true;
+        for (LayerTree.FrozenLayer layer : layers) {
+            List<Run> runs = new ArrayList<>(layer.runs());
+            if (!layer.memtables().isEmpty()) {
+                RunWriter writer = new RunWriter(output);
+                intact &= new BlockReader(context).copySources(layer.memtables(), writer::writeBlocks);
+                runs.add(writer.finishRun());
+            }
+            layerImages.add(new GroupImage.LayerImage(layer.link(), runs));
+        }
+        GroupImage image = new GroupImage(
+                group.getGroupId(), appliedIndex, machineState, base, layerImages, log.writeArchives(context, output));
+        return new Result(this, image, image.encode(), output, intact);
+    }
+}

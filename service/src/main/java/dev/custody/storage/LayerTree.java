@@ -1,0 +1,200 @@
+package dev.custody.storage;
+
+import dev.custody.storage.ReplicaHeader.LayerLink;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The structure of a group's layers. It does no I/O. */
+final class LayerTree {
+    /** A layer's sources at one moment, oldest first. None of them is written again. */
+    record FrozenLayer(LayerLink link, List<Run> runs, List<Memtable> memtables) {}
+
+    /**
+     * All runs are older than all memtables. Merging a parent into its child keeps that order, because the checkpoint
+     * that gave the child its first run also flushed the parent.
+     */
+    private static final class Layer {
+        final long id;
+        final List<Layer> children = new ArrayList<>();
+        final List<Run> runs = new ArrayList<>();
+        final List<Memtable> memtables = new ArrayList<>();
+
+        @Nullable
+        Layer parent;
+
+        @Nullable
+        Memtable writableMemtable;
+
+        Layer(long id) {
+            this.id = id;
+        }
+    }
+
+    /** Every parent precedes its children, so the root is first. */
+    private final LinkedHashMap<Long, Layer> layers = new LinkedHashMap<>();
+
+    private Base base;
+
+    LayerTree(Base base, List<GroupImage.LayerImage> images) {
+        this.base = base;
+        for (GroupImage.LayerImage image : images) {
+            LayerLink link = image.link();
+            addLayer(link.layerId(), layers.isEmpty() ? null : getLayer(link.parentLayerId()))
+                    .runs
+                    .addAll(image.runs());
+        }
+    }
+
+    void createLayer(long layerId, long parentLayerId) {
+        addLayer(layerId, getLayer(parentLayerId));
+    }
+
+    Memtable getWritableMemtable(long layerId) {
+        Layer layer = getLayer(layerId);
+        if (!layer.children.isEmpty()) {
+            throw new IllegalArgumentException("layerId=%d has a child and cannot be written".formatted(layerId));
+        }
+        if (layer.writableMemtable == null) {
+            layer.writableMemtable = new Memtable();
+            layer.memtables.add(layer.writableMemtable);
+        }
+        return layer.writableMemtable;
+    }
+
+    void retainLayers(Set<Long> layerIds) {
+        if (layerIds.isEmpty() || !layers.keySet().containsAll(layerIds)) {
+            throw new IllegalArgumentException(
+                    "layerIds=%s must be a nonempty subset of %s".formatted(layerIds, layers.keySet()));
+        }
+        // Children come first, so that a layer's child count is final when it is visited.
+        for (Layer layer : List.copyOf(layers.values()).reversed()) {
+            if (!layerIds.contains(layer.id) && layer.children.size() <= 1) {
+                removeLayer(layer);
+            }
+        }
+    }
+
+    boolean containsLayer(long layerId) {
+        return layers.containsKey(layerId);
+    }
+
+    List<LayerLink> listLinks() {
+        return layers.values().stream().map(LayerTree::getLink).toList();
+    }
+
+    /** Returns the sources, oldest first, that make up the changes from {@code baseLayerId} to {@code layerId}. */
+    List<BlockSource> listSources(long baseLayerId, long layerId) {
+        List<BlockSource> newestFirst = new ArrayList<>();
+        for (Layer layer = getLayer(layerId); layer != null; layer = layer.parent) {
+            if (layer.id == baseLayerId) {
+                return newestFirst.reversed();
+            }
+            newestFirst.addAll(layer.memtables.reversed());
+            newestFirst.addAll(layer.runs.reversed());
+        }
+        if (baseLayerId != Layers.EMPTY) {
+            throw new IllegalArgumentException(
+                    "baseLayerId=%d is not an ancestor of layerId=%d".formatted(baseLayerId, layerId));
+        }
+        newestFirst.add(base);
+        return newestFirst.reversed();
+    }
+
+    /** Returns the runs of each layer, the root first. */
+    List<List<Run>> listRunsByLayer() {
+        return layers.values().stream().map(layer -> List.copyOf(layer.runs)).toList();
+    }
+
+    List<String> listFiles() {
+        List<String> fileNames = new ArrayList<>(base.listFiles());
+        for (Layer layer : layers.values()) {
+            fileNames.addAll(BlockSource.listFiles(layer.runs));
+            fileNames.addAll(BlockSource.listFiles(layer.memtables));
+        }
+        return fileNames;
+    }
+
+    Base getBase() {
+        return base;
+    }
+
+    /** Directs later writes to new memtables, and returns the layers with the root first. */
+    List<FrozenLayer> freezeLayers() {
+        List<FrozenLayer> frozenLayers = new ArrayList<>();
+        for (Layer layer : layers.values()) {
+            layer.writableMemtable = null;
+            frozenLayers.add(new FrozenLayer(getLink(layer), List.copyOf(layer.runs), List.copyOf(layer.memtables)));
+        }
+        return frozenLayers;
+    }
+
+    /** Replaces memtables by their run, in whichever layer has them now. Parents are replaced before children. */
+    void replaceMemtables(List<Memtable> flushedMemtables, Run run) {
+        for (Layer layer : layers.values()) {
+            if (layer.memtables.removeAll(flushedMemtables)) {
+                layer.runs.add(run);
+            }
+        }
+    }
+
+    /** Replaces consecutive runs by their merge, in whichever layer has them now. */
+    void replaceRuns(List<Run> mergedRuns, Run run) {
+        for (Layer layer : layers.values()) {
+            int firstIndex = layer.runs.indexOf(mergedRuns.getFirst());
+            if (firstIndex >= 0) {
+                layer.runs.subList(firstIndex, firstIndex + mergedRuns.size()).clear();
+                layer.runs.add(firstIndex, run);
+            }
+        }
+    }
+
+    /** Drops the root's oldest {@code runCount} runs, which {@code foldedBase} contains. */
+    void replaceBase(Base foldedBase, int runCount) {
+        base = foldedBase;
+        layers.firstEntry().getValue().runs.subList(0, runCount).clear();
+    }
+
+    private static LayerLink getLink(Layer layer) {
+        return new LayerLink(layer.id, layer.parent == null ? Layers.EMPTY : layer.parent.id);
+    }
+
+    private Layer getLayer(long layerId) {
+        Layer layer = layers.get(layerId);
+        if (layer == null) {
+            throw new IllegalArgumentException("layerId=%d is not among %s".formatted(layerId, layers.keySet()));
+        }
+        return layer;
+    }
+
+    private Layer addLayer(long layerId, @Nullable Layer parent) {
+        if (layerId == Layers.EMPTY || layers.containsKey(layerId)) {
+            throw new IllegalArgumentException("layerId=%d is reserved or in use".formatted(layerId));
+        }
+        Layer layer = new Layer(layerId);
+        layers.put(layerId, layer);
+        attachLayer(layer, parent);
+        return layer;
+    }
+
+    private void removeLayer(Layer layer) {
+        layers.remove(layer.id);
+        if (layer.parent != null) {
+            layer.parent.children.remove(layer);
+        }
+        for (Layer child : layer.children) {
+            child.runs.addAll(0, layer.runs);
+            child.memtables.addAll(0, layer.memtables);
+            attachLayer(child, layer.parent);
+        }
+    }
+
+    private static void attachLayer(Layer layer, @Nullable Layer parent) {
+        layer.parent = parent;
+        if (parent != null) {
+            parent.children.add(layer);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package dev.custody.storage;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Runs folds and compactions in the background, at most one per group. They never delay a checkpoint, and large ones
+ * have a queue of their own so that they do not delay the small ones either.
+ */
+final class Maintenance {
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
+
+    private record Job(DiskGroupStore group, MaintenanceTask task, FileRegistry.Hold inputs, OutputFiles output) {
+        long countBytes() {
+            return Run.sumBytes(task.runs());
+        }
+    }
+
+    private sealed interface Outcome {
+        record Compacted(Run run, boolean intact) implements Outcome {}
+
+        record Folded(Base base, boolean intact) implements Outcome {}
+
+        record OutOfSpace() implements Outcome {}
+
+        record Failed(CorruptDataException damage) implements Outcome {}
+    }
+
+    private final StorageContext context;
+    private final Scrubber scrubber;
+    private final JobQueue smallJobs = new JobQueue();
+    private final JobQueue largeJobs = new JobQueue();
+
+    /** The groups with a queued or running job, or waiting to retry one. */
+    private final Set<DiskGroupStore> busyGroups = new HashSet<>();
+
+    Maintenance(StorageContext context, Scrubber scrubber) {
+        this.context = context;
+        this.scrubber = scrubber;
+    }
+
+    void scheduleGroup(DiskGroupStore group) {
+        MaintenanceTask task = busyGroups.contains(group) ? null : group.planMaintenance();
+        if (task != null) {
+            busyGroups.add(group);
+            FileRegistry.Hold inputs = context.files().holdFiles(BlockSource.listFiles(task.runs()));
+            inputs.addFiles(group.getTree().getBase().listFiles());
+            Job job = new Job(group, task, inputs, new OutputFiles(context));
+            (job.countBytes() <= getBatchBytes() ? smallJobs : largeJobs).addJob(job);
+        }
+    }
+
+    private long getBatchBytes() {
+        return 2 * context.options().checkpointBytes();
+    }
+
+    private List<Outcome> runJobs(List<Job> jobs) {
+        List<Outcome> outcomes = jobs.stream().map(this::runJob).toList();
+        OutputFiles.syncAll(context.volume(), jobs.stream().map(Job::output).toList());
+        return outcomes;
+    }
+
+    private Outcome runJob(Job job) {
+        // The other half of the reserve stays free for checkpoints.
+        if (context.volume().getFreeBytes() - job.countBytes() < context.getReservedBytes() / 2) {
+            return new Outcome.OutOfSpace();
+        }
+        BlockReader reader = new BlockReader(context);
+        try {
+            if (job.task() instanceof MaintenanceTask.Fold fold) {
+                BaseWriter writer = new BaseWriter(context, job.output(), fold.base(), fold.baseCountCoversFiles());
+                boolean intact = reader.copySources(fold.runs(), writer::writeBlocks);
+                return new Outcome.Folded(writer.finishBase(), intact);
+            }
+            RunWriter writer = new RunWriter(job.output());
+            boolean intact = reader.copySources(job.task().runs(), writer::writeBlocks);
+            return new Outcome.Compacted(writer.finishRun(), intact);
+        } catch (CorruptDataException damage) {
+            return new Outcome.Failed(damage);
+        }
+    }
+
+    private void completeJob(Job job, Outcome outcome) {
+        DiskGroupStore group = job.group();
+        List<Run> runs = job.task().runs();
+        switch (outcome) {
+            case Outcome.Compacted(Run run, boolean intact) -> {
+                group.completeCompaction(runs, run);
+                continueGroup(group, intact);
+            }
+            case Outcome.Folded(Base base, boolean intact) -> {
+                group.completeFold(runs, base);
+                continueGroup(group, intact);
+            }
+            case Outcome.OutOfSpace _ -> context.loop().schedule(RETRY_DELAY, () -> continueGroup(group, true));
+            // The inputs stay in place, and the group stays busy: a retry would meet the same damage.
+            case Outcome.Failed(CorruptDataException damage) -> group.reportDamage(damage);
+        }
+        job.inputs().releaseAll();
+        context.files().discardFiles(job.output().getCreatedNames());
+    }
+
+    private void continueGroup(DiskGroupStore group, boolean intact) {
+        if (!intact) {
+            scrubber.scrubGroupNext(group);
+        }
+        busyGroups.remove(group);
+        scheduleGroup(group);
+    }
+
+    /** Runs jobs in batches that share their syncs. */
+    private final class JobQueue {
+        private final Queue<Job> jobs = new ArrayDeque<>();
+        private boolean running;
+
+        void addJob(Job job) {
+            jobs.add(job);
+            if (!running) {
+                running = true;
+                context.loop().execute(this::startBatch);
+            }
+        }
+
+        private void startBatch() {
+            List<Job> batch = new ArrayList<>();
+            for (long byteCount = 0; byteCount < getBatchBytes() && !jobs.isEmpty(); ) {
+                batch.add(jobs.remove());
+                byteCount += batch.getLast().countBytes();
+            }
+            running = !batch.isEmpty();
+            if (running) {
+                context.loop().runInBackground(() -> runJobs(batch), outcomes -> {
+                    for (int jobIndex = 0; jobIndex < batch.size(); jobIndex++) {
+                        completeJob(batch.get(jobIndex), outcomes.get(jobIndex));
+                    }
+                    startBatch();
+                });
+            }
+        }
+    }
+}

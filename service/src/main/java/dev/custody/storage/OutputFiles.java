@@ -1,0 +1,53 @@
+package dev.custody.storage;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Tracks the files that one background job writes, so that they are synced together. */
+final class OutputFiles {
+    private final StorageContext context;
+    private final List<String> createdNames = new ArrayList<>();
+    private final Set<String> changedNames = new LinkedHashSet<>();
+
+    OutputFiles(StorageContext context) {
+        this.context = context;
+    }
+
+    static void syncAll(Volume volume, List<OutputFiles> outputs) {
+        volume.syncFiles(
+                outputs.stream().flatMap(output -> output.changedNames.stream()).toList());
+        if (outputs.stream().anyMatch(output -> !output.createdNames.isEmpty())) {
+            volume.syncDirectory();
+        }
+    }
+
+    String createFileWithHeader(FileKind kind) {
+        String name = kind.formatName(context.files().allocateFileNumber());
+        createFile(name);
+        write(name, 0, kind.encodeHeader());
+        return name;
+    }
+
+    void createFile(String name) {
+        context.volume().createFile(name);
+        createdNames.add(name);
+        changedNames.add(name);
+    }
+
+    void write(String name, long position, ByteBuffer source) {
+        context.volume().write(name, position, source);
+        changedNames.add(name);
+    }
+
+    void punchHole(String name, long position, long length) {
+        context.volume().punchHole(name, position, length);
+        changedNames.add(name);
+    }
+
+    List<String> getCreatedNames() {
+        return createdNames;
+    }
+}

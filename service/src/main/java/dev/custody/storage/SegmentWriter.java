@@ -1,0 +1,94 @@
+package dev.custody.storage;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Writes and syncs batches of log records. One background job at a time uses it. */
+final class SegmentWriter {
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    record PlacedRecord(LogRecord record, long segmentNumber, int position) {}
+
+    private final Volume volume;
+    private final long salt;
+    private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+    private String fileName = "";
+    private int bufferPosition;
+
+    SegmentWriter(Volume volume, long salt) {
+        this.volume = volume;
+        this.salt = salt;
+    }
+
+    /** A segment is durable before the next one is created, so only the last can have a torn tail. */
+    void writeDurably(List<PlacedRecord> records) {
+        int firstIndex = 0;
+        for (int endIndex = 1; endIndex <= records.size(); endIndex++) {
+            if (endIndex == records.size()
+                    || records.get(endIndex).segmentNumber()
+                            != records.get(firstIndex).segmentNumber()) {
+                writeToSegment(records.subList(firstIndex, endIndex));
+                firstIndex = endIndex;
+            }
+        }
+    }
+
+    /** Ends a recovered segment at {@code position}, over its torn tail. */
+    void endRecoveredSegment(long segmentNumber, int position) {
+        // After a crash of the process alone, the recovered records may still be unsynced.
+        volume.syncFiles(List.of(FileKind.SEGMENT.formatName(segmentNumber)));
+        writeAndSync(List.of(
+                new PlacedRecord(LogRecord.createMarker(LogRecord.Type.END_OF_SEGMENT), segmentNumber, position)));
+    }
+
+    private void writeToSegment(List<PlacedRecord> records) {
+        boolean isNewSegment = records.getFirst().position() == FileKind.HEADER_BYTES;
+        if (isNewSegment) {
+            volume.createFile(FileKind.SEGMENT.formatName(records.getFirst().segmentNumber()));
+        }
+        writeAndSync(records);
+        if (isNewSegment) {
+            volume.syncDirectory();
+        }
+    }
+
+    private void writeAndSync(List<PlacedRecord> records) {
+        PlacedRecord first = records.getFirst();
+        int durableBytes = first.position() == FileKind.HEADER_BYTES ? 0 : first.position();
+        fileName = FileKind.SEGMENT.formatName(first.segmentNumber());
+        bufferPosition = durableBytes;
+        if (durableBytes == 0) {
+            appendBytes(FileKind.SEGMENT.encodeHeader());
+        }
+        for (PlacedRecord placed : records) {
+            long stamp = RecordHeader.computeStamp(salt, placed.segmentNumber(), placed.position());
+            appendBytes(placed.record().createHeader(stamp, durableBytes).encode());
+            appendBytes(ByteBuffer.wrap(placed.record().payload()));
+            appendBytes(ByteBuffer.wrap(placed.record().blocks()));
+        }
+        flushBuffer();
+        volume.syncFiles(List.of(fileName));
+    }
+
+    private void appendBytes(ByteBuffer source) {
+        if (source.remaining() > buffer.remaining()) {
+            flushBuffer();
+        }
+        if (source.remaining() > buffer.remaining()) {
+            writeBytes(source);
+        } else {
+            buffer.put(source);
+        }
+    }
+
+    private void flushBuffer() {
+        writeBytes(buffer.flip());
+        buffer.clear();
+    }
+
+    private void writeBytes(ByteBuffer source) {
+        int length = source.remaining();
+        volume.write(fileName, bufferPosition, source);
+        bufferPosition += length;
+    }
+}

@@ -1,0 +1,32 @@
+package dev.custody.storage;
+
+import java.time.Duration;
+
+/**
+ * The thresholds of one shard. None is part of the on-disk format.
+ *
+ * @param segmentBytes the size at which the write-ahead log starts a new file, and at which an archive is complete
+ * @param checkpointBytes the log growth that starts a checkpoint
+ * @param checkpointInterval the longest time that a change waits for a checkpoint to start
+ * @param runSegmentBlockCount the most data blocks or extents in one segment of a run
+ * @param cacheBytes the heap for unapplied entries; the indexes of runs get a quarter as much again
+ * @param maxArchiveBytes the most log that one group retains
+ * @param reservedBytes the free space kept for checkpoints, up to an eighth of the volume
+ * @param scrubInterval the pause between two passes of the scrub, and before the first
+ */
+public record StorageOptions(
+        int segmentBytes,
+        long checkpointBytes,
+        Duration checkpointInterval,
+        int runSegmentBlockCount,
+        long cacheBytes,
+        long maxArchiveBytes,
+        long reservedBytes,
+        Duration scrubInterval) {
+    public static final StorageOptions DEFAULT = new StorageOptions(
+            32 << 20, 128 << 20, Duration.ofSeconds(15), 256, 64 << 20, 4L << 30, 4L << 30, Duration.ofHours(6));
+
+    /** Makes a few dozen blocks exercise segment changes, checkpoints, folds and cache misses. */
+    public static final StorageOptions SMALL = new StorageOptions(
+            32 << 10, 96 << 10, Duration.ofSeconds(2), 4, 32 << 10, 4 << 20, 1 << 20, Duration.ofMinutes(10));
+}

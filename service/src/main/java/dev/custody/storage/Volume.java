@@ -1,0 +1,68 @@
+package dev.custody.storage;
+
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * A flat directory of sparse files, usable from any thread. A crash may lose or tear any write that {@link #syncFiles}
+ * has not covered, and may undo any creation, rename or deletion that {@link #syncDirectory} has not covered. Access
+ * to a missing file throws {@link CorruptDataException}, and any other failure {@code UncheckedIOException}.
+ */
+public interface Volume {
+    /** The result of {@link #findData} when only holes follow. */
+    long NO_DATA = Long.MAX_VALUE;
+
+    /** Returns the file names in sorted order. */
+    List<String> listFiles();
+
+    /** Creates an empty file, which must not exist. */
+    void createFile(String name);
+
+    /** Atomically replaces {@code targetName}, if it exists. */
+    void renameFile(String sourceName, String targetName);
+
+    /** Does nothing if the file is missing. */
+    void deleteFile(String name);
+
+    long getFileSize(String name);
+
+    /** Fills {@code target}. Bytes beyond the end of the file read as zero. */
+    void read(String name, long position, ByteBuffer target);
+
+    /** Writes all of {@code source}. */
+    void write(String name, long position, ByteBuffer source);
+
+    /** Makes a range read as zero and frees its space, without changing the file's size. */
+    void punchHole(String name, long position, long length);
+
+    /** Returns the lowest position from {@code position} on that may hold a nonzero byte, or {@link #NO_DATA}. */
+    long findData(String name, long position);
+
+    void syncFiles(Collection<String> names);
+
+    void syncDirectory();
+
+    long getFreeBytes();
+
+    long getCapacityBytes();
+
+    default ByteBuffer readBytes(String name, long position, int length) {
+        ByteBuffer target = ByteBuffer.allocate(length);
+        read(name, position, target);
+        return target.clear();
+    }
+
+    /** Like {@link #read}, but leaves {@code target} unchanged if the file is missing, for its checksum to reject. */
+    default void readIfPresent(String name, long position, ByteBuffer target) {
+        try {
+            read(name, position, target);
+        } catch (CorruptDataException _) {
+            target.position(target.limit());
+        }
+    }
+
+    default ByteBuffer readFile(String name) {
+        return readBytes(name, 0, Math.toIntExact(getFileSize(name)));
+    }
+}

@@ -1,0 +1,143 @@
+package dev.custody.storage;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * The segmented log that all groups of a shard share. Records get their positions on the event loop. One background
+ * job at a time writes and syncs all those that have accumulated.
+ */
+final class WriteAheadLog {
+    /** Small records cost more heap in memtables than space in the log, so they are weighted up. */
+    private static final int MIN_RECORD_WEIGHT = 1024;
+
+    private record SyncRequest(long endOffset, Runnable callback) {}
+
+    private final StorageContext context;
+    private final SegmentWriter writer;
+    private final FileRegistry.Hold segments;
+    private final Queue<SyncRequest> syncRequests = new ArrayDeque<>();
+    private List<SegmentWriter.PlacedRecord> pendingRecords = new ArrayList<>();
+    private long segmentNumber;
+    private String segmentName = "";
+
+    /** The length of the current segment; 0 until it has a record. */
+    private int segmentLength;
+
+    private long endOffset;
+    private long durableOffset;
+    private boolean flushInProgress;
+    private boolean needsSyncMarker;
+
+    WriteAheadLog(StorageContext context, long salt, long firstSegmentNumber) {
+        this.context = context;
+        writer = new SegmentWriter(context.volume(), salt);
+        segments = context.files().holdFiles(List.of());
+        segmentNumber = firstSegmentNumber;
+    }
+
+    /** Takes over the next existing segment, which recovery has replayed and ended. */
+    void adoptSegment(long byteCount) {
+        segments.addFiles(List.of(FileKind.SEGMENT.formatName(segmentNumber++)));
+        endOffset += byteCount;
+        durableOffset = endOffset;
+    }
+
+    EntryLocation append(LogRecord record) {
+        if (segmentLength >= context.options().segmentBytes()) {
+            rollSegment();
+        }
+        if (segmentLength == 0) {
+            segmentName = FileKind.SEGMENT.formatName(segmentNumber);
+            segments.addFiles(List.of(segmentName));
+            segmentLength = FileKind.HEADER_BYTES;
+        }
+        EntryLocation location = new EntryLocation(record.term(), segmentName, segmentLength, record.countBytes());
+        queueRecord(record);
+        needsSyncMarker = true;
+        return location;
+    }
+
+    /** Ends the current segment, and returns the number of the one that receives the next record. */
+    long rollSegment() {
+        if (segmentLength > 0) {
+            queueRecord(LogRecord.createMarker(LogRecord.Type.END_OF_SEGMENT));
+            segmentNumber++;
+            segmentLength = 0;
+            needsSyncMarker = false;
+        }
+        return segmentNumber;
+    }
+
+    /** Lets recovery tell damage in the newest records from a torn write, even if no other record follows them. */
+    void appendSyncMarkerIfIdle() {
+        if (needsSyncMarker && durableOffset == endOffset) {
+            queueRecord(LogRecord.createMarker(LogRecord.Type.SYNC_MARKER));
+            needsSyncMarker = false;
+        }
+    }
+
+    void sync(Runnable callback) {
+        syncRequests.add(new SyncRequest(endOffset, callback));
+        scheduleFlush();
+    }
+
+    void releaseSegmentsBefore(long firstSegmentNumber) {
+        segments.releaseFiles(name -> FileKind.parseNumber(name) < firstSegmentNumber);
+    }
+
+    /** Returns the weighted bytes recovered and appended since the store was opened. */
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    long getDurableOffset() {
+        return durableOffset;
+    }
+
+    private void queueRecord(LogRecord record) {
+        pendingRecords.add(new SegmentWriter.PlacedRecord(record, segmentNumber, segmentLength));
+        segmentLength = Math.addExact(segmentLength, record.countBytes());
+        endOffset += Math.max(record.countBytes(), MIN_RECORD_WEIGHT);
+        scheduleFlush();
+    }
+
+    private void scheduleFlush() {
+        if (!flushInProgress) {
+            flushInProgress = true;
+            context.loop().execute(this::flush);
+        }
+    }
+
+    /** Starts the next batch before it runs the callbacks of the previous one, so that the two overlap. */
+    private void flush() {
+        if (pendingRecords.isEmpty()) {
+            flushInProgress = false;
+        } else {
+            writePendingRecords();
+        }
+        for (int count = syncRequests.size();
+                count > 0 && syncRequests.element().endOffset() <= durableOffset;
+                count--) {
+            syncRequests.remove().callback().run();
+        }
+    }
+
+    private void writePendingRecords() {
+        List<SegmentWriter.PlacedRecord> batch = pendingRecords;
+        long batchEndOffset = endOffset;
+        pendingRecords = new ArrayList<>();
+        context.loop()
+                .runInBackground(
+                        () -> {
+                            writer.writeDurably(batch);
+                            return batchEndOffset;
+                        },
+                        offset -> {
+                            durableOffset = offset;
+                            flush();
+                        });
+    }
+}

@@ -1,0 +1,194 @@
+package dev.custody.simulation;
+
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Volume;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * A sparse {@link Volume} on the heap that knows which changes are durable. It outlives the processes that use it: a
+ * killed process simply leaves it as it is, and {@link #crash} models a power loss. Not thread-safe.
+ */
+public final class InMemoryVolume implements Volume {
+    /** Thrown in place of a change, as by a process that dies or a disk that fails at that point. */
+    public static final class InjectedFailure extends UncheckedIOException {
+        private static final long serialVersionUID = 1;
+
+        InjectedFailure() {
+            super(new IOException("injected volume failure"));
+        }
+    }
+
+    /** An unsynced directory change, which happens as a whole or not at all. A null name is absent. */
+    private record DirectoryChange(String removedName, String addedName, InMemoryFile file) {}
+
+    private final Map<String, InMemoryFile> files = new TreeMap<>();
+    private final Map<String, InMemoryFile> durableFiles = new TreeMap<>();
+    private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
+    private long capacityBytes = 1L << 40;
+    private long remainingChangeCount = Long.MAX_VALUE;
+    private long readByteCount;
+
+    /** Models a power loss: each unsynced sector and directory change independently survives or is lost. */
+    public void crash(RandomGenerator random) {
+        double survivalProbability = random.nextInt(5) / 4.0;
+        for (DirectoryChange change : unsyncedChanges) {
+            if (random.nextDouble() < survivalProbability) {
+                applyChange(change, durableFiles);
+            }
+        }
+        unsyncedChanges.clear();
+        files.clear();
+        durableFiles.replaceAll((_, file) -> file.copyAfterCrash(random, survivalProbability));
+        files.putAll(durableFiles);
+    }
+
+    /** Returns an independent volume on which the present content is durable, like a backup of the disk. */
+    public InMemoryVolume copy() {
+        InMemoryVolume copy = new InMemoryVolume();
+        files.forEach((name, file) -> copy.files.put(name, file.copy()));
+        copy.durableFiles.putAll(copy.files);
+        copy.capacityBytes = capacityBytes;
+        return copy;
+    }
+
+    /** Lets {@code changeCount} more changes or syncs succeed, and makes the next one throw {@link InjectedFailure}. */
+    public void failAfter(long changeCount) {
+        remainingChangeCount = changeCount;
+    }
+
+    /** Inverts one bit durably, as a failing medium would. */
+    public void flipBit(String name, long position) {
+        ByteBuffer content = readBytes(name, position, 1);
+        getFile(name).write(position, content.put(0, (byte) (content.get(0) ^ 1)));
+        getFile(name).sync();
+    }
+
+    /** Sets the size from which the free space is computed. Writes beyond it still succeed. */
+    public void setCapacityBytes(long byteCount) {
+        capacityBytes = byteCount;
+    }
+
+    public long getAllocatedBytes() {
+        return files.values().stream()
+                .mapToLong(InMemoryFile::getAllocatedBytes)
+                .sum();
+    }
+
+    public long getReadByteCount() {
+        return readByteCount;
+    }
+
+    @Override
+    public List<String> listFiles() {
+        return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public void createFile(String name) {
+        if (files.containsKey(name)) {
+            throw new UncheckedIOException(new IOException("file=%s already exists".formatted(name)));
+        }
+        changeDirectory(new DirectoryChange(null, name, new InMemoryFile()));
+    }
+
+    @Override
+    public void renameFile(String sourceName, String targetName) {
+        changeDirectory(new DirectoryChange(sourceName, targetName, getFile(sourceName)));
+    }
+
+    @Override
+    public void deleteFile(String name) {
+        changeDirectory(new DirectoryChange(name, null, null));
+    }
+
+    @Override
+    public long getFileSize(String name) {
+        return getFile(name).getSize();
+    }
+
+    @Override
+    public void read(String name, long position, ByteBuffer target) {
+        readByteCount += target.remaining();
+        getFile(name).read(position, target);
+    }
+
+    @Override
+    public void write(String name, long position, ByteBuffer source) {
+        countChange();
+        getFile(name).write(position, source);
+    }
+
+    @Override
+    public void punchHole(String name, long position, long length) {
+        countChange();
+        getFile(name).punchHole(position, length);
+    }
+
+    @Override
+    public long findData(String name, long position) {
+        return getFile(name).findData(position);
+    }
+
+    @Override
+    public void syncFiles(Collection<String> names) {
+        for (String name : names) {
+            countChange();
+            getFile(name).sync();
+        }
+    }
+
+    @Override
+    public void syncDirectory() {
+        countChange();
+        unsyncedChanges.forEach(change -> applyChange(change, durableFiles));
+        unsyncedChanges.clear();
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return Math.max(0, capacityBytes - getAllocatedBytes());
+    }
+
+    @Override
+    public long getCapacityBytes() {
+        return capacityBytes;
+    }
+
+    private InMemoryFile getFile(String name) {
+        InMemoryFile file = files.get(name);
+        if (file == null) {
+            throw new CorruptDataException("file=%s is missing".formatted(name));
+        }
+        return file;
+    }
+
+    private void countChange() {
+        if (remainingChangeCount-- == 0) {
+            remainingChangeCount = Long.MAX_VALUE;
+            throw new InjectedFailure();
+        }
+    }
+
+    private void changeDirectory(DirectoryChange change) {
+        countChange();
+        applyChange(change, files);
+        unsyncedChanges.add(change);
+    }
+
+    private static void applyChange(DirectoryChange change, Map<String, InMemoryFile> directory) {
+        if (change.removedName() != null) {
+            directory.remove(change.removedName());
+        }
+        if (change.addedName() != null) {
+            directory.put(change.addedName(), change.file());
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.custody.storage;
+
+import static dev.custody.model.Blocks.END_ADDRESS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Extent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Draws valid log entries, and compares a group's layers with {@link ReferenceLayers} through random queries. */
+final class RandomWorkload {
+    /** Writes cluster around these: a checksum page boundary, a partition boundary and both ends of the space. */
+    private static final List<Long> ANCHOR_ADDRESSES =
+            List.of(0L, 500L, Base.PARTITION_BLOCK_COUNT - 12, END_ADDRESS - 64);
+
+    private final RandomGenerator random;
+    private long lastSerialNumber;
+
+    RandomWorkload(RandomGenerator random) {
+        this.random = random;
+    }
+
+    <T> T chooseFrom(List<T> values) {
+        return values.get(random.nextInt(values.size()));
+    }
+
+    LogEntry createEntry(List<LogEntry> precedingEntries) {
+        ReferenceLayers reference = new ReferenceLayers(precedingEntries);
+        List<Long> layerIds = reference.listLayerIds();
+        long serialNumber = ++lastSerialNumber;
+        LayerCommand command = switch (random.nextInt(12)) {
+            case 0 -> LayerCommand.createChild(serialNumber, chooseFrom(layerIds));
+            case 1 -> LayerCommand.createChild(serialNumber, chooseFrom(reference.listLeafIds()));
+            case 2 -> {
+                long keptId = chooseFrom(layerIds);
+                yield LayerCommand.createRetention(layerIds.stream()
+                        .filter(id -> id == keptId || random.nextBoolean())
+                        .toList());
+            }
+            default -> LayerCommand.createWrite(chooseFrom(reference.listLeafIds()));
+        };
+        BlockBatch blocks =
+                command.kind() == LayerCommand.Kind.WRITE ? TestBlocks.createBatch(drawExtents(), serialNumber) : null;
+        return new LogEntry(1 + serialNumber / 16, precedingEntries.size() + 1, command.encode(), blocks);
+    }
+
+    void checkLayers(Layers layers, List<LogEntry> appliedEntries) {
+        ReferenceLayers reference = new ReferenceLayers(appliedEntries);
+        for (long layerId : reference.listLayerIds()) {
+            assertThat(TestBlocks.readVersions(layers, layerId))
+                    .isEqualTo(reference.getVersions(Layers.EMPTY, layerId));
+            long baseLayerId = chooseFrom(reference.listBaseIds(layerId));
+            long first = random.nextBoolean() ? 0 : drawAddress();
+            long second = random.nextBoolean() ? END_ADDRESS : drawAddress();
+            Query query = new Query(
+                    baseLayerId, layerId, Math.min(first, second), Math.max(first, second), random.nextInt(1, 9));
+            query.checkList(layers, reference);
+            query.checkRead(layers, reference);
+            query.checkEstimate(layers, reference);
+        }
+    }
+
+    private long drawAddress() {
+        return chooseFrom(ANCHOR_ADDRESSES) + random.nextInt(24);
+    }
+
+    private List<Extent> drawExtents() {
+        long address = drawAddress();
+        if (random.nextInt(16) == 0) {
+            return List.of(new Extent(address, Math.max(address + 1, drawAddress()), true));
+        }
+        List<Extent> extents = new ArrayList<>();
+        for (int count = random.nextInt(4); count > 0; count--) {
+            extents.add(new Extent(address, address + random.nextInt(1, 7), random.nextInt(4) == 0));
+            address = extents.getLast().endAddress() + random.nextInt(3);
+        }
+        return extents;
+    }
+
+    private record Query(long baseLayerId, long layerId, long startAddress, long endAddress, int maxCount) {
+        void checkList(Layers layers, ReferenceLayers reference) {
+            List<Extent> extents = new ArrayList<>();
+            for (long address = startAddress; address < endAddress; ) {
+                Layers.ExtentSlice slice = layers.listChanges(baseLayerId, layerId, address, endAddress, maxCount);
+                assertThat(slice.extents()).hasSizeLessThanOrEqualTo(maxCount);
+                assertThat(slice.endAddress()).isBetween(address + 1, endAddress);
+                slice.extents().forEach(extent -> ReferenceLayers.appendJoined(extents, extent));
+                address = slice.endAddress();
+            }
+            assertThat(extents)
+                    .as("%s", this)
+                    .isEqualTo(reference.listChanges(baseLayerId, layerId, startAddress, endAddress));
+        }
+
+        void checkRead(Layers layers, ReferenceLayers reference) {
+            for (long address = startAddress; address < endAddress; ) {
+                Layers.BlockSlice slice = layers.readChanges(baseLayerId, layerId, address, endAddress, maxCount);
+                assertThat(slice.blocks().getDataBlockCount()).isLessThanOrEqualTo(maxCount);
+                assertThat(slice.endAddress()).isBetween(address + 1, endAddress);
+                assertThat(slice.blocks().listExtents())
+                        .as("%s", this)
+                        .isEqualTo(reference.listChanges(baseLayerId, layerId, address, slice.endAddress()));
+                assertThat(TestBlocks.decodeVersions(slice.blocks()))
+                        .as("%s", this)
+                        .isEqualTo(reference.getVersions(baseLayerId, layerId).subMap(address, slice.endAddress()));
+                address = slice.endAddress();
+            }
+        }
+
+        void checkEstimate(Layers layers, ReferenceLayers reference) {
+            List<Extent> extents = reference.listChanges(baseLayerId, layerId, 0, END_ADDRESS);
+            Layers.ChangeEstimate estimate = layers.estimateChanges(baseLayerId, layerId);
+            assertThat(estimate.extentCount()).isGreaterThanOrEqualTo(extents.size());
+            assertThat(estimate.blockCount())
+                    .isGreaterThanOrEqualTo(
+                            extents.stream().mapToLong(Extent::countBlocks).sum());
+            assertThat(estimate.dataBlockCount())
+                    .isGreaterThanOrEqualTo(
+                            reference.getVersions(baseLayerId, layerId).size());
+        }
+    }
+}
