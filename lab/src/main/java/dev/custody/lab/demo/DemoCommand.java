@@ -1,0 +1,40 @@
+package dev.custody.lab.demo;
+
+import dev.custody.cli.Output;
+import dev.custody.lab.local.ClusterOptions;
+import dev.custody.lab.local.ScopedCluster;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** {@code custody demo}. It exits with an error if an acknowledged order is missing at the end. */
+@Command(
+        name = "demo",
+        description = "Run a split-brain incident on a temporary local cluster, and account for every order.")
+public final class DemoCommand implements Callable<Integer> {
+    @Mixin
+    private Output output;
+
+    @Spec
+    private CommandSpec command;
+
+    @Override
+    public Integer call() throws IOException {
+        CommandLine commandLine = command.commandLine();
+        var narrator = new Narrator(output.isJson() ? commandLine.getErr() : commandLine.getOut());
+        narrator.printStep("Start regions north and south, 3 node processes each, as `custody local up` does");
+        OrderTally tally;
+        try (var scope = ScopedCluster.start(null, ClusterOptions.DEFAULT)) {
+            narrator.printLine("$ export DIR=" + scope.getCluster().getLayout().directory());
+            narrator.printLine("$ export CUSTODY_CONFIG=$DIR/client.yaml");
+            tally = new Incident(narrator, scope.getCluster()).runIncident();
+            narrator.printStep("Stop the cluster and delete its files");
+        }
+        output.printResult(tally, tally::formatTally);
+        return tally.getExitCode();
+    }
+}

@@ -1,0 +1,174 @@
+package dev.custody.lab.demo;
+
+import static dev.custody.lab.local.LocalCluster.NORTH;
+import static dev.custody.lab.local.LocalCluster.REGIONS;
+import static dev.custody.lab.local.LocalCluster.SOUTH;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
+import dev.custody.lab.demo.OrderTally.RegionTally;
+import dev.custody.lab.local.ClusterOptions;
+import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.local.Polling;
+import dev.custody.lab.nbd.NbdClient;
+import dev.custody.lab.orders.OrderClient;
+import dev.custody.lab.orders.OrderRecords;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The script of the demo. One client per group and region sends orders from the first step to the last. */
+final class Incident {
+    private static final List<String> GROUP_NAMES = List.of("air-freight", "road-freight", "sea-freight");
+    private static final String SERVER_NAME = "entry";
+    private static final String DISK_NAME = "orders";
+    private static final int ORDER_COUNT_PER_STEP = 150;
+    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    private final Narrator narrator;
+    private final LocalCluster cluster;
+    private final Path directory;
+    private final CommandRunner commands;
+    private final List<OrderClient> clients = new ArrayList<>();
+
+    Incident(Narrator narrator, LocalCluster cluster) {
+        this.narrator = narrator;
+        this.cluster = cluster;
+        directory = cluster.getLayout().directory();
+        commands = new CommandRunner(narrator, cluster.getLayout());
+    }
+
+    OrderTally runIncident() throws IOException {
+        try {
+            createGroups();
+            splitGroups();
+            resyncGroups();
+        } finally {
+            clients.forEach(OrderClient::close);
+        }
+        return findOrders();
+    }
+
+    private void createGroups() throws IOException {
+        narrator.printStep("Create 3 groups in north, each with an order-entry server that writes through NBD");
+        String groupFile =
+                GROUP_NAMES.stream().map(Incident::formatGroup).collect(Collectors.joining("", "groups:\n", ""));
+        Files.writeString(directory.resolve("groups.yaml"), groupFile);
+        commands.showCommand("group apply -f $DIR/groups.yaml");
+        startClients(NORTH);
+        waitForOrders();
+        commands.showCommand("group wait --all --for protected --timeout 2m");
+        commands.showCommand("group list");
+    }
+
+    private static String formatGroup(String groupName) {
+        return """
+                  - name: %s
+                    active_region: north
+                    servers:
+                      - {name: %s, driver: %s, disks: [{name: %s, size: 64GiB}]}
+                """.formatted(groupName, SERVER_NAME, ClusterOptions.ORDER_ENTRY_DRIVER, DISK_NAME);
+    }
+
+    private void splitGroups() throws IOException {
+        narrator.printStep("Cut the link. Each region believes that the other has failed, and takes over");
+        commands.showCommand("local link cut --dir $DIR");
+        narrator.printLine("Waiting until south notices the silence ...");
+        waitUntil("south accepts a takeover", () -> commands.tryCommand("takeover --all --region south --dry-run"));
+        commands.showCommand("takeover --all --region south --yes");
+        commands.showCommand("takeover --all --region north --yes");
+
+        narrator.printStep("Split brain: both regions run the servers and acknowledge orders");
+        startClients(SOUTH);
+        waitForOrders();
+        commands.showCommand("group list");
+
+        narrator.printStep("A resync is refused while the other region's custody cannot be read");
+        commands.showRefusal("resync --all --stand-down south --yes");
+        waitForOrders();
+    }
+
+    private void resyncGroups() throws IOException {
+        narrator.printStep("Heal the link. The regions see the split, and neither overwrites the other");
+        commands.showCommand("local link heal --dir $DIR");
+        commands.showCommand("group wait --all --for split --timeout 2m");
+        waitForOrders();
+        commands.showCommand("group list");
+        commands.showCommand("group diff " + GROUP_NAMES.getFirst());
+
+        narrator.printStep("North holds the higher epoch, so it refuses to stand down");
+        commands.showRefusal("resync --split --stand-down north --yes");
+
+        narrator.printStep(
+                "Stand south down under load: its servers stop, its writes become backups, mirroring resumes");
+        commands.showCommand("resync --split --stand-down south --yes");
+        commands.showCommand("group wait --all --for protected --timeout 2m");
+        commands.showCommand("group list");
+        commands.showCommand("backup list");
+    }
+
+    private OrderTally findOrders() throws IOException {
+        narrator.printStep("Export the backups, read north's disks, and look for every acknowledged order");
+        Set<String> backupOrders = readBackupOrders();
+        Set<String> survivingOrders = new HashSet<>();
+        for (String groupName : GROUP_NAMES) {
+            String exportName = groupName + "/" + DISK_NAME;
+            try (var disk =
+                    NbdClient.connect(cluster.listNodes(NORTH).getFirst().nbdUrl(), exportName)) {
+                survivingOrders.addAll(OrderRecords.readOrders(disk::read, disk.getSizeBytes()));
+            }
+        }
+        narrator.printLine("Read %d orders from north's disks and %d from the exported images."
+                .formatted(survivingOrders.size(), backupOrders.size()));
+        return new OrderTally(REGIONS.stream()
+                .map(region ->
+                        RegionTally.countOrders(region, listAcknowledgedOrders(region), survivingOrders, backupOrders))
+                .toList());
+    }
+
+    private Set<String> readBackupOrders() throws IOException {
+        Set<String> orders = new HashSet<>();
+        for (JsonNode backup : commands.readJson("backup list").required("backups")) {
+            String directoryName = "export-" + backup.required("group").asText();
+            commands.showCommand("backup export %s --output-directory $DIR/%s"
+                    .formatted(backup.required("id").asText(), directoryName));
+            orders.addAll(
+                    OrderRecords.readOrders(directory.resolve(directoryName).resolve(DISK_NAME + ".raw")));
+        }
+        return orders;
+    }
+
+    private void startClients(String region) {
+        GROUP_NAMES.forEach(groupName -> clients.add(OrderClient.start(cluster, region, groupName, SERVER_NAME)));
+    }
+
+    /** Returns once every server has acknowledged {@link #ORDER_COUNT_PER_STEP} more orders. */
+    private void waitForOrders() throws IOException {
+        OrderClient.waitForOrders(clients, ORDER_COUNT_PER_STEP, STEP_TIMEOUT);
+        narrator.printLine("Orders acknowledged so far: north %d, south %d."
+                .formatted(
+                        listAcknowledgedOrders(NORTH).size(),
+                        listAcknowledgedOrders(SOUTH).size()));
+    }
+
+    private List<String> listAcknowledgedOrders(String region) {
+        return clients.stream()
+                .filter(client -> client.getRegion().equals(region))
+                .flatMap(client -> client.listAcknowledgedOrders().stream())
+                .toList();
+    }
+
+    private static void waitUntil(String description, Polling.Condition condition) throws IOException {
+        if (!Polling.waitUntil(STEP_TIMEOUT, POLL_INTERVAL, condition)) {
+            throw new CommandException(ExitCode.INCOMPLETE, "timed out waiting until " + description);
+        }
+    }
+}
