@@ -18,6 +18,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.options>
+    <!-- How many tests on real processes run at once. ./test derives it from the core count. -->
+    <it.fork.count>1</it.fork.count>
   </properties>
 
   <dependencyManagement>
@@ -106,6 +108,7 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
+            <forkCount>${it.fork.count}</forkCount>
             <argLine>${test.jvm.options}</argLine>
           </configuration>
         </plugin>
