@@ -29,14 +29,21 @@ public final class ShardLoops implements AutoCloseable {
     private final IoEventLoop acceptorThread;
     private final NettyEventLoop acceptorLoop;
     private final List<NettyEventLoop> shardLoops;
+    private final Consumer<Throwable> fatalHandler;
 
     /** {@code fatalHandler} receives, on any thread, each exception that escapes a task. It should halt the node. */
     public ShardLoops(Consumer<Throwable> fatalHandler) {
+        this.fatalHandler = fatalHandler;
         acceptorThread = createThread("acceptor");
         acceptorLoop = new NettyEventLoop(acceptorThread, backgroundPool, fatalHandler);
         shardLoops = IntStream.range(0, Shards.COUNT)
-                .mapToObj(index -> new NettyEventLoop(createThread("shard" + index), backgroundPool, fatalHandler))
+                .mapToObj(index -> createLoop("shard" + index))
                 .toList();
+    }
+
+    /** Adds a loop on a thread of its own, which is closed with the others. */
+    public NettyEventLoop createLoop(String threadName) {
+        return new NettyEventLoop(createThread(threadName), backgroundPool, fatalHandler);
     }
 
     public NettyEventLoop getLoop(int shardIndex) {

@@ -5,5 +5,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "node",
         description = "Run and list nodes.",
-        subcommands = {NodeListCommand.class})
+        subcommands = {NodeRunCommand.class, NodeListCommand.class})
 final class NodeCommands {}

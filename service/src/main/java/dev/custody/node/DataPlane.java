@@ -1,0 +1,139 @@
+package dev.custody.node;
+
+import dev.custody.control.PeerDirectoryMessage;
+import dev.custody.control.Worker;
+import dev.custody.control.ZooKeeperRegion;
+import dev.custody.gateway.Gateway;
+import dev.custody.group.GroupClient;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.group.Shard;
+import dev.custody.group.ShardContext;
+import dev.custody.group.ShardedGroupClient;
+import dev.custody.model.NodeId;
+import dev.custody.model.Shards;
+import dev.custody.model.Units;
+import dev.custody.nbd.NbdServer;
+import dev.custody.replication.Catalog;
+import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.ShardLoops;
+import dev.custody.servers.ServerMessage;
+import dev.custody.servers.ShardSupervisor;
+import dev.custody.servers.process.ProcessDefinition;
+import dev.custody.servers.process.ProcessDriver;
+import dev.custody.storage.DiskShardStore;
+import dev.custody.storage.ShardStore;
+import dev.custody.transport.Network;
+import dev.custody.transport.Transport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The part of a node that runs on the shards' event loops: stores, groups, server supervisors, gateways and sockets. */
+final class DataPlane implements GroupClient {
+    private static final List<Class<?>> MESSAGE_TYPES = Stream.<Class<?>>concat(
+                    Shard.MESSAGE_TYPES.stream(), Stream.of(ServerMessage.class, PeerDirectoryMessage.class))
+            .toList();
+
+    private record StartedShard(GroupClient client, Gateway gateway) {}
+
+    private final NodeConfiguration configuration;
+    private final Consumer<Throwable> fatalHandler;
+    private final ShardLoops loops;
+    private final Transport regionTransport;
+    private final Transport linkTransport;
+    private final List<CompletableFuture<ShardStore>> stores;
+    private final ProcessDriver serverDriver;
+    private final CompletableFuture<GroupClient> groupClient = new CompletableFuture<>();
+
+    /** Binds the node and link ports, and starts to recover the stores in the background. */
+    DataPlane(NodeConfiguration configuration, NodeId nodeId, DataDirectory directory, Consumer<Throwable> fatalHandler)
+            throws IOException {
+        this.configuration = configuration;
+        this.fatalHandler = fatalHandler;
+        loops = new ShardLoops(fatalHandler);
+        stores = IntStream.range(0, Shards.COUNT)
+                .mapToObj(index -> CompletableFuture.<ShardStore>supplyAsync(
+                        () -> DiskShardStore.open(loops.getLoop(index), directory.getShardPath(index)),
+                        loops.getLoop(index)))
+                .toList();
+        regionTransport = new Transport(loops, Transport.Scope.REGION, nodeId, MESSAGE_TYPES);
+        linkTransport = new Transport(loops, Transport.Scope.LINK, nodeId, MESSAGE_TYPES);
+        regionTransport.start(getBindAddress(configuration.nodePort()));
+        linkTransport.start(getBindAddress(configuration.linkPort()));
+        serverDriver = ProcessDriver.open(
+                directory.getPath(),
+                configuration.region(),
+                "nbd://" + configuration.formatAdvertisedAddress(configuration.nbdPort()),
+                createProcessDefinitions());
+    }
+
+    /** Blocks until the shards run and the NBD server listens. {@code region} must be connected. */
+    void start(ZooKeeperRegion region) {
+        List<CompletableFuture<StartedShard>> startups = IntStream.range(0, Shards.COUNT)
+                .mapToObj(index -> {
+                    Catalog catalog = region.createCatalog(index, loops.getLoop(index));
+                    return stores.get(index)
+                            .thenApplyAsync(store -> startShard(index, store, catalog, region), loops.getLoop(index));
+                })
+                .toList();
+        List<StartedShard> shards =
+                startups.stream().map(CompletableFuture::join).toList();
+        groupClient.complete(
+                new ShardedGroupClient(shards.stream().map(StartedShard::client).toList()));
+        new Routes(region, regionTransport, linkTransport).start(new Worker("routes", fatalHandler));
+        new NbdServer(loops, shards.stream().map(StartedShard::gateway).toList())
+                .start(getBindAddress(configuration.nbdPort()));
+    }
+
+    /** Returns a loop for work that belongs to no shard. */
+    EventLoop createLoop(String threadName) {
+        return loops.createLoop(threadName);
+    }
+
+    /** Waits for {@link #start}. The API and the job controller make no call before it has returned. */
+    @Override
+    public <R extends GroupReply> CompletableFuture<R> call(UUID groupId, GroupRequest<R> request, Duration timeout) {
+        return groupClient.join().call(groupId, request, timeout);
+    }
+
+    private StartedShard startShard(int shardIndex, ShardStore store, Catalog catalog, ZooKeeperRegion region) {
+        EventLoop loop = loops.getLoop(shardIndex);
+        Network regionNetwork = regionTransport.getNetwork(shardIndex);
+        Network linkNetwork = linkTransport.getNetwork(shardIndex);
+        var supervisor = new ShardSupervisor(loop, regionNetwork, configuration.region(), shardIndex, serverDriver);
+        supervisor.start();
+        var context = new ShardContext(loop, regionNetwork, linkNetwork, catalog, supervisor, region::findRegionPair);
+        Shard shard = new Shard(context, store);
+        shard.start();
+        if (shardIndex == 0) {
+            region.startPeerDirectory(loop, linkNetwork);
+        }
+        return new StartedShard(shard.getClient(), new Gateway(loop, shard.getClient(), catalog));
+    }
+
+    private Map<String, ProcessDefinition> createProcessDefinitions() {
+        Map<String, ProcessDefinition> definitions = new HashMap<>();
+        configuration.drivers().forEach((name, driver) -> {
+            String stopGrace = driver.stopGrace();
+            definitions.put(
+                    name,
+                    new ProcessDefinition(
+                            driver.command(),
+                            stopGrace == null ? ProcessDefinition.DEFAULT_STOP_GRACE : Units.parseDuration(stopGrace)));
+        });
+        return definitions;
+    }
+
+    private InetSocketAddress getBindAddress(int port) {
+        return new InetSocketAddress(configuration.bindHost(), port);
+    }
+}

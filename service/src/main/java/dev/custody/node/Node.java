@@ -1,0 +1,92 @@
+package dev.custody.node;
+
+import dev.custody.api.ApiServer;
+import dev.custody.api.ApiToken;
+import dev.custody.control.NodeRegistration;
+import dev.custody.control.ZooKeeperRegion;
+import dev.custody.control.ensemble.Ensemble;
+import dev.custody.control.ensemble.EnsembleAccess;
+import dev.custody.control.jobs.JobController;
+import dev.custody.control.jobs.JobStore;
+import dev.custody.control.jobs.ZooKeeperJobStore;
+import dev.custody.model.NodeId;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assembles one node process. The design is crash-only: there is no shutdown procedure, and every start is a recovery.
+ */
+public final class Node {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final int FATAL_EXIT_CODE = 1;
+
+    private Node() {}
+
+    /**
+     * Runs the node until the process ends. It throws only if the node cannot start, and the caller must then exit the
+     * process.
+     */
+    public static void run(NodeConfiguration configuration) throws IOException, InterruptedException {
+        ApiToken token = ApiToken.readFile(configuration.apiTokenFile());
+        DataDirectory directory =
+                DataDirectory.open(configuration.dataDirectory(), configuration.name(), configuration.region());
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+        NodeId nodeId = new NodeId(configuration.name(), new SecureRandom().nextLong(1, Long.MAX_VALUE));
+        LOG.info("starting node={} region={} boot_id={}", nodeId.name(), configuration.region(), nodeId.bootId());
+
+        // ZooKeeper's election takes longest, so everything else starts while it runs.
+        Ensemble ensemble = new Ensemble(configuration.region(), configuration.zookeeperMembers());
+        EnsembleAccess ensembleAccess = EnsembleAccess.start(
+                ensemble, nodeId.name(), configuration.bindHost(), directory.getZooKeeperPath(), Node::haltProcess);
+        DataPlane dataPlane = new DataPlane(configuration, nodeId, directory, Node::haltProcess);
+        ZooKeeperRegion region = new ZooKeeperRegion(
+                configuration.region(),
+                ensemble.formatConnectString(nodeId.name()),
+                createRegistration(configuration, directory),
+                directory::getAvailableBytes,
+                Node::haltProcess);
+        JobStore jobStore = new ZooKeeperJobStore(region.getCurator());
+        AtomicBoolean ready = new AtomicBoolean();
+        var apiSettings =
+                new ApiServer.Settings(nodeId.name(), configuration.bindHost(), configuration.apiPort(), token);
+        ApiServer.start(apiSettings, region, dataPlane, jobStore, ready::get);
+
+        ensembleAccess.awaitQuorum();
+        region.connect();
+        directory.bindToRegion(region.getId());
+        region.join();
+        dataPlane.start(region);
+        region.addControllerListener(new JobController(jobStore, dataPlane, dataPlane.createLoop("jobs")));
+        region.startElection();
+        ready.set(true);
+        LOG.info(
+                "node={} is ready with {} groups",
+                nodeId.name(),
+                region.listPlacements().size());
+        Thread.currentThread().join();
+    }
+
+    private static NodeRegistration createRegistration(NodeConfiguration configuration, DataDirectory directory)
+            throws IOException {
+        return new NodeRegistration(
+                configuration.name(),
+                configuration.storage(),
+                configuration.formatAdvertisedAddress(configuration.apiPort()),
+                configuration.formatAdvertisedAddress(configuration.nbdPort()),
+                configuration.formatAdvertisedAddress(configuration.nodePort()),
+                configuration.advertisedLinkAddress(),
+                directory.getCapacityBytes());
+    }
+
+    /** After a defect or a failed disk, no state in memory can be trusted, so no other code may run. */
+    private static void haltProcess(Throwable failure) {
+        try {
+            LOG.error("halting the node", failure);
+        } finally {
+            Runtime.getRuntime().halt(FATAL_EXIT_CODE);
+        }
+    }
+}
