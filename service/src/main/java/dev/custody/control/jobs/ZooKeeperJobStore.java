@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * /jobs/records/ID/N     event N; creating it is the log's compare-and-set
  * /jobs/parts/UUID       the continuation of a definition that exceeds one znode
  * /jobs/unfinished/ID    exists exactly while the job has queued or running groups
- * /jobs/index/N          the request ID of the Nth job
+ * /jobs/index/job-N      the request ID of the Nth job
  * </pre>
  */
 public final class ZooKeeperJobStore implements JobStore {
@@ -40,6 +40,7 @@ public final class ZooKeeperJobStore implements JobStore {
     private static final String PARTS_PATH = "/jobs/parts";
     private static final String UNFINISHED_PATH = "/jobs/unfinished";
     private static final String INDEX_PATH = "/jobs/index";
+    private static final String INDEX_ENTRY_PREFIX = INDEX_PATH + "/job-";
     private static final int MAX_PART_BYTES = 256 * 1024;
     private static final int MAX_CACHED_GROUP_COUNT = 200_000;
     private static final byte[] NO_DATA = new byte[0];
@@ -81,7 +82,7 @@ public final class ZooKeeperJobStore implements JobStore {
             operations.add(operation
                     .create()
                     .withMode(CreateMode.PERSISTENT_SEQUENTIAL)
-                    .forPath(INDEX_PATH + "/", requestId.getBytes(StandardCharsets.UTF_8)));
+                    .forPath(INDEX_ENTRY_PREFIX, requestId.getBytes(StandardCharsets.UTF_8)));
             if (!Job.createInitial(definition).isFinished()) {
                 operations.add(operation.create().forPath(UNFINISHED_PATH + "/" + requestId, NO_DATA));
             }
@@ -131,7 +132,7 @@ public final class ZooKeeperJobStore implements JobStore {
             List<String> requestIds = new ArrayList<>();
             for (int jobIndex = jobCount - 1; jobIndex >= 0 && requestIds.size() < limit; jobIndex--) {
                 byte[] requestId =
-                        curator.getData().forPath(String.format(Locale.ROOT, "%s/%010d", INDEX_PATH, jobIndex));
+                        curator.getData().forPath(String.format(Locale.ROOT, "%s%010d", INDEX_ENTRY_PREFIX, jobIndex));
                 requestIds.add(new String(requestId, StandardCharsets.UTF_8));
             }
             return requestIds;

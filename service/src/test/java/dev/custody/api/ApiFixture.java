@@ -1,0 +1,96 @@
+package dev.custody.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ApplyResult;
+import dev.custody.api.model.Json;
+import dev.custody.control.jobs.InMemoryJobStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+
+/** A real {@link ApiServer} on loopback, in front of a {@link FakeRegion}. JSON bodies are written with single quotes. */
+final class ApiFixture implements AutoCloseable {
+    private static final String TOKEN = "test-token";
+
+    final FakeRegion region = new FakeRegion();
+    final InMemoryJobStore jobStore = new InMemoryJobStore();
+    final AtomicBoolean ready = new AtomicBoolean(true);
+    final ApiServer server = ApiServer.start(
+            new ApiServer.Settings("north-1", "127.0.0.1", 0, new ApiToken(TOKEN)),
+            region,
+            region,
+            jobStore,
+            ready::get);
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    String authorization = "Bearer " + TOKEN;
+
+    static String formatGroup(String name, String activeRegion, String size) {
+        return "{'name': '%s', 'active_region': '%s', 'labels': {'id': '%s'}, 'servers': [{'name': 'db', 'disks': [{'name': 'data', 'size': '%s'}]}]}"
+                .formatted(name, activeRegion, name, size);
+    }
+
+    ApplyResult applyGroups(String query, String... groups) {
+        return post("/v1/groups/apply" + query, "{'groups': [" + String.join(",", groups) + "]}", ApplyResult.class);
+    }
+
+    void createGroups(String... names) {
+        applyGroups(
+                "",
+                Stream.of(names).map(name -> formatGroup(name, "north", "1GiB")).toArray(String[]::new));
+    }
+
+    <T> T get(String path, Class<T> type) {
+        return decodeResponse(sendRequest("GET", path, ""), 200, type);
+    }
+
+    <T> T post(String path, String body, Class<T> type) {
+        return decodeResponse(sendRequest("POST", path, body), 200, type);
+    }
+
+    /** Returns the error's message. */
+    String expectError(String method, String path, String body, ApiError.Code expectedCode) {
+        ApiError error = decodeResponse(sendRequest(method, path, body), expectedCode.getHttpStatus(), ApiError.class);
+        assertThat(error.error()).isEqualTo(expectedCode);
+        return error.message();
+    }
+
+    HttpResponse<byte[]> sendRequest(String method, String path, String body) {
+        return sendBody(method, path, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+    }
+
+    HttpResponse<byte[]> sendBody(String method, String path, HttpRequest.BodyPublisher body) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getPort() + path))
+                .method(method, body);
+        if (authorization != null) {
+            request.header("Authorization", authorization);
+        }
+        return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+                .join();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        server.close();
+    }
+
+    private static <T> T decodeResponse(HttpResponse<byte[]> response, int expectedStatus, Class<T> type) {
+        assertThat(response.statusCode())
+                .as(() -> new String(response.body(), StandardCharsets.UTF_8))
+                .isEqualTo(expectedStatus);
+        try {
+            return Json.MAPPER.readValue(response.body(), type);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.custody.api;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.BackupList;
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.SparseStreamTest;
+import dev.custody.group.GroupReply;
+import dev.custody.model.Backup;
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Blocks;
+import dev.custody.model.Extent;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BackupRoutesTest {
+    private static final String BACKUP_ID = "orders.v2.e1-0000002a";
+    private static final String CONTENT_PATH = "/v1/backups/" + BACKUP_ID + "/disks/data/content";
+    private static final int SIZE_BYTES = 5 * BLOCK_BYTES + 512;
+
+    @AutoClose
+    private final ApiFixture api = new ApiFixture();
+
+    private final byte[] blocks = new byte[6 * BLOCK_BYTES];
+    private FakeRegion.Group group;
+
+    /** Each read returns three blocks, of which the middle one is a zero extent. */
+    @BeforeEach
+    void createBackup() {
+        api.applyGroups("", ApiFixture.formatGroup("orders.v2", "north", SIZE_BYTES + "B"));
+        group = api.region.getGroup("orders.v2");
+        group.backups = List.of(new Backup(
+                BACKUP_ID,
+                group.name,
+                "north",
+                1,
+                List.of(1L),
+                new UUID(1, 1),
+                0,
+                1,
+                "r1",
+                "operator",
+                group.spec,
+                0,
+                null));
+        new Random(1).nextBytes(blocks);
+        Arrays.fill(blocks, BLOCK_BYTES, 2 * BLOCK_BYTES, (byte) 0);
+        Arrays.fill(blocks, 4 * BLOCK_BYTES, 5 * BLOCK_BYTES, (byte) 0);
+        group.readAllocated = this::readBlocks;
+    }
+
+    @Test
+    void listsAndShowsBackup() {
+        BackupView backup = api.get("/v1/backups/" + BACKUP_ID, BackupView.class);
+
+        assertThat(backup.spec()).isEqualTo(group.spec);
+        assertThat(api.get("/v1/backups", BackupList.class).backups()).containsExactly(backup);
+        api.expectError("GET", "/v1/backups/orders.v2.e9-0", "", ApiError.Code.UNKNOWN_BACKUP);
+        api.expectError("GET", CONTENT_PATH.replace("data", "log"), "", ApiError.Code.UNKNOWN_DISK);
+        api.expectError("GET", CONTENT_PATH + "?offset=" + (SIZE_BYTES + 1), "", ApiError.Code.INVALID_REQUEST);
+    }
+
+    @Test
+    void namesGroupsWhoseBackupsAreMissingFromList() {
+        group.available = false;
+
+        assertThat(api.get("/v1/backups", BackupList.class))
+                .isEqualTo(new BackupList("north", List.of(), List.of("orders.v2")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, BLOCK_BYTES, 2 * BLOCK_BYTES + 7, SIZE_BYTES - 1, SIZE_BYTES})
+    void downloadsExactlyTheContentFromOffset(int offset) throws IOException {
+        byte[] expected = Arrays.copyOf(blocks, SIZE_BYTES);
+        Arrays.fill(expected, 0, offset, (byte) 0);
+
+        assertThat(downloadDisk(offset)).isEqualTo(expected);
+    }
+
+    @Test
+    void endsStreamWithErrorAtCorruptBlock() {
+        group.readAllocated = offset -> {
+            GroupReply.AllocatedData reply = readBlocks(offset);
+            if (offset > 0) {
+                reply.blocks().getBytes()[reply.blocks().getDataOffset(0)] ^= 1;
+            }
+            return reply;
+        };
+
+        assertThatThrownBy(() -> downloadDisk(0))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("CORRUPT_DATA");
+    }
+
+    private GroupReply.AllocatedData readBlocks(long offset) {
+        int endOffset = offset < 3 * BLOCK_BYTES ? 3 * BLOCK_BYTES : 6 * BLOCK_BYTES;
+        List<Extent> extents = new ArrayList<>();
+        ByteArrayOutputStream data = new ByteArrayOutputStream();
+        for (int position = (int) offset; position < endOffset; position += BLOCK_BYTES) {
+            boolean zero = position / BLOCK_BYTES % 3 == 1;
+            extents.add(new Extent(Blocks.toAddress(2, position), Blocks.toAddress(2, position) + 1, zero));
+            data.write(blocks, position, zero ? 0 : BLOCK_BYTES);
+        }
+        return new GroupReply.AllocatedData(null, BlockBatch.create(extents, data.toByteArray()), endOffset);
+    }
+
+    private byte[] downloadDisk(int offset) throws IOException {
+        return SparseStreamTest.decodeDisk(
+                api.sendRequest("GET", CONTENT_PATH + "?offset=" + offset, "").body());
+    }
+}

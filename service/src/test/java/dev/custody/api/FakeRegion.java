@@ -1,0 +1,228 @@
+package dev.custody.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.control.ControllerListener;
+import dev.custody.control.NodeStatus;
+import dev.custody.control.Region;
+import dev.custody.control.RegionException;
+import dev.custody.control.RegionIdentity;
+import dev.custody.group.Attachment;
+import dev.custody.group.GroupClient;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.Backup;
+import dev.custody.model.CommandResult;
+import dev.custody.model.CustodyState;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.Names;
+import dev.custody.model.NodeId;
+import dev.custody.model.Outcome;
+import dev.custody.model.Placement;
+import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
+import dev.custody.model.RegionPair;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.apache.curator.framework.CuratorFramework;
+
+/** A region named north whose groups answer at once from a table. It records every request that could change one. */
+final class FakeRegion implements Region, GroupClient {
+    /** A group without a {@code spec} has only been placed. */
+    static final class Group {
+        final String name;
+        volatile GroupSpec spec;
+        volatile CustodyState state = CustodyState.STANDBY;
+        volatile boolean split;
+        volatile boolean available = true;
+        volatile List<Backup> backups = List.of();
+        volatile Function<Long, GroupReply.AllocatedData> readAllocated;
+
+        Group(String name) {
+            this.name = name;
+        }
+    }
+
+    private final Map<UUID, Group> groups = new ConcurrentHashMap<>();
+    final List<GroupRequest<?>> changes = new CopyOnWriteArrayList<>();
+    volatile RegionPair pair = new RegionPair("north", "south", true);
+
+    Group getGroup(String name) {
+        return groups.get(Names.deriveGroupId(name));
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <R extends GroupReply> CompletableFuture<R> call(UUID groupId, GroupRequest<R> request, Duration timeout) {
+        Group group = groups.get(groupId);
+        return group.available
+                ? CompletableFuture.completedFuture((R) answerRequest(group, request))
+                : new CompletableFuture<>();
+    }
+
+    private GroupReply answerRequest(Group group, GroupRequest<?> request) {
+        return switch (request) {
+            case GroupRequest.GetStatus _ ->
+                new GroupReply.Status(
+                        group.name,
+                        1,
+                        group.spec,
+                        group.state,
+                        1,
+                        group.split,
+                        group.split ? Protection.SPLIT : Protection.PROTECTED,
+                        0.0,
+                        0.0,
+                        0,
+                        null,
+                        null,
+                        0,
+                        List.of(),
+                        group.backups,
+                        List.of());
+            case GroupRequest.ApplySpec apply -> applySpec(group, apply);
+            case GroupRequest.StandDown command -> {
+                assertThat(command.attempt().dryRun())
+                        .as("only a controller sends real commands")
+                        .isTrue();
+                yield createReply(group.split ? null : RefusalReason.NO_NEWER_CUSTODY);
+            }
+            case GroupRequest.DiffWithFork _ ->
+                new GroupReply.Diff(
+                        null,
+                        new UUID(1, 1),
+                        List.of(new GroupReply.DiskDiff("a", 8192, 4096), new GroupReply.DiskDiff("b", 4096, 0)));
+            case GroupRequest.Attach attach ->
+                new GroupReply.Attached(
+                        null,
+                        "",
+                        new Attachment(2, group.spec.listDisks().getFirst().sizeBytes(), 0, attach.backupId()),
+                        0);
+            case GroupRequest.ReadAllocated read -> group.readAllocated.apply(read.offset());
+            default -> throw new AssertionError("unexpected " + request);
+        };
+    }
+
+    private GroupReply applySpec(Group group, GroupRequest.ApplySpec apply) {
+        if (group.spec != null
+                && apply.spec().listDisks().getFirst().sizeBytes()
+                        < group.spec.listDisks().getFirst().sizeBytes()) {
+            return createReply(RefusalReason.INVALID_SPEC_CHANGE);
+        }
+        if (!apply.dryRun()) {
+            changes.add(apply);
+            group.spec = apply.spec();
+            group.state = CustodyState.ACTIVE;
+        }
+        return createReply(null);
+    }
+
+    private static GroupReply createReply(RefusalReason reason) {
+        return new GroupReply.Command(
+                new CommandResult(reason == null ? Outcome.DONE : Outcome.REFUSED, reason, "", 1, null, null));
+    }
+
+    @Override
+    public String getName() {
+        return "north";
+    }
+
+    @Override
+    public UUID getId() {
+        return new UUID(0, 1);
+    }
+
+    @Override
+    public List<NodeStatus> listNodes() {
+        return List.of(new NodeStatus(
+                "north-1",
+                true,
+                true,
+                false,
+                "host:1",
+                "host:2",
+                "host:3",
+                "host:4",
+                0,
+                0,
+                groups.size(),
+                groups.size()));
+    }
+
+    @Override
+    public String findControllerName() {
+        return "north-1";
+    }
+
+    @Override
+    public List<Placement> listPlacements() {
+        return groups.values().stream()
+                .map(group -> group.name)
+                .sorted()
+                .map(this::findPlacement)
+                .toList();
+    }
+
+    @Override
+    public Placement findPlacement(String groupName) {
+        NodeId node = new NodeId("north-1", 1);
+        return getGroup(groupName) == null
+                ? null
+                : new Placement(
+                        Names.deriveGroupId(groupName),
+                        groupName,
+                        0,
+                        "north-1",
+                        List.of("north-1", "north-2"),
+                        1,
+                        node,
+                        List.of(node));
+    }
+
+    @Override
+    public CompletableFuture<Void> createGroups(Collection<String> groupNames) {
+        groupNames.forEach(name -> groups.putIfAbsent(Names.deriveGroupId(name), new Group(name)));
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public RegionIdentity getIdentity() {
+        return new RegionIdentity(getName(), getId(), Map.of("north-1", "host:4"));
+    }
+
+    @Override
+    public RegionPair findRegionPair() {
+        return pair;
+    }
+
+    @Override
+    public RegionIdentity findPeerIdentity() {
+        throw new AssertionError("the API does not read the peer's identity");
+    }
+
+    @Override
+    public RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs) {
+        if (pair != null && !pair.peerRegion().equals(peer.name())) {
+            throw RegionException.createRefusal("already paired");
+        }
+        pair = new RegionPair(getName(), peer.name(), issuesOddEpochs);
+        return pair;
+    }
+
+    @Override
+    public CuratorFramework getCurator() {
+        throw new AssertionError("the API reaches ZooKeeper only through the job store");
+    }
+
+    @Override
+    public void addControllerListener(ControllerListener listener) {
+        throw new AssertionError("the API does not depend on the controller role");
+    }
+}

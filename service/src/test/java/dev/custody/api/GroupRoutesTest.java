@@ -1,0 +1,148 @@
+package dev.custody.api;
+
+import static dev.custody.api.ApiFixture.formatGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ApplyResult;
+import dev.custody.api.model.ApplyResult.Change;
+import dev.custody.api.model.GroupDiff;
+import dev.custody.api.model.GroupList;
+import dev.custody.api.model.GroupView;
+import dev.custody.api.model.RegionStatus;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.CustodyState;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class GroupRoutesTest {
+    @AutoClose
+    private final ApiFixture api = new ApiFixture();
+
+    @Test
+    void appliesOnlyThisRegionsGroups() {
+        api.createGroups("same", "grown", "standby");
+        api.region.getGroup("standby").state = CustodyState.STANDBY;
+        api.region.createGroups(List.of("placed"));
+        api.region.changes.clear();
+        String[] groups = {
+            formatGroup("same", "south", "1GiB"), formatGroup("grown", "north", "2GiB"),
+                    formatGroup("standby", "north", "2GiB"),
+            formatGroup("placed", "north", "1GiB"), formatGroup("new", "north", "1GiB"),
+                    formatGroup("remote", "south", "1GiB")
+        };
+        List<Change> expectedChanges = List.of(
+                Change.UNCHANGED, Change.UPDATED, Change.SKIPPED, Change.CREATED, Change.CREATED, Change.SKIPPED);
+
+        assertThat(listChanges(api.applyGroups("?dry_run=true", groups))).isEqualTo(expectedChanges);
+        assertThat(api.region.changes).isEmpty();
+        assertThat(api.region.findPlacement("new")).isNull();
+
+        assertThat(listChanges(api.applyGroups("", groups))).isEqualTo(expectedChanges);
+        assertThat(api.region.changes)
+                .extracting(change -> ((GroupRequest.ApplySpec) change).spec().name())
+                .containsExactly("grown", "placed", "new");
+    }
+
+    @Test
+    void changesNothingIfOneGroupIsRefused() {
+        api.createGroups("grown", "shrunk");
+        api.region.changes.clear();
+
+        ApplyResult result = api.applyGroups(
+                "",
+                formatGroup("new", "north", "1GiB"),
+                formatGroup("grown", "north", "2GiB"),
+                formatGroup("shrunk", "north", "1MiB"));
+
+        assertThat(listChanges(result)).containsExactly(Change.SKIPPED, Change.SKIPPED, Change.REFUSED);
+        assertThat(api.region.changes).isEmpty();
+        assertThat(api.region.findPlacement("new")).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'active_region': 'north', | ``                                           | active_region is required
+            'name': 'db',             | 'name': 'db', 'hosts': {'north': 'north-9'}, | has no node "north-9"
+            1GiB                      | 1GiG                                         | is not a size
+            """)
+    void changesNothingIfOneGroupIsInvalid(String validText, String invalidText, String expectedMessage) {
+        String file = "{'groups': [%s, %s]}"
+                .formatted(
+                        formatGroup("good", "north", "1GiB"),
+                        formatGroup("bad", "north", "1GiB").replace(validText, invalidText));
+
+        assertThat(api.expectError("POST", "/v1/groups/apply", file, ApiError.Code.INVALID_REQUEST))
+                .contains("group \"bad\"", expectedMessage);
+        assertThat(api.region.listPlacements()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ``                   | {'all': true}                            | a b c
+            ``                   | {'names': ['c', 'a', 'c']}               | a c
+            ``                   | {'selector': {'id': 'b'}}                | b
+            ``                   | {'split': true}                          | b c
+            ``                   | {'split': true, 'names': ['a', 'b']}     | b
+            ?ignore_missing=true | {'names': ['a', 'absent']}               | a
+            ?ignore_missing=true | {'split': true, 'selector': {'id': 'a'}} | ``
+            """)
+    void selectsGroups(String query, String selection, String expectedNames) {
+        api.createGroups("c", "b", "a");
+        api.region.getGroup("b").split = true;
+        api.region.getGroup("c").split = true;
+
+        GroupList list = api.post("/v1/groups/query" + query, selection, GroupList.class);
+
+        assertThat(list.groups().stream().map(GroupView::name).collect(Collectors.joining(" ")))
+                .isEqualTo(expectedNames);
+    }
+
+    @Test
+    void reportsUnavailableGroupBesideTheOthers() {
+        api.createGroups("down", "split", "unselected");
+        api.region.getGroup("down").available = false;
+        api.region.getGroup("split").split = true;
+
+        List<GroupView> groups =
+                api.post("/v1/groups/query", "{'split': true}", GroupList.class).groups();
+
+        assertThat(groups)
+                .hasSize(2)
+                .first()
+                .isEqualTo(
+                        new GroupView("down", "north-1", List.of("north-1", "north-2"), List.of("north-1"), 1, null));
+        assertThat(groups.getLast().status().splitBrainRisk()).isTrue();
+        assertThat(api.get("/v1/status", RegionStatus.class))
+                .isEqualTo(new RegionStatus(
+                        "north",
+                        "north-1",
+                        "south",
+                        "north-1",
+                        1,
+                        1,
+                        3,
+                        1,
+                        1,
+                        Map.of("active", 2),
+                        Map.of("protected", 1, "split", 1)));
+    }
+
+    @Test
+    void sumsDiffOverDisks() {
+        api.createGroups("orders");
+
+        assertThat(api.get("/v1/groups/orders/diff", GroupDiff.class))
+                .extracting(GroupDiff::divergedBytes, GroupDiff::differingBytes)
+                .containsExactly(12_288L, 4_096L);
+    }
+
+    private static List<Change> listChanges(ApplyResult result) {
+        return result.results().stream().map(ApplyResult.GroupChange::change).toList();
+    }
+}

@@ -1,0 +1,103 @@
+package dev.custody.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.JobList;
+import dev.custody.api.model.JobView;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JobRoutesTest {
+    private static final String RESYNC = "{'request_id': 'r1', 'action': 'resync', 'groups': %s}";
+
+    @AutoClose
+    private final ApiFixture api = new ApiFixture();
+
+    @BeforeEach
+    void createGroups() {
+        api.createGroups("a", "b");
+        api.region.getGroup("a").split = true;
+    }
+
+    @Test
+    void keepsResolvedGroupsWhenSelectionNoLongerMatches() {
+        JobView job = api.post("/v1/jobs", RESYNC.formatted("{'split': true}"), JobView.class);
+        api.region.getGroup("a").split = false;
+
+        assertThat(job.results()).containsExactly(new JobView.Result("a", Outcome.QUEUED, null, null, 1L, ""));
+        assertThat(api.post("/v1/jobs", RESYNC.formatted("{'split': true}"), JobView.class))
+                .isEqualTo(job);
+        assertThat(api.get("/v1/jobs/r1?wait_seconds=0.05", JobView.class)).isEqualTo(job);
+    }
+
+    @Test
+    void comparesSelectionsRegardlessOfOrder() {
+        JobView job = api.post("/v1/jobs", RESYNC.formatted("{'names': ['a', 'b']}"), JobView.class);
+
+        assertThat(api.post("/v1/jobs", RESYNC.formatted("{'names': ['b', 'a', 'b']}"), JobView.class))
+                .isEqualTo(job);
+        api.expectError("POST", "/v1/jobs", RESYNC.formatted("{'names': ['a']}"), ApiError.Code.REQUEST_ID_CONFLICT);
+        api.expectError(
+                "POST",
+                "/v1/jobs",
+                RESYNC.formatted("{'all': true}, 'dry_run': true"),
+                ApiError.Code.REQUEST_ID_CONFLICT);
+    }
+
+    @Test
+    void dryRunReportsEveryGroupAndStoresNothing() {
+        JobView job = api.post("/v1/jobs", RESYNC.formatted("{'all': true}, 'dry_run': true"), JobView.class);
+
+        assertThat(job.finished()).isTrue();
+        assertThat(job.results())
+                .extracting(JobView.Result::outcome, JobView.Result::reason)
+                .containsExactly(tuple(Outcome.DONE, null), tuple(Outcome.REFUSED, RefusalReason.NO_NEWER_CUSTODY));
+        assertThat(api.get("/v1/jobs", JobList.class).jobs()).isEmpty();
+    }
+
+    @Test
+    void longPollEndsWhenJobIsCancelled() {
+        api.post("/v1/jobs", RESYNC.formatted("{'all': true}"), JobView.class);
+        CompletableFuture<JobView> poll =
+                CompletableFuture.supplyAsync(() -> api.get("/v1/jobs/r1?wait_seconds=60", JobView.class));
+
+        JobView cancelled = api.post("/v1/jobs/r1/cancel", "", JobView.class);
+
+        assertThat(poll.join()).isEqualTo(cancelled);
+        assertThat(api.get("/v1/jobs", JobList.class).jobs())
+                .singleElement()
+                .extracting(JobList.Summary::groupCountByOutcome)
+                .isEqualTo(Map.of("cancelled", 2));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ../x | {'all': true}                       | INVALID_REQUEST
+            r1   | {'all': true}, 'force': true        | INVALID_REQUEST
+            r1   | {'all': true}, 'attempt': 0         | INVALID_REQUEST
+            r1   | {'all': true}, 'operator': 'a\\nb'  | INVALID_REQUEST
+            r1   | {'names': ['a', 'absent']}          | UNKNOWN_GROUP
+            r1   | {'selector': {'id': 'absent'}}      | EMPTY_SELECTION
+            """)
+    void badRequestStoresNothing(String requestId, String groupsAndOptions, ApiError.Code expectedCode) {
+        api.expectError("POST", "/v1/jobs", RESYNC.replace("r1", requestId).formatted(groupsAndOptions), expectedCode);
+
+        assertThat(api.jobStore.listNewestJobs(1)).isEmpty();
+    }
+
+    @Test
+    void reportsUnavailableStore() {
+        api.jobStore.injectFailures(() -> true);
+
+        api.expectError("POST", "/v1/jobs", RESYNC.formatted("{'all': true}"), ApiError.Code.UNAVAILABLE);
+    }
+}

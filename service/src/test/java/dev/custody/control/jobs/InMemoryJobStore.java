@@ -1,0 +1,81 @@
+package dev.custody.control.jobs;
+
+import dev.custody.control.RegionException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/** A {@link JobStore} without ZooKeeper, whose writes can fail before or after they take effect. */
+public final class InMemoryJobStore implements JobStore {
+    private final Map<String, Job> jobs = new LinkedHashMap<>();
+    private BooleanSupplier shouldFail = () -> false;
+    private int generation;
+
+    /** {@code shouldFail} is consulted before every operation, and again after every write. */
+    public synchronized void injectFailures(BooleanSupplier shouldFail) {
+        this.shouldFail = shouldFail;
+    }
+
+    /** Reads a job without injected failures. */
+    public synchronized Job getJob(String requestId) {
+        return jobs.get(requestId);
+    }
+
+    @Override
+    public synchronized Job findJob(String requestId) {
+        checkAvailable();
+        return jobs.get(requestId);
+    }
+
+    @Override
+    public synchronized void createJob(JobDefinition definition) {
+        checkAvailable();
+        jobs.putIfAbsent(definition.requestId(), Job.createInitial(definition));
+        checkAvailable();
+    }
+
+    @Override
+    public synchronized AppendResult appendEvent(Job job, JobEvent event) {
+        checkAvailable();
+        if (event instanceof JobEvent.Progress progress && progress.generation() != generation) {
+            return AppendResult.FENCED;
+        }
+        Job stored = jobs.get(job.getRequestId());
+        if (stored.eventCount() != job.eventCount()) {
+            return AppendResult.CONFLICT;
+        }
+        jobs.put(job.getRequestId(), stored.applyEvent(event));
+        checkAvailable();
+        return AppendResult.APPENDED;
+    }
+
+    @Override
+    public synchronized int claimGeneration() {
+        checkAvailable();
+        generation++;
+        checkAvailable();
+        return generation;
+    }
+
+    @Override
+    public synchronized List<String> listUnfinishedJobs() {
+        checkAvailable();
+        return jobs.values().stream()
+                .filter(job -> !job.isFinished())
+                .map(Job::getRequestId)
+                .toList();
+    }
+
+    @Override
+    public synchronized List<String> listNewestJobs(int limit) {
+        checkAvailable();
+        return List.copyOf(jobs.keySet()).reversed().stream().limit(limit).toList();
+    }
+
+    private void checkAvailable() {
+        if (shouldFail.getAsBoolean()) {
+            throw new RegionException(RegionException.Kind.UNAVAILABLE, "injected failure", null);
+        }
+    }
+}

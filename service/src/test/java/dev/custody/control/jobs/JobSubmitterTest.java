@@ -1,0 +1,104 @@
+package dev.custody.control.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JobSubmitterTest {
+    private final JobSimulation simulation = new JobSimulation(1, 2);
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # action, force, selectionDigest
+            TAKEOVER, false, digest
+            RESYNC,   true,  digest
+            RESYNC,   false, other
+            """)
+    void refusesKnownRequestIdWithOtherParameters(JobAction action, boolean force, String selectionDigest) {
+        Job job = simulation.submitJob(1);
+        JobParameters parameters = new JobParameters(action, force, selectionDigest);
+
+        assertThatThrownBy(() -> simulation.submitter.submitJob(
+                        JobSimulation.REQUEST_ID, parameters, null, () -> simulation.definition))
+                .isInstanceOf(RequestIdConflictException.class);
+        assertThat(simulation.getJob()).isEqualTo(job);
+    }
+
+    @Test
+    void joinsJobThatAppearsWhileTheSelectionIsResolved() {
+        Job job = simulation.submitter.submitJob(JobSimulation.REQUEST_ID, JobSimulation.PARAMETERS, 1, () -> {
+            simulation.submitJob(1);
+            throw new IllegalArgumentException("no group is split any more");
+        });
+
+        assertThat(job.definition()).isEqualTo(simulation.definition);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # outcome,   reason,           expectedOutcome
+            INTERRUPTED, ,                 QUEUED
+            REFUSED,     PEER_UNREACHABLE, QUEUED
+            REFUSED,     NO_NEWER_CUSTODY, REFUSED
+            REFUSED,     EPOCH_CHANGED,    REFUSED
+            FAILED,      ,                 FAILED
+            DONE,        ,                 DONE
+            """)
+    void retriesOnlyInterruptedAndPeerUnreachableGroups(
+            Outcome outcome, RefusalReason reason, Outcome expectedOutcome) {
+        simulation.submitJob(1);
+        completeFirstGroup(outcome, reason);
+
+        assertThat(simulation.submitJob(2).groups().getFirst().getOutcome()).isEqualTo(expectedOutcome);
+    }
+
+    @Test
+    void resendingAnAttemptIsNoRetry() {
+        simulation.submitJob(1);
+        for (int attempt = 1; attempt <= 3; attempt++) {
+            simulation.submitJob(attempt);
+            Job interrupted = completeFirstGroup(Outcome.INTERRUPTED, null);
+
+            assertThat(simulation.submitJob(attempt)).isEqualTo(interrupted);
+            assertThat(interrupted.attempt()).isEqualTo(attempt);
+        }
+    }
+
+    @Test
+    void concurrentRetriesStartOneAttempt() {
+        simulation.submitJob(1);
+        completeFirstGroup(Outcome.INTERRUPTED, null);
+        AtomicInteger operationCount = new AtomicInteger();
+        simulation.store.injectFailures(() -> {
+            // Between this retry's read and its append, another retry starts attempt 2, which is interrupted too.
+            if (operationCount.incrementAndGet() == 2) {
+                simulation.submitJob(null);
+                completeFirstGroup(Outcome.INTERRUPTED, null);
+            }
+            return false;
+        });
+
+        Job job = simulation.submitJob(null);
+
+        assertThat(job.attempt()).isEqualTo(2);
+        assertThat(job.groups().getFirst().getOutcome()).isEqualTo(Outcome.INTERRUPTED);
+    }
+
+    private Job completeFirstGroup(Outcome outcome, RefusalReason reason) {
+        CommandResult result = new CommandResult(outcome, reason, "", 3, null, null);
+        simulation.store.appendEvent(
+                simulation.getJob(),
+                new JobEvent.Progress(
+                        0, List.of(new JobEvent.Dispatch(0, 1)), List.of(new JobEvent.Completion(0, result))));
+        return simulation.getJob();
+    }
+}

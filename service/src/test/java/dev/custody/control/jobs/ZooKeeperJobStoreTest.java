@@ -1,0 +1,118 @@
+package dev.custody.control.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.control.jobs.JobStore.AppendResult;
+import dev.custody.model.CommandResult;
+import dev.custody.model.Outcome;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryOneTime;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ZooKeeperJobStoreTest {
+    private ZooKeeperServer server;
+    private ServerCnxnFactory connections;
+    private CuratorFramework curator;
+    private JobStore store;
+
+    @BeforeEach
+    void startZooKeeper(@TempDir Path directory) throws Exception {
+        server = new ZooKeeperServer(directory.toFile(), directory.toFile(), 2_000);
+        connections = ServerCnxnFactory.createFactory(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 10);
+        connections.startup(server);
+        curator = CuratorFrameworkFactory.newClient("127.0.0.1:" + connections.getLocalPort(), new RetryOneTime(10));
+        curator.start();
+        store = new ZooKeeperJobStore(curator);
+    }
+
+    @AfterEach
+    void stopZooKeeper() throws IOException {
+        curator.close();
+        connections.shutdown();
+        server.getTxnLogFactory().close();
+    }
+
+    @Test
+    void storesDefinitionThatExceedsOneZnode() throws IOException {
+        JobDefinition definition = createDefinition("large", 40_000);
+        assertThat(JobCodec.encode(definition).length).isGreaterThan(1 << 20);
+
+        store.createJob(definition);
+
+        assertThat(new ZooKeeperJobStore(curator).findJob("large").definition()).isEqualTo(definition);
+    }
+
+    @Test
+    void keepsFirstDefinitionAndListsNewestFirst() {
+        List.of("b", "a:1", "c").forEach(requestId -> store.createJob(createDefinition(requestId, 1)));
+        store.createJob(createDefinition("b", 2));
+        store.createJob(createDefinition("d", 1));
+
+        assertThat(store.findJob("b").groups()).hasSize(1);
+        assertThat(store.findJob("e")).isNull();
+        assertThat(store.listNewestJobs(10)).containsExactly("d", "c", "a:1", "b");
+        assertThat(store.listNewestJobs(2)).containsExactly("d", "c");
+    }
+
+    @Test
+    void appendsOnlyToCurrentLogInCurrentGeneration() {
+        store.createJob(createDefinition("job", 1));
+        Job initial = store.findJob("job");
+        int oldGeneration = store.claimGeneration();
+        int generation = store.claimGeneration();
+
+        assertThat(store.appendEvent(initial, createInterruption(oldGeneration)))
+                .isEqualTo(AppendResult.FENCED);
+        assertThat(store.appendEvent(initial, createInterruption(generation))).isEqualTo(AppendResult.APPENDED);
+        assertThat(store.appendEvent(initial, new JobEvent.Cancel())).isEqualTo(AppendResult.CONFLICT);
+        assertThat(store.findJob("job"))
+                .isEqualTo(initial.applyEvent(createInterruption(generation)))
+                .isEqualTo(new ZooKeeperJobStore(curator).findJob("job"));
+    }
+
+    @Test
+    void listsJobExactlyWhileItIsUnfinished() {
+        store.createJob(createDefinition("job", 1));
+        assertThat(store.listUnfinishedJobs()).containsExactly("job");
+        store.appendEvent(store.findJob("job"), createInterruption(store.claimGeneration()));
+        assertThat(store.listUnfinishedJobs()).isEmpty();
+        store.appendEvent(store.findJob("job"), new JobEvent.Retry(2));
+        assertThat(store.listUnfinishedJobs()).containsExactly("job");
+        store.appendEvent(store.findJob("job"), new JobEvent.Cancel());
+        assertThat(store.listUnfinishedJobs()).isEmpty();
+        assertThat(store.findJob("job").groups().getFirst().getOutcome()).isEqualTo(Outcome.CANCELLED);
+    }
+
+    private static JobEvent createInterruption(int generation) {
+        CommandResult result = new CommandResult(Outcome.INTERRUPTED, null, "aborted", 3, new UUID(1, 2), null);
+        return new JobEvent.Progress(
+                generation, List.of(new JobEvent.Dispatch(0, 7)), List.of(new JobEvent.Completion(0, result)));
+    }
+
+    private static JobDefinition createDefinition(String requestId, int groupCount) {
+        Random random = new Random(1);
+        List<JobDefinition.Group> groups = Stream.generate(() -> {
+                    byte[] name = new byte[31];
+                    random.nextBytes(name);
+                    return new JobDefinition.Group(HexFormat.of().formatHex(name), 3L);
+                })
+                .limit(groupCount)
+                .toList();
+        return new JobDefinition(requestId, JobSimulation.PARAMETERS, "operator", 5, groups);
+    }
+}
