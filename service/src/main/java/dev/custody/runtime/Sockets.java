@@ -8,7 +8,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -22,7 +21,7 @@ final class Sockets {
     private Sockets() {}
 
     static IoHandlerFactory createIoHandlerFactory() {
-        return USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return USE_EPOLL ? PersistentEpollHandler.createFactory() : NioIoHandler.newFactory();
     }
 
     static Bootstrap createClientBootstrap(EventLoopGroup loop) {
