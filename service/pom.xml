@@ -87,4 +87,32 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>fuzz</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- Under this memory cap, a parser that allocates what a corrupt length claims fails. -->
+          <execution>
+            <id>fuzz</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>fuzz</groups>
+              <argLine>${test.jvm.options} -Xmx256m -XX:MaxDirectMemorySize=256m -XX:+ExitOnOutOfMemoryError</argLine>
+              <redirectTestOutputToFile>true</redirectTestOutputToFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -11,9 +11,11 @@ import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.Shards;
 import dev.custody.runtime.ShardLoops;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
@@ -30,6 +32,7 @@ final class TestServer implements GroupClient, AutoCloseable {
     private final ManualGroupClient client = new ManualGroupClient();
     private final Queue<Throwable> fatalFailures = new ConcurrentLinkedQueue<>();
     private final ShardLoops loops = new ShardLoops(fatalFailures::add);
+    private final List<RawClient> clients = new ArrayList<>();
     private boolean stalled;
 
     TestServer(Duration clientTimeout) {
@@ -60,12 +63,27 @@ final class TestServer implements GroupClient, AutoCloseable {
         }
     }
 
+    /** Returns a client that has read the greeting. It is closed with the server. */
+    RawClient connectClient() throws IOException {
+        clients.add(new RawClient(address));
+        return clients.getLast();
+    }
+
+    RawClient attachClient(String exportName, boolean structured) throws IOException {
+        RawClient attached = connectClient();
+        attached.enterTransmission(exportName, structured);
+        return attached;
+    }
+
     int countStalledCalls() {
         return client.countCalls();
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
+        for (RawClient connected : clients) {
+            connected.close();
+        }
         loops.close();
         assertThat(fatalFailures).isEmpty();
     }

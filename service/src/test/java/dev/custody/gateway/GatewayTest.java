@@ -1,0 +1,295 @@
+package dev.custody.gateway;
+
+import static dev.custody.gateway.InMemoryGroup.BACKUP_EXPORT_NAME;
+import static dev.custody.gateway.InMemoryGroup.EXPORT_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.gateway.ManualGroupClient.QueuedCall;
+import dev.custody.group.DiskError;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.simulation.Scheduler;
+import dev.custody.simulation.SimulatedEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class GatewayTest {
+    private static final int DISK_BYTES = 8192;
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final InMemoryGroup group = new InMemoryGroup(DISK_BYTES);
+    private final GatewayNode first = new GatewayNode(List.of("orders"));
+    private final GatewayNode second = new GatewayNode(List.of("orders"));
+
+    private final class GatewayNode {
+        final ManualGroupClient client = new ManualGroupClient();
+        final Gateway gateway;
+
+        GatewayNode(List<String> groupNames) {
+            gateway = new Gateway(new SimulatedEventLoop(scheduler), client, InMemoryGroup.createCatalog(groupNames));
+        }
+
+        void deliverCalls() {
+            runTasks();
+            for (QueuedCall call = client.pollCall(); call != null; call = client.pollCall()) {
+                if (!call.future().isCancelled()) {
+                    call.deliverTo(group);
+                }
+                runTasks();
+            }
+        }
+
+        CompletableFuture<AttachResult> startAttach(String exportName) {
+            var result = new CompletableFuture<AttachResult>();
+            gateway.attachDisk(ExportName.parseName(exportName), result::complete);
+            return result;
+        }
+
+        DiskHandle attachDisk(String exportName) {
+            CompletableFuture<AttachResult> result = startAttach(exportName);
+            deliverCalls();
+            return ((AttachResult.Attached) result.resultNow()).handle();
+        }
+
+        DiskError writeByte(DiskHandle handle, long offset, int value) {
+            CompletableFuture<DiskError> result = startWrite(handle, offset, value);
+            deliverCalls();
+            return result.resultNow();
+        }
+
+        DiskHandle attachAndWrite(int value) {
+            DiskHandle handle = attachDisk(EXPORT_NAME);
+            assertThat(writeByte(handle, 0, value)).isNull();
+            return handle;
+        }
+    }
+
+    @Test
+    void sharesOneSessionAmongHandlesAndOpensItAtTheFirstWrite() {
+        DiskHandle early = first.attachDisk(EXPORT_NAME);
+        assertThat(group.getSessionId()).isZero();
+        first.attachAndWrite(1);
+        long sessionId = group.getSessionId();
+
+        assertThat(first.writeByte(early, 1, 2)).isNull();
+        assertThat(first.writeByte(first.attachDisk(EXPORT_NAME + "@1"), 2, 3)).isNull();
+
+        assertThat(group.getSessionId()).isEqualTo(sessionId);
+        assertThat(group.readContent(0, 3)).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void rejectsInvalidWritesWithoutEndingTheSession() {
+        DiskHandle handle = first.attachAndWrite(1);
+        long sessionId = group.getSessionId();
+
+        assertThat(first.writeByte(handle, DISK_BYTES, 2)).isEqualTo(DiskError.OUT_OF_RANGE);
+        assertThat(first.writeByte(handle, Long.MAX_VALUE, 2)).isEqualTo(DiskError.OUT_OF_RANGE);
+        assertThat(first.writeByte(handle, -1, 2)).isEqualTo(DiskError.OUT_OF_RANGE);
+        assertThat(first.writeByte(first.attachDisk(BACKUP_EXPORT_NAME), 0, 2)).isEqualTo(DiskError.READ_ONLY);
+
+        assertThat(first.writeByte(handle, DISK_BYTES - 1, 2)).isNull();
+        assertThat(group.getSessionId()).isEqualTo(sessionId);
+    }
+
+    @Test
+    void revokesEveryHandleOfAFencedSession() {
+        DiskHandle sibling = first.attachDisk(EXPORT_NAME);
+        DiskHandle writer = first.attachAndWrite(1);
+        second.attachAndWrite(2);
+
+        assertThat(first.writeByte(writer, 0, 3)).isEqualTo(DiskError.WRITER_FENCED);
+
+        assertThat(sibling.isRevoked()).isTrue();
+        assertThat(first.writeByte(sibling, 0, 4)).isEqualTo(DiskError.WRITER_FENCED);
+        assertThat(group.readContent(0, 1)).containsExactly(2);
+    }
+
+    @Test
+    void givesALaterHandleANewSessionInsteadOfTheStaleOne() {
+        DiskHandle stale = first.attachAndWrite(1);
+        second.attachAndWrite(2);
+
+        first.attachAndWrite(3);
+
+        assertThat(first.writeByte(stale, 0, 4)).isEqualTo(DiskError.WRITER_FENCED);
+        assertThat(group.readContent(0, 1)).containsExactly(3);
+    }
+
+    @Test
+    void keepsItsSessionWhenAnAttachReplyPredatesIt() {
+        DiskHandle writer = first.attachDisk(EXPORT_NAME);
+        CompletableFuture<AttachResult> attach = first.startAttach(EXPORT_NAME);
+        QueuedCall attachCall = first.client.pollCall();
+        GroupReply delayedReply = group.handleRequest(attachCall.request());
+        first.writeByte(writer, 0, 1);
+
+        attachCall.future().complete(delayedReply);
+        first.deliverCalls();
+
+        assertThat(attach.resultNow()).isInstanceOf(AttachResult.Attached.class);
+        assertThat(first.writeByte(writer, 0, 2)).isNull();
+    }
+
+    @Test
+    void fencesAnotherGatewayAtTheFirstWriteAndNeverAtARead() {
+        DiskHandle late = second.attachDisk(EXPORT_NAME);
+        DiskHandle early = first.attachAndWrite(1);
+        var read = new CompletableFuture<GroupReply.Data>();
+        late.readData(0, 1, read::complete);
+        second.deliverCalls();
+        assertThat(read.resultNow().data()).containsExactly(1);
+        assertThat(first.writeByte(early, 0, 2)).isNull();
+
+        assertThat(second.writeByte(late, 0, 3)).isNull();
+
+        assertThat(first.writeByte(early, 0, 4)).isEqualTo(DiskError.WRITER_FENCED);
+    }
+
+    @Test
+    void dropsADelayedFirstWriteAfterAnotherGatewayHasWritten() {
+        CompletableFuture<DiskError> delayed = startWrite(first.attachDisk(EXPORT_NAME), 0, 1);
+        DiskHandle current = second.attachAndWrite(2);
+
+        scheduler.runFor(Duration.ofMillis(DiskWriter.MAX_REPLACEMENT_DELAY_MILLIS + 1));
+        first.deliverCalls();
+
+        assertThat(delayed.resultNow()).isEqualTo(DiskError.WRITER_FENCED);
+        assertThat(group.readContent(0, 1)).containsExactly(2);
+        assertThat(second.writeByte(current, 0, 3)).isNull();
+    }
+
+    @Test
+    void dropsTheUnsentWriteOfAClosedHandle() {
+        DiskHandle abandoned = first.attachDisk(EXPORT_NAME);
+        CompletableFuture<DiskError> write = startWrite(abandoned, 0, 1);
+        DiskHandle current = second.attachAndWrite(2);
+
+        abandoned.closeHandle();
+        first.deliverCalls();
+
+        assertThat(write.resultNow()).isNotNull();
+        assertThat(group.readContent(0, 1)).containsExactly(2);
+        assertThat(second.writeByte(current, 0, 3)).isNull();
+    }
+
+    @Test
+    void ordersANewHandleAfterTheSentWritesOfAClosedOne() {
+        DiskHandle closed = first.attachAndWrite(1);
+        startWrite(closed, 0, 2);
+        QueuedCall delayed = first.client.pollCall();
+        closed.closeHandle();
+
+        CompletableFuture<DiskError> newer = startWrite(first.attachDisk(EXPORT_NAME), 0, 3);
+        QueuedCall newerCall = first.client.pollCall();
+        newerCall.deliverTo(group);
+        delayed.deliverTo(group);
+        newerCall.deliverTo(group);
+        runTasks();
+
+        assertThat(newer.resultNow()).isNull();
+        assertThat(group.readContent(0, 1)).containsExactly(3);
+    }
+
+    @Test
+    void reportsNoSpaceOnlyAfterTheFailedWritesCanNoLongerApply() {
+        DiskHandle handle = first.attachAndWrite(1);
+        List<CompletableFuture<DiskError>> writes = IntStream.range(1, 4)
+                .mapToObj(offset -> startWrite(handle, offset, 7))
+                .toList();
+        List<QueuedCall> calls =
+                IntStream.range(1, 4).mapToObj(_ -> first.client.pollCall()).toList();
+        GroupReply committedReply = group.handleRequest(calls.get(0).request());
+        group.setFull(true);
+        calls.get(1).deliverTo(group);
+        runTasks();
+        assertThat(calls.get(2).future()).isCancelled();
+        calls.get(0).future().complete(committedReply);
+        runTasks();
+        assertThat(writes.get(0).resultNow()).isNull();
+        assertThat(writes.subList(1, 3)).noneMatch(CompletableFuture::isDone);
+
+        first.deliverCalls();
+        group.setFull(false);
+        calls.forEach(call -> group.handleRequest(call.request()));
+
+        assertThat(writes.subList(1, 3)).allMatch(write -> write.resultNow() == DiskError.NO_SPACE);
+        assertThat(group.readContent(1, 3)).containsExactly(7, 0, 0);
+        assertThat(first.writeByte(handle, 2, 8)).isNull();
+    }
+
+    @Test
+    void revokesAHandleFromAnEarlierCustodyWithoutAffectingACurrentOne() {
+        DiskHandle stale = first.attachAndWrite(1);
+        var revoked = new CompletableFuture<Void>();
+        stale.setRevocationListener(() -> revoked.complete(null));
+        group.startNewCustody();
+        DiskHandle current = first.attachAndWrite(2);
+
+        assertThat(first.writeByte(stale, 0, 3)).isEqualTo(DiskError.NOT_ACTIVE);
+
+        assertThat(revoked).isDone();
+        assertThat(first.writeByte(current, 1, 4)).isNull();
+        assertThat(group.readContent(0, 2)).containsExactly(2, 4);
+    }
+
+    @Test
+    void cancelsTheReadsOfAClosedHandle() {
+        DiskHandle handle = first.attachDisk(EXPORT_NAME);
+        List<GroupReply.Data> replies = new ArrayList<>();
+        handle.readData(0, 1, replies::add);
+
+        handle.closeHandle();
+        runTasks();
+
+        assertThat(first.client.pollCall().future()).isCancelled();
+        assertThat(replies).singleElement().matches(reply -> reply.error() != null);
+    }
+
+    @Test
+    void refusesAnUnknownGroupWithoutACallAndAStalledGroupAfterTheTimeout() {
+        CompletableFuture<AttachResult> unknown = first.startAttach("unknown/data");
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(first.client.countCalls()).isZero();
+        CompletableFuture<AttachResult> stalled = first.startAttach(EXPORT_NAME);
+        first.client.pollCall().future().completeExceptionally(new TimeoutException());
+        runTasks();
+
+        assertThat(unknown.resultNow().toString()).contains("\"unknown\" does not exist");
+        assertThat(stalled.resultNow().toString()).contains("\"orders\" did not answer");
+    }
+
+    @Test
+    void listsExportsWithBoundedConcurrencyAndOmitsAGroupThatDoesNotAnswer() {
+        var node = new GatewayNode(
+                IntStream.range(0, 100).mapToObj(index -> "group-" + index).toList());
+        var exports = new CompletableFuture<List<ExportName>>();
+        node.gateway.listExports(exports::complete);
+        assertThat(node.client.countCalls()).isEqualTo(ExportListing.MAX_CALL_COUNT);
+
+        QueuedCall unanswered = node.client.pollCall();
+        assertThat(unanswered.request()).isInstanceOf(GroupRequest.GetStatus.class);
+        unanswered.future().completeExceptionally(new TimeoutException());
+        node.deliverCalls();
+
+        assertThat(exports.resultNow())
+                .hasSize(2 * 99)
+                .map(ExportName::toString)
+                .containsOnly(EXPORT_NAME, BACKUP_EXPORT_NAME);
+    }
+
+    private static CompletableFuture<DiskError> startWrite(DiskHandle handle, long offset, int value) {
+        var result = new CompletableFuture<DiskError>();
+        handle.writeData(offset, new byte[] {(byte) value}, result::complete);
+        return result;
+    }
+
+    private void runTasks() {
+        scheduler.runFor(Duration.ZERO);
+    }
+}

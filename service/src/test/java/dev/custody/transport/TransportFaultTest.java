@@ -1,0 +1,204 @@
+package dev.custody.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.custody.model.NodeId;
+import dev.custody.transport.TestNode.Payload;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs a node against a peer that is misconfigured, corrupt, silent or stalled. */
+final class TransportFaultTest {
+    private static final Duration SILENCE_TIMEOUT = Ticks.DURATION.multipliedBy(Ticks.TIMEOUT + 2);
+
+    @AutoClose
+    private final TestNode node = new TestNode(new NodeId("a", 1), Transport.Scope.LINK, 0);
+
+    private final List<AutoCloseable> sockets = new ArrayList<>();
+
+    @AfterEach
+    void closeSockets() throws Exception {
+        for (AutoCloseable socket : sockets) {
+            socket.close();
+        }
+        assertThat(node.fatalFailures).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+        # paired, regionId, receiverName, expectedAccepted
+        true,     south,    a,            true
+        true,     north,    a,            false
+        true,     south,    b,            false
+        false,    south,    a,            false
+        """)
+    void acceptsOnlyThePairedRegionAndItsOwnName(
+            boolean paired, String regionId, String receiverName, boolean expectedAccepted) throws IOException {
+        if (paired) {
+            pairNode();
+        }
+
+        assertThat(connectPeer().exchangeHandshake(RawPeer.encodeHandshake(regionId, receiverName)))
+                .isEqualTo(expectedAccepted);
+    }
+
+    @Test
+    void refusesAnotherProtocolVersion() throws IOException {
+        pairNode();
+        byte[] handshake = RawPeer.encodeHandshake("south", "a");
+        handshake[Long.BYTES + Integer.BYTES - 1]++;
+
+        assertThat(connectPeer().exchangeHandshake(handshake)).isFalse();
+    }
+
+    @Test
+    void deliversNothingAfterACorruptFrame() throws IOException {
+        RawPeer peer = connectPairedPeer();
+        byte[] valid = RawPeer.encodeFrame(RawPeer.encodePayload(1));
+        byte[] corrupt = valid.clone();
+        corrupt[corrupt.length - 1] ^= 1;
+
+        peer.sendBytes(ByteBuffer.allocate(3 * valid.length)
+                .put(valid)
+                .put(corrupt)
+                .put(valid)
+                .array());
+        peer.waitUntilClosed();
+
+        assertThat(node.listReceivedNumbers()).containsExactly(1);
+    }
+
+    @Test
+    void keepsAConnectionWhoseFrameArrivesSlowerThanTheTimeout() throws Exception {
+        RawPeer peer = connectPairedPeer();
+        byte[] frame = RawPeer.encodeFrame(RawPeer.encodePayload(1));
+
+        for (byte value : frame) {
+            peer.sendBytes(new byte[] {value});
+            Thread.sleep(SILENCE_TIMEOUT.dividedBy(frame.length));
+        }
+
+        await().until(() -> node.listReceivedNumbers().equals(List.of(1)));
+    }
+
+    @Test
+    void doesNotCountItsOwnStallAsSilence() throws Exception {
+        RawPeer peer = connectPairedPeer();
+        peer.sendBytes(RawPeer.encodeFrame(new byte[0]));
+        await().until(() -> node.isReachable("raw"));
+
+        boolean reachableAfterStall = node.queryNetwork(network -> {
+            new CompletableFuture<>()
+                    .completeOnTimeout(null, SILENCE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+            return network.isReachable("raw");
+        });
+        peer.sendBytes(RawPeer.encodeFrame(RawPeer.encodePayload(1)));
+
+        assertThat(reachableAfterStall).isTrue();
+        await().until(() -> node.listReceivedNumbers().equals(List.of(1)));
+    }
+
+    @Test
+    void closesASilentConnectionAndDialsUntilAnAttemptIsAnswered() throws IOException {
+        ServerSocket listener = openListener();
+        establishDial(listener, false).waitUntilClosed();
+        await().until(() -> !node.isReachable("raw"));
+
+        acceptDial(listener, false);
+        RawPeer healed = establishDial(listener, false);
+        node.sendMessage("raw", new Payload(1, false, new byte[100]));
+
+        assertThat(readMessageBody(healed)).isEqualTo(RawPeer.encodePayload(1));
+    }
+
+    @Test
+    void closesAConnectionWhoseQueueExceedsTheLimit() throws IOException {
+        ServerSocket listener = openListener();
+        RawPeer control = establishDial(listener, false);
+        establishDial(listener, true);
+        await().until(() -> node.getGeneration("raw") == 2);
+        byte[] data = new byte[8 << 20];
+
+        for (int number = 0; number < Connection.MAX_QUEUED_BYTES / data.length + 8; number++) {
+            control.sendBytes(RawPeer.encodeFrame(new byte[0]));
+            node.sendMessage("raw", new Payload(number, true, data));
+        }
+
+        // The node dials a new bulk connection, while the control connection stays open.
+        establishDial(listener, true);
+        await().until(() -> node.getGeneration("raw") == 3);
+    }
+
+    private void pairNode() {
+        node.transport.setRegionIds("north", "south");
+    }
+
+    private RawPeer connectPeer() throws IOException {
+        RawPeer peer = RawPeer.connectTo(node.address);
+        sockets.add(peer);
+        return peer;
+    }
+
+    private RawPeer connectPairedPeer() throws IOException {
+        pairNode();
+        RawPeer peer = connectPeer();
+        assertThat(peer.exchangeHandshake(RawPeer.encodeHandshake("south", "a")))
+                .isTrue();
+        return peer;
+    }
+
+    private ServerSocket openListener() throws IOException {
+        var listener = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
+        listener.setSoTimeout(30_000);
+        sockets.add(listener);
+        pairNode();
+        node.addRoute("raw", (InetSocketAddress) listener.getLocalSocketAddress());
+        return listener;
+    }
+
+    /** Returns the next dial of the given kind from the shard under test. */
+    private RawPeer acceptDial(ServerSocket listener, boolean bulk) throws IOException {
+        while (true) {
+            var peer = new RawPeer(listener.accept());
+            sockets.add(peer);
+            byte[] body = peer.readFrame();
+            Handshake request = body == null ? null : Handshake.decodeBody(body);
+            if (request != null && request.shardIndex() == TestNode.SHARD_INDEX && request.bulk() == bulk) {
+                return peer;
+            }
+        }
+    }
+
+    /** Answers dials until the node confirms one with a heartbeat. It may have abandoned the earlier ones. */
+    private RawPeer establishDial(ServerSocket listener, boolean bulk) throws IOException {
+        byte[] reply = new Handshake("south", RawPeer.ID, "a", TestNode.SHARD_INDEX, bulk).encodeBody();
+        RawPeer peer;
+        do {
+            peer = acceptDial(listener, bulk);
+        } while (!peer.exchangeHandshake(reply));
+        return peer;
+    }
+
+    private static byte[] readMessageBody(RawPeer peer) throws IOException {
+        byte[] body;
+        do {
+            body = peer.readFrame();
+        } while (body.length == 0);
+        return body;
+    }
+}
