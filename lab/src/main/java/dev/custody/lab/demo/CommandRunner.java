@@ -57,10 +57,7 @@ final class CommandRunner {
     private Result printAndRun(String commandLine) {
         narrator.printLine("$ custody " + commandLine);
         Result result = runCommand(commandLine);
-        result.stdout()
-                .replace(layout.directory().toString(), DIRECTORY_VARIABLE)
-                .lines()
-                .forEach(line -> narrator.printLine("  " + line));
+        result.stdout().lines().forEach(line -> narrator.printLine("  " + line));
         return result;
     }
 

@@ -99,7 +99,9 @@ final class Incident {
     private void resyncGroups() throws IOException {
         narrator.printStep("Heal the link. The regions see the split, and neither overwrites the other");
         commands.showCommand("local link heal --dir $DIR");
-        commands.showCommand("group wait --all --for split --timeout 2m");
+        waitUntil(
+                "the regions exchange their custody records",
+                () -> commands.tryCommand("resync --all --stand-down south --dry-run"));
         waitForOrders();
         commands.showCommand("group list");
         commands.showCommand("group diff " + GROUP_NAMES.getFirst());
