@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -25,10 +26,14 @@ final class ErrorReporter {
 
     int reportUsageError(ParameterException exception) {
         printError(exception, ExitCode.USAGE);
-        UnmatchedArgumentException.printSuggestions(exception, stderr);
-        stderr.printf(
-                "Run '%s --help' for usage.%n",
-                exception.getCommandLine().getCommandSpec().qualifiedName());
+        CommandLine command = exception.getCommandLine();
+        if (command.getSubcommands().isEmpty()) {
+            UnmatchedArgumentException.printSuggestions(exception, stderr);
+            stderr.printf(
+                    "Run '%s --help' for usage.%n", command.getCommandSpec().qualifiedName());
+        } else {
+            command.usage(stderr);
+        }
         return ExitCode.USAGE;
     }
 

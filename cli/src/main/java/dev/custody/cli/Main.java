@@ -22,6 +22,8 @@ import picocli.CommandLine.ScopeType;
         synopsisSubcommandLabel = "COMMAND",
         footer = "%nExit codes: 0 done, 1 error, 2 usage, 3 refused, 4 timeout or interrupted.")
 public final class Main {
+    private static final int HELP_COLUMN_COUNT = 110;
+    private static final int HELP_OPTION_COLUMN_COUNT = 26;
     private static final Duration INTERRUPT_GRACE = Duration.ofSeconds(2);
 
     @Option(
@@ -60,6 +62,8 @@ public final class Main {
                 .setOut(stdout)
                 .setErr(stderr)
                 .setExpandAtFiles(false)
+                .setUsageHelpWidth(HELP_COLUMN_COUNT)
+                .setUsageHelpLongOptionsMaxWidth(HELP_OPTION_COLUMN_COUNT)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, UnitConverters::parseDuration)
                 .setParameterExceptionHandler((exception, _) -> errorReporter.reportUsageError(exception))

@@ -29,15 +29,18 @@ public final class GroupApplier {
 
     private final ClusterClient cluster;
     private final OutageRetrier retrier;
+    private final Consumer<String> warningListener;
 
     public GroupApplier(ClusterClient cluster, Deadline deadline, Consumer<String> warningListener) {
         this.cluster = cluster;
+        this.warningListener = warningListener;
         this.retrier = new OutageRetrier(deadline, warningListener);
     }
 
     /** A region that does not answer is left out, which fails the file unless the other region takes every group. */
     public List<Result> applyFile(GroupFile file, boolean dryRun) {
         RegionResponses<ApplyResult> checks = cluster.queryRegions(region -> region.applyGroups(file, true));
+        checks.failures().values().forEach(warningListener);
         List<Result> plan = mergeResults(checks);
         if (!plan.stream().allMatch(result -> result.outcome() == Outcome.DONE)) {
             return plan.stream().map(GroupApplier::cancelIfAccepted).toList();

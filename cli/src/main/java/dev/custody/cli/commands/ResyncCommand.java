@@ -18,6 +18,8 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import java.io.Console;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -63,12 +65,17 @@ final class ResyncCommand extends JobSubmitCommand {
                         "the selected groups or their custody changed after they were shown; nothing was changed. Run the command again");
             }
         }
+        // Repeating a request that has already succeeded reports that result, whatever has happened since.
+        Set<String> previouslyDoneNames = region.findJob(order.requestId()).stream()
+                .flatMap(job -> new JobReport(job).listDoneResults().stream())
+                .map(JobView.Result::group)
+                .collect(Collectors.toSet());
         return runJob(
                 region,
                 order,
                 milestone == Milestone.STOOD_DOWN
                         ? FollowUp.NONE
-                        : (job, deadline) -> awaitProtection(cluster, job, deadline));
+                        : (job, deadline) -> awaitProtection(cluster, job, previouslyDoneNames, deadline));
     }
 
     /** An empty match is left to the job: a retry with {@code --split} matches nothing once the flags have cleared. */
@@ -92,7 +99,8 @@ final class ResyncCommand extends JobSubmitCommand {
         }
     }
 
-    private int awaitProtection(ClusterClient cluster, JobView job, Deadline deadline) {
+    private int awaitProtection(
+            ClusterClient cluster, JobView job, Set<String> previouslyDoneNames, Deadline deadline) {
         List<String> groupNames = new JobReport(job)
                 .listDoneResults().stream().map(JobView.Result::group).toList();
         if (groupNames.isEmpty()) {
@@ -108,6 +116,10 @@ final class ResyncCommand extends JobSubmitCommand {
                 .formatted(
                         GroupTable.formatSummary(groups),
                         Formats.formatSeconds(deadline.getElapsed().toMillis() / 1000.0)));
+        return checkProtection(groups, previouslyDoneNames);
+    }
+
+    private int checkProtection(List<MergedGroup> groups, Set<String> previouslyDoneNames) {
         List<MergedGroup> unprotectedGroups = groups.stream()
                 .filter(group -> !GroupCondition.PROTECTED.isMetBy(group))
                 .toList();
@@ -125,7 +137,7 @@ final class ResyncCommand extends JobSubmitCommand {
                     "timeout with %s not protected yet; the transfer continues. To follow it: custody group wait GROUPS --for protected"
                             .formatted(formatCount(unprotectedGroups.size() - supersededNames.size(), "group")));
         }
-        return ExitCode.DONE;
+        return previouslyDoneNames.containsAll(supersededNames) ? ExitCode.DONE : ExitCode.INCOMPLETE;
     }
 
     /** The request is complete for such a group, and waiting would never end. */

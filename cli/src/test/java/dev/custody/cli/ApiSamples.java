@@ -1,0 +1,50 @@
+package dev.custody.cli;
+
+import dev.custody.api.model.GroupView;
+import dev.custody.api.model.JobView;
+import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** API responses for tests. */
+public final class ApiSamples {
+    public static final String REQUEST_ID = "request-1";
+
+    private ApiSamples() {}
+
+    public static GroupView createView(
+            String name, CustodyState state, long epoch, Protection protection, Double lagSeconds) {
+        GroupView.Peer peer =
+                new GroupView.Peer(protection != Protection.PEER_UNREACHABLE, CustodyState.ACTIVE, 1, protection);
+        GroupView.Status status = new GroupView.Status(
+                state,
+                epoch,
+                protection == Protection.SPLIT,
+                protection,
+                lagSeconds,
+                lagSeconds,
+                4096,
+                0,
+                new UUID(0, 7),
+                peer,
+                5,
+                Map.of(),
+                List.of());
+        return new GroupView(name, "node-1", List.of("node-1"), List.of("node-1"), 1, status);
+    }
+
+    public static JobView createJob(int attempt, List<JobView.Result> results) {
+        boolean finished = results.stream().noneMatch(result -> result.outcome() == Outcome.RUNNING);
+        return new JobView(REQUEST_ID, "north", JobAction.RESYNC, false, false, "ann", 0, attempt, finished, results);
+    }
+
+    public static JobView.Result createResult(String groupName, Outcome outcome) {
+        RefusalReason reason = outcome == Outcome.REFUSED ? RefusalReason.PEER_UNREACHABLE : null;
+        return new JobView.Result(groupName, outcome, reason, null, 1L, "message for " + groupName);
+    }
+}

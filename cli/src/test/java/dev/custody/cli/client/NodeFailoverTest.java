@@ -1,0 +1,117 @@
+package dev.custody.cli.client;
+
+import static dev.custody.cli.ApiSamples.REQUEST_ID;
+import static dev.custody.cli.ApiSamples.createJob;
+import static dev.custody.cli.ApiSamples.createResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.JobView;
+import dev.custody.cli.FakeNode;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import java.net.URI;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(120)
+class NodeFailoverTest {
+    private static final JobView INTERRUPTED_JOB = createJob(1, List.of(createResult("orders", Outcome.INTERRUPTED)));
+
+    enum Fault {
+        CRASH,
+        FREEZE,
+        UNAVAILABLE
+    }
+
+    @AutoClose
+    private final FakeNode firstNode = new FakeNode("north");
+
+    @AutoClose
+    private final FakeNode secondNode = new FakeNode("north");
+
+    private final List<URI> urls = List.of(firstNode.getUrl(), secondNode.getUrl());
+    private final ApiClient client = new ApiClient("north", urls, FakeNode.TOKEN);
+
+    @ParameterizedTest
+    @EnumSource
+    void resendsSameAttemptAfterNodeFailsDuringSubmission(Fault fault) {
+        secondNode.setHandler("/v1/ready", _ -> new ApiError(ApiError.Code.UNAVAILABLE, "starting"));
+        secondNode.setHandler("/v1/jobs/" + REQUEST_ID, _ -> INTERRUPTED_JOB);
+        secondNode.setHandler("/v1/jobs", _ -> INTERRUPTED_JOB);
+        firstNode.setHandler("/v1/jobs", _ -> {
+            if (fault == Fault.CRASH) {
+                firstNode.crashNode();
+            } else if (fault == Fault.FREEZE) {
+                firstNode.freezeNode();
+            }
+            return new ApiError(ApiError.Code.UNAVAILABLE, "no quorum");
+        });
+
+        assertThat(submitJob()).isEqualTo(INTERRUPTED_JOB);
+
+        assertThat(listSubmittedAttempts(firstNode)).containsExactly(1);
+        assertThat(listSubmittedAttempts(secondNode)).containsExactly(1);
+    }
+
+    @Test
+    void submitsNextAttemptWhenOperatorRepeatsRequestId() {
+        secondNode.crashNode();
+        firstNode.setHandler("/v1/jobs/" + REQUEST_ID, _ -> INTERRUPTED_JOB);
+        firstNode.setHandler("/v1/jobs", _ -> INTERRUPTED_JOB);
+
+        submitJob();
+
+        assertThat(listSubmittedAttempts(firstNode)).containsExactly(2);
+    }
+
+    @Test
+    void skipsNodeThatIsFrozenFromTheStart() {
+        firstNode.freezeNode();
+
+        assertThat(client.getRegion().name()).isEqualTo("north");
+    }
+
+    @Test
+    void reportsRegionAsUnavailableWhenNoNodeResponds() {
+        firstNode.crashNode();
+        secondNode.crashNode();
+
+        assertThatThrownBy(client::getStatus)
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        exception -> assertThat(exception.isUnavailable()).isTrue())
+                .hasMessageContaining("region north did not answer");
+    }
+
+    @Test
+    void sendsNothingToNodeOfOtherRegion() {
+        assertThatThrownBy(() -> new ApiClient("south", urls, FakeNode.TOKEN).cancelJob(REQUEST_ID))
+                .hasMessageContaining("under region south, but that node belongs to region north");
+
+        assertThat(firstNode.listRequests("/v1/jobs/" + REQUEST_ID + "/cancel")).isEmpty();
+    }
+
+    @Test
+    void namesRegionWhoseTokenIsRejected() {
+        assertThatThrownBy(new ApiClient("north", urls, "other-token")::getStatus)
+                .hasMessageContaining("rejected the token of region north");
+    }
+
+    private JobView submitJob() {
+        return new JobRunner(client, new Deadline(null), _ -> {})
+                .submitJob(new JobRunner.Order(REQUEST_ID, JobAction.RESYNC, GroupSelection.ALL, false, false));
+    }
+
+    private static List<Integer> listSubmittedAttempts(FakeNode node) {
+        return node.listRequests("/v1/jobs").stream()
+                .map(request -> request.body().required("attempt").asInt())
+                .toList();
+    }
+}

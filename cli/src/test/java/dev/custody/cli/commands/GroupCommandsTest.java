@@ -1,0 +1,138 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.ApiSamples.createView;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.api.model.ApplyResult;
+import dev.custody.api.model.ApplyResult.Change;
+import dev.custody.api.model.ApplyResult.GroupChange;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.FakeNode;
+import dev.custody.model.CustodyState;
+import dev.custody.model.Protection;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class GroupCommandsTest {
+    private static final String GROUP_FILE = """
+            groups:
+              - {name: a, active_region: north, servers: [{name: db, disks: [{name: data, size: 1GiB}]}]}
+              - {name: b, active_region: south, servers: [{name: db, disks: [{name: data, size: 1GiB}]}]}
+            """;
+
+    @TempDir
+    Path directory;
+
+    @AutoClose
+    private FakeCluster cluster;
+
+    @BeforeEach
+    void createGroups() throws IOException {
+        cluster = new FakeCluster(directory);
+        cluster.setGroups(
+                List.of(
+                        createView("a", CustodyState.ACTIVE, 1, Protection.PROTECTED, 2.0),
+                        createView("b", CustodyState.ACTIVE, 1, Protection.PEER_UNREACHABLE, 9.0)),
+                List.of(
+                        createView("a", CustodyState.STANDBY, 1, Protection.UNKNOWN, null),
+                        createView("b", CustodyState.ACTIVE, 2, Protection.SPLIT, 3.0)));
+    }
+
+    @Test
+    void listsBothSidesOfGroupFlaggedInOneRegion() throws IOException {
+        JsonNode groups =
+                cluster.runCommand("group list --split --json").parseJson().required("groups");
+
+        assertThat(groups).hasSize(1);
+        assertThat(groups.requiredAt("/0/protection").asText()).isEqualTo("split");
+        assertThat(groups.requiredAt("/0/regions/north/state").asText()).isEqualTo("active");
+    }
+
+    @Test
+    void reportsRegionThatDoesNotAnswerAsNull() throws IOException {
+        cluster.north.crashNode();
+
+        FakeCluster.Result result = cluster.runCommand("group list a --json");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.DONE);
+        assertThat(result.stderr()).contains("region north did not answer");
+        JsonNode group = result.parseJson().requiredAt("/groups/0");
+        assertThat(group.requiredAt("/regions/north").isNull()).isTrue();
+        assertThat(group.required("lag_seconds").isNull()).isTrue();
+        assertThat(group.required("protection").asText()).isEqualTo("unknown");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "group wait --split --for split, 0",
+        "group wait --split --for protected --timeout 100ms, 4",
+        "group wait --all --for mirrored --timeout 100ms, 4",
+        "group wait missing --for protected, 1",
+        "group wait --selector tier=gold --for protected, 1",
+        "group wait --all --for healthy, 2"
+    })
+    void waitsForCondition(String commandLine, int expectedExitCode) {
+        assertThat(cluster.runCommand(commandLine).exitCode()).isEqualTo(expectedExitCode);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # what south does with b (blank: no answer), exit code, whether north is changed
+            CREATED, 0, true
+            REFUSED, 3, false
+            SKIPPED, 3, false
+            FAILED,  1, false
+            ,        1, false
+            """)
+    void appliesFileOnlyIfEveryGroupPassesDryRun(Change southChange, int expectedExitCode, boolean expectedChange)
+            throws IOException {
+        setChanges(cluster.north, Change.CREATED, Change.SKIPPED);
+        if (southChange == null) {
+            cluster.south.crashNode();
+        } else {
+            setChanges(cluster.south, Change.SKIPPED, southChange);
+        }
+
+        assertThat(applyFile(GROUP_FILE).exitCode()).isEqualTo(expectedExitCode);
+
+        assertThat(isChanged(cluster.north)).isEqualTo(expectedChange);
+    }
+
+    @Test
+    void appliesFileWithoutRegionThatHoldsNoneOfItsGroups() throws IOException {
+        setChanges(cluster.north, Change.CREATED, Change.UPDATED);
+        cluster.south.crashNode();
+
+        FakeCluster.Result result = applyFile(GROUP_FILE);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.DONE);
+        assertThat(result.stderr()).contains("region south did not answer");
+        assertThat(isChanged(cluster.north)).isTrue();
+    }
+
+    private FakeCluster.Result applyFile(String content) throws IOException {
+        return cluster.runCommand("group apply -f", Files.writeString(directory.resolve("groups.yaml"), content));
+    }
+
+    private static void setChanges(FakeNode node, Change firstChange, Change secondChange) {
+        List<GroupChange> changes =
+                List.of(new GroupChange("a", firstChange, null, ""), new GroupChange("b", secondChange, null, ""));
+        node.setHandler("/v1/groups/apply", _ -> new ApplyResult("region", false, changes));
+    }
+
+    private static boolean isChanged(FakeNode node) {
+        return node.listRequests("/v1/groups/apply").stream()
+                .anyMatch(request -> request.query().equals("dry_run=false"));
+    }
+}
