@@ -25,6 +25,9 @@ final class LinkDirection implements Closeable {
     /** How much link time a thread that was scheduled late may still use. */
     private static final long MAX_CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** When the thread cannot keep up with the rate, this bounds how long it ignores newly readable sockets. */
+    private static final int MAX_BYTES_PER_PASS = 1 << 20;
+
     private record DelayedPacket(RelayedStream stream, ByteBuf data, long arrivalNanos) {}
 
     private final Selector selector = Selector.open();
@@ -129,12 +132,14 @@ final class LinkDirection implements Closeable {
     }
 
     private void sendPackets(long nowNanos) {
-        while (busyUntilNanos <= nowNanos && !senders.isEmpty()) {
+        int sentBytes = 0;
+        while (busyUntilNanos <= nowNanos && !senders.isEmpty() && sentBytes < MAX_BYTES_PER_PASS) {
             RelayedStream stream = senders.removeNextFlow();
             ByteBuf packet = stream.readPacket(computePacketBytes());
             if (packet == null) {
                 continue;
             }
+            sentBytes += packet.readableBytes();
             busyUntilNanos += Math.round(settings.computeTransferSeconds(packet.readableBytes()) * 1e9);
             long departureNanos = Math.max(busyUntilNanos, System.nanoTime());
             delayedPackets.add(new DelayedPacket(stream, packet, departureNanos + settings.computeOneWayDelayNanos()));
