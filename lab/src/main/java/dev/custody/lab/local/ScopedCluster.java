@@ -46,9 +46,10 @@ public final class ScopedCluster implements Closeable {
         return cluster;
     }
 
-    /** Makes {@link #close} delete only the nodes' data, so that the logs explain a failure. */
-    public synchronized void keepLogs() {
+    /** Makes {@link #close} delete only the nodes' data, so that the logs explain a failure. Returns their directory. */
+    public synchronized Path keepLogs() {
         keepLogs = true;
+        return new ClusterLayout(directory).getLogDirectory();
     }
 
     @Override

@@ -45,10 +45,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
             return;
         }
         if (context.getExecutionException().isPresent()) {
-            scope.keepLogs();
-            System.err.printf(
-                    "%s failed; its cluster's logs are in %s%n",
-                    context.getDisplayName(), getLocalCluster().getLayout().getLogDirectory());
+            System.err.printf("%s failed; its cluster's logs are in %s%n", context.getDisplayName(), scope.keepLogs());
         }
         scope.close();
         scope = null;

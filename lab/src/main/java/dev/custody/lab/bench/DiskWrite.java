@@ -1,0 +1,40 @@
+package dev.custody.lab.bench;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import dev.custody.model.Blocks;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.stream.LongStream;
+
+/** One block-aligned write to a group. {@code contentSeed} is unique, so no two writes put the same data in a block. */
+record DiskWrite(int diskIndex, long offset, int blockCount, long contentSeed) {
+    static long countDistinctBlocks(Collection<DiskWrite> writes) {
+        return writes.stream()
+                .flatMapToLong(DiskWrite::streamAddresses)
+                .distinct()
+                .count();
+    }
+
+    long getStartAddress() {
+        return Blocks.toAddress(diskIndex, offset);
+    }
+
+    long getEndAddress() {
+        return getStartAddress() + blockCount;
+    }
+
+    LongStream streamAddresses() {
+        return LongStream.range(getStartAddress(), getEndAddress());
+    }
+
+    boolean overlapsWrite(DiskWrite other) {
+        return getStartAddress() < other.getEndAddress() && other.getStartAddress() < getEndAddress();
+    }
+
+    byte[] generateData(DataKind kind) {
+        ByteBuffer data = ByteBuffer.allocate(blockCount * BLOCK_BYTES);
+        streamAddresses().forEach(address -> kind.generateBlock(contentSeed, address, data));
+        return data.array();
+    }
+}

@@ -1,0 +1,20 @@
+package dev.custody.lab.bench;
+
+import java.util.Arrays;
+import java.util.stream.DoubleStream;
+
+/** A summary of at least one value. The percentiles are by nearest rank. */
+record Distribution(double mean, double p50, double p99, double max) {
+    static Distribution summarizeValues(DoubleStream values) {
+        double[] sorted = values.sorted().toArray();
+        return new Distribution(
+                Arrays.stream(sorted).average().orElseThrow(),
+                selectPercentile(sorted, 50),
+                selectPercentile(sorted, 99),
+                selectPercentile(sorted, 100));
+    }
+
+    private static double selectPercentile(double[] sorted, int percent) {
+        return sorted[(int) Math.ceilDiv((long) sorted.length * percent, 100) - 1];
+    }
+}

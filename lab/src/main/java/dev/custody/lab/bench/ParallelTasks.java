@@ -1,0 +1,64 @@
+package dev.custody.lab.bench;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Collection;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Runs blocking tasks on virtual threads. */
+final class ParallelTasks {
+    @FunctionalInterface
+    interface Task<T> {
+        void runTask(T item) throws IOException;
+    }
+
+    private ParallelTasks() {}
+
+    /** Returns when {@code task} has run for every item. The first failure interrupts the rest and is rethrown. */
+    static <T> void runForEach(Collection<T> items, int concurrency, Task<T> task) throws IOException {
+        try (ExecutorService executor =
+                Executors.newFixedThreadPool(concurrency, Thread.ofVirtual().factory())) {
+            CompletionService<T> completions = new ExecutorCompletionService<>(executor);
+            for (T item : items) {
+                completions.submit(() -> {
+                    task.runTask(item);
+                    return item;
+                });
+            }
+            try {
+                for (int remainingCount = items.size(); remainingCount > 0; remainingCount--) {
+                    awaitTask(completions.take());
+                }
+            } catch (InterruptedException _) {
+                throw createInterruptedException();
+            } finally {
+                executor.shutdownNow();
+            }
+        }
+    }
+
+    /** Returns the result of {@code task}, or rethrows its failure. */
+    static <T> T awaitTask(Future<T> task) throws IOException {
+        try {
+            return task.get();
+        } catch (InterruptedException _) {
+            throw createInterruptedException();
+        } catch (ExecutionException exception) {
+            switch (exception.getCause()) {
+                case IOException failure -> throw failure;
+                case RuntimeException failure -> throw failure;
+                case null, default -> throw new IllegalStateException(exception);
+            }
+        }
+    }
+
+    private static InterruptedIOException createInterruptedException() {
+        Thread.currentThread().interrupt();
+        return new InterruptedIOException("interrupted while waiting for a task");
+    }
+}
