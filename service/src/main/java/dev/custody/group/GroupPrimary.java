@@ -47,13 +47,17 @@ final class GroupPrimary {
 
     void handleCall(NodeId caller, Call call) {
         Network network = context.getShard().context().regionNetwork();
-        Consumer<GroupReply> respond =
-                reply -> network.send(caller.name(), new GroupMessage.Response(call.callId(), reply));
+        Runnable retryLater = () -> network.send(caller.name(), new GroupMessage.RetryLater(call.callId()));
+        Consumer<GroupReply> respond = reply -> {
+            if (reply.error() == DiskError.CORRUPT_DATA && context.isHandingOver()) {
+                retryLater.run();
+            } else {
+                network.send(caller.name(), new GroupMessage.Response(call.callId(), reply));
+            }
+        };
         ReplicatedLog log = context.getLog();
         switch (call.request()) {
-            case GroupRequest.Write write ->
-                writer.write(
-                        write, respond, () -> network.send(caller.name(), new GroupMessage.RetryLater(call.callId())));
+            case GroupRequest.Write write -> writer.write(write, respond, retryLater);
             case GroupRequest.OpenWriter open -> writer.openWriter(open, respond);
             case GroupRequest.Attach attach -> log.runUnderLease(() -> respond.accept(reader.attach(attach)));
             case GroupRequest.Read read -> log.runUnderLease(() -> respond.accept(reader.read(read)));

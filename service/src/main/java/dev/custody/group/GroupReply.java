@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** The reply to a {@link GroupRequest}. Where {@code error} is not null, the other components have no meaning. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface GroupReply {
+    default @Nullable DiskError error() {
+        return null;
+    }
+
     /**
      * A group's committed state in this region.
      *

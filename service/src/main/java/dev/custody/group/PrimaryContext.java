@@ -14,16 +14,12 @@ import dev.custody.storage.Layers;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What the parts of a primary share during one term. Decisions use the <em>proposed</em> state, which includes entries
  * still being replicated. Anything that leaves the group uses the <em>committed</em> state, or waits for the commit.
  */
 final class PrimaryContext {
-    private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryContext.class);
-
     private final Placement placement;
     private final ReplicatedLog log;
     private final GroupState committed;
@@ -31,7 +27,7 @@ final class PrimaryContext {
     private final Layers layers;
     private final ShardServices shard;
     private boolean stopped;
-    private boolean corruptionReported;
+    private boolean isHandingOver;
 
     PrimaryContext(Placement placement, ReplicatedLog log, GroupState committed, Layers layers, ShardServices shard) {
         this.placement = placement;
@@ -119,10 +115,12 @@ final class PrimaryContext {
     }
 
     void reportCorruption(CorruptDataException exception) {
-        if (!corruptionReported) {
-            corruptionReported = true;
-            LOGGER.error("group {}: {}", getGroupName(), exception.getMessage());
-        }
+        isHandingOver = log.reportDamage(exception);
+    }
+
+    /** Returns whether this replica is damaged and an undamaged one is about to become the primary. */
+    boolean isHandingOver() {
+        return isHandingOver;
     }
 
     void stop() {

@@ -19,17 +19,23 @@ public final class Shard {
             GroupMessage.class, GroupRequest.class, GroupReply.class, MirrorMessage.class, ReplicationMessage.class);
 
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+    private static final int DEFAULT_CHUNK_BLOCK_COUNT = 256;
 
     private final ShardContext context;
     private final ShardServices services;
     private final RoutingGroupClient client;
 
     public Shard(ShardContext context, ShardStore store) {
+        this(context, store, DEFAULT_CHUNK_BLOCK_COUNT);
+    }
+
+    /** {@code chunkBlockCount} is the most data blocks in one chunk of a delta. */
+    public Shard(ShardContext context, ShardStore store, int chunkBlockCount) {
         this.context = context;
         this.services = new ShardServices(
                 context,
                 store,
-                new TransferScheduler(context.loop(), context.linkNetwork()),
+                new TransferScheduler(context.loop(), context.linkNetwork(), chunkBlockCount),
                 new WriteAdmission(context.loop(), store),
                 new ScanQueue(context.loop()),
                 new LinkedHashMap<>());

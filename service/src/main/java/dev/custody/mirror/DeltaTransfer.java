@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one delta to one node in address order, rewinding to the standby's checkpoint when a chunk was lost. */
 public final class DeltaTransfer {
-    private static final int CHUNK_BLOCK_COUNT = 256;
     private static final long PROBE_INTERVAL_MILLIS = 2_000;
 
     /** What to send. {@code rank} orders transfers, lowest first, before their size does. */
@@ -118,11 +117,11 @@ public final class DeltaTransfer {
     }
 
     /** Sends the next chunk, and returns whether more remain. */
-    boolean sendNextChunk() {
+    boolean sendNextChunk(int maxBlockCount) {
         BlockSlice slice;
         try {
             slice = layers.readChanges(
-                    plan.base().layerId(), plan.target().layerId(), sentAddress, Blocks.END_ADDRESS, CHUNK_BLOCK_COUNT);
+                    plan.base().layerId(), plan.target().layerId(), sentAddress, Blocks.END_ADDRESS, maxBlockCount);
         } catch (CorruptDataException exception) {
             onCorruption.accept(exception);
             return false;

@@ -40,7 +40,7 @@ public final class PeerChannel {
     private long pendingQueryId;
 
     private long pendingSinceMillis;
-    private long nextSendMillis;
+    private long nextSendMillis = Long.MIN_VALUE;
     private int sendCount;
 
     public PeerChannel(UUID groupId, String groupName, EventLoop loop, Network link, Supplier<PeerReport> localReport) {
@@ -152,7 +152,7 @@ public final class PeerChannel {
         String destination = chooseDestination();
         if (destination == null) {
             // Stay due, so that the first tick after the link heals sends.
-            nextSendMillis = 0;
+            nextSendMillis = Long.MIN_VALUE;
             return;
         }
         sendCount++;

@@ -21,6 +21,7 @@ public final class TransferScheduler {
 
     private final EventLoop loop;
     private final Network link;
+    private final int chunkBlockCount;
     private final Queue<Queued> readyTransfers =
             new PriorityQueue<>(Comparator.comparingInt(Queued::rank).thenComparingLong(Queued::byteCount));
     private final Map<DeltaTransfer, Queued> queuedByTransfer = new HashMap<>();
@@ -28,7 +29,8 @@ public final class TransferScheduler {
     private long inFlightBytes;
     private boolean isSendScheduled;
 
-    public TransferScheduler(EventLoop loop, Network link) {
+    public TransferScheduler(EventLoop loop, Network link, int chunkBlockCount) {
+        this.chunkBlockCount = chunkBlockCount;
         this.loop = loop;
         this.link = link;
     }
@@ -76,7 +78,7 @@ public final class TransferScheduler {
     private void sendChunk() {
         isSendScheduled = false;
         Queued queued = readyTransfers.peek();
-        if (queued != null && !queued.transfer().sendNextChunk()) {
+        if (queued != null && !queued.transfer().sendNextChunk(chunkBlockCount)) {
             removeTransfer(queued.transfer());
         }
         scheduleSend();

@@ -1,0 +1,56 @@
+package dev.custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.GroupReply.HistoryEvent;
+import dev.custody.group.GroupReply.Status;
+import dev.custody.model.Backup;
+import java.util.Iterator;
+import java.util.List;
+
+/** Checks the custody histories that the two regions report for one group. */
+final class CustodyChecks {
+    private CustodyChecks() {}
+
+    static void checkHistories(Status north, Status south) {
+        assertThat(listIssuedEpochs(north))
+                .as("epochs issued in north")
+                .isSorted()
+                .doesNotHaveDuplicates();
+        assertThat(listIssuedEpochs(south))
+                .as("epochs issued in south")
+                .isSorted()
+                .doesNotHaveDuplicates();
+        assertThat(listIssuedEpochs(north).stream().filter(listIssuedEpochs(south)::contains))
+                .as("epochs at which both regions were active")
+                .isEmpty();
+        checkStandDowns(north, south, "north");
+        checkStandDowns(south, north, "south");
+    }
+
+    /** Each stand-down followed a strictly higher takeover of the peer, and labelled its backup with its own epoch. */
+    private static void checkStandDowns(Status local, Status peer, String regionName) {
+        long heldEpoch = 0;
+        Iterator<Backup> backups = local.backups().iterator();
+        for (HistoryEvent event : local.history()) {
+            if (event.action().equals("stand_down")) {
+                assertThat(event.epoch())
+                        .as("epoch followed by %s", event)
+                        .isGreaterThan(heldEpoch)
+                        .isIn(listIssuedEpochs(peer));
+                Backup backup = backups.next();
+                assertThat(List.of(backup.region(), backup.epoch(), backup.requestId()))
+                        .isEqualTo(List.of(regionName, heldEpoch, event.requestId()));
+            }
+            heldEpoch = event.epoch();
+        }
+    }
+
+    private static List<Long> listIssuedEpochs(Status status) {
+        return status.history().stream()
+                .filter(event ->
+                        event.action().equals("create") || event.action().equals("takeover"))
+                .map(HistoryEvent::epoch)
+                .toList();
+    }
+}

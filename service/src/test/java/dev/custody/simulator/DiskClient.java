@@ -1,0 +1,216 @@
+package dev.custody.simulator;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.simulator.GroupOracle.CHECKED_BYTES;
+import static dev.custody.simulator.GroupOracle.DISK_NAMES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.GroupReply.Status;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.CustodyState;
+import dev.custody.model.Names;
+import dev.custody.simulation.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The only writer of one group in one region. Whenever the region is active it attaches, checks that none of its
+ * acknowledged writes is missing, and writes, reads and polls the status until something fails.
+ */
+final class DiskClient {
+    private static final Duration WATCHDOG_INTERVAL = Duration.ofMillis(300);
+
+    /** The first backup taken after {@code acknowledged} must hold it, and at most the {@code unanswered} writes more. */
+    record ExpectedBackup(
+            String backupId, Version acknowledged, List<Version> unanswered, boolean mayIncludePeerWrites) {}
+
+    private final Scheduler scheduler;
+    private final SimulatedRegion region;
+    private final GroupOracle oracle;
+    private final List<ExpectedBackup> expectedBackups = new ArrayList<>();
+    private final List<Version> unanswered = new ArrayList<>();
+    private Version acknowledged;
+    private int knownBackupCount;
+    private long knownReleaseCount;
+    private boolean hasAttached;
+    private boolean writing = true;
+    private long verifiedReadCount;
+    private long attachedEpoch;
+    private DiskSet disks;
+
+    DiskClient(Scheduler scheduler, SimulatedRegion region, GroupOracle oracle) {
+        this.scheduler = scheduler;
+        this.region = region;
+        this.oracle = oracle;
+        this.acknowledged = oracle.getInitialVersion();
+        runWatchdog();
+    }
+
+    Version getAcknowledged() {
+        return acknowledged;
+    }
+
+    long getVerifiedReadCount() {
+        return verifiedReadCount;
+    }
+
+    List<ExpectedBackup> listExpectedBackups() {
+        return expectedBackups;
+    }
+
+    void stopWriting() {
+        writing = false;
+    }
+
+    /** Abandons the connection with whatever it has in flight, as after a client's timeout. */
+    void disconnect() {
+        if (disks != null) {
+            disks.close();
+            disks = null;
+        }
+    }
+
+    /** Attaches once {@code status}, of an active region, is known. A stale one only makes the attach fail. */
+    private void connect(Status status) {
+        disks = new DiskSet(region.chooseNode().getProcess(), () -> disks = null);
+        DiskSet current = disks;
+        Version mirrored = oracle.getMirroredVersion();
+        current.attachDisks(
+                oracle.getGroupName(),
+                status.epoch(),
+                null,
+                () -> current.fenceOtherWriters(() -> current.readImage(image -> {
+                    checkAfterAttach(status, oracle.identifyImage(image, region.getName()), mirrored);
+                    attachedEpoch = status.epoch();
+                    runNextOperation(current);
+                })));
+    }
+
+    private void checkAfterAttach(Status status, Version found, Version mirrored) {
+        String context = "%s in %s at epoch %d holds %s"
+                .formatted(oracle.getGroupName(), region.getName(), status.epoch(), found);
+        long releaseCount = status.history().stream()
+                .filter(event -> event.action().equals("release"))
+                .count();
+        boolean followsRelease = releaseCount > knownReleaseCount;
+        assertThat(found.includes(mirrored))
+                .as("%s, but %s was reported as mirrored", context, mirrored)
+                .isTrue();
+        if (status.backups().size() > knownBackupCount) {
+            expectedBackups.add(new ExpectedBackup(
+                    status.backups().get(knownBackupCount).id(),
+                    acknowledged,
+                    List.copyOf(unanswered),
+                    followsRelease || !hasAttached));
+        } else if (followsRelease || !hasAttached) {
+            assertThat(found.includes(acknowledged))
+                    .as("%s, which lacks acknowledged %s", context, acknowledged)
+                    .isTrue();
+        } else {
+            assertThat(found.equals(acknowledged) || unanswered.contains(found))
+                    .as("%s, expected acknowledged %s or one of %s", context, acknowledged, unanswered)
+                    .isTrue();
+        }
+        found.acknowledge(scheduler.getTimeMillis());
+        acknowledged = found;
+        unanswered.clear();
+        knownBackupCount = status.backups().size();
+        knownReleaseCount = releaseCount;
+        hasAttached = true;
+        verifiedReadCount++;
+    }
+
+    private void runNextOperation(DiskSet current) {
+        scheduler.schedule(scheduler.drawDuration(Duration.ZERO, Duration.ofMillis(writing ? 600 : 1_000)), () -> {
+            if (!current.equals(disks)) {
+                return;
+            }
+            checkReportedAge(current);
+            if (writing && scheduler.getRandom().nextInt(4) > 0) {
+                writeBurst(current);
+                return;
+            }
+            current.readImage(image -> {
+                assertThat(oracle.identifyImage(image, region.getName()))
+                        .as("read in %s", region.getName())
+                        .isEqualTo(acknowledged);
+                verifiedReadCount++;
+                runNextOperation(current);
+            });
+        });
+    }
+
+    /** Pipelines writes to one disk, whose session keeps their order, so the versions form one line. */
+    private void writeBurst(DiskSet current) {
+        RandomGenerator random = scheduler.getRandom();
+        int diskIndex = random.nextInt(DISK_NAMES.size());
+        for (int remaining = 1 + random.nextInt(3); remaining > 0 || unanswered.isEmpty(); remaining--) {
+            int alignment = List.of(1, 512, BLOCK_BYTES).get(random.nextInt(3));
+            int offset = random.nextInt(CHECKED_BYTES / alignment) * alignment;
+            int length =
+                    Math.min(CHECKED_BYTES - offset, (1 + random.nextInt(2 * BLOCK_BYTES / alignment)) * alignment);
+            boolean isZeroing = random.nextInt(6) == 0;
+            byte[] data = new byte[length];
+            if (!isZeroing) {
+                random.nextBytes(data);
+            }
+            Version parent = unanswered.isEmpty() ? acknowledged : unanswered.getLast();
+            byte[] image = parent.copyImage();
+            System.arraycopy(data, 0, image, diskIndex * CHECKED_BYTES + offset, length);
+            Version version = oracle.addVersion(parent, image);
+            if (version != null) {
+                unanswered.add(version);
+                current.write(
+                        diskIndex,
+                        offset,
+                        length,
+                        isZeroing ? null : data,
+                        () -> handleAcknowledgement(current, version));
+            }
+        }
+    }
+
+    private void handleAcknowledgement(DiskSet current, Version version) {
+        version.acknowledge(scheduler.getTimeMillis());
+        if (unanswered.contains(version)) {
+            acknowledged = version;
+            unanswered.removeIf(version::includes);
+            if (unanswered.isEmpty()) {
+                runNextOperation(current);
+            }
+        }
+    }
+
+    /** Turns the status into a claim that the oracle checks at every later takeover and stand-down. */
+    private void checkReportedAge(DiskSet current) {
+        long requestMillis = scheduler.getTimeMillis();
+        long epoch = attachedEpoch;
+        Version version = acknowledged;
+        SimulatedNode.NodeProcess process = current.getProcess();
+        process.client()
+                .call(Names.deriveGroupId(oracle.getGroupName()), new GroupRequest.GetStatus(), Duration.ofSeconds(5))
+                .thenAccept(status -> scheduler.schedule(Duration.ZERO, () -> {
+                    if (status.epoch() == epoch && status.ageSeconds() != null) {
+                        oracle.recordMirrored(
+                                version.findAcknowledgedBefore(requestMillis - Math.round(status.ageSeconds() * 1000)));
+                    }
+                }));
+    }
+
+    private void runWatchdog() {
+        if (disks != null && disks.getProcess().loop().isKilled()) {
+            disconnect();
+        }
+        if (disks == null) {
+            region.callGroup(oracle.getGroupName(), new GroupRequest.GetStatus())
+                    .thenAccept(status -> scheduler.schedule(Duration.ZERO, () -> {
+                        if (disks == null && status.state() == CustodyState.ACTIVE) {
+                            connect(status);
+                        }
+                    }));
+        }
+        scheduler.schedule(WATCHDOG_INTERVAL, this::runWatchdog);
+    }
+}

@@ -1,0 +1,114 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.GroupOracle.CHECKED_BYTES;
+import static dev.custody.simulator.GroupOracle.DISK_NAMES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.gateway.AttachResult;
+import dev.custody.gateway.DiskHandle;
+import dev.custody.gateway.ExportName;
+import dev.custody.group.DiskError;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** All of a group's disks, attached through one gateway. */
+final class DiskSet {
+    private final SimulatedNode.NodeProcess process;
+    private final List<DiskHandle> handles = new ArrayList<>();
+    private final Runnable onFailure;
+    private boolean closed;
+
+    /** {@code onFailure} runs at the first refusal or error, after which no callback does. */
+    DiskSet(SimulatedNode.NodeProcess process, Runnable onFailure) {
+        this.process = process;
+        this.onFailure = onFailure;
+    }
+
+    SimulatedNode.NodeProcess getProcess() {
+        return process;
+    }
+
+    void attachDisks(String groupName, Long epoch, String backupId, Runnable onAttached) {
+        if (handles.size() == DISK_NAMES.size()) {
+            onAttached.run();
+            return;
+        }
+        ExportName export = new ExportName(groupName, DISK_NAMES.get(handles.size()), epoch, backupId);
+        process.loop()
+                .execute(() -> process.gateway().attachDisk(export, result -> {
+                    if (result instanceof AttachResult.Attached(DiskHandle handle)) {
+                        handles.add(handle);
+                    }
+                    continueIf(
+                            result instanceof AttachResult.Attached,
+                            () -> attachDisks(groupName, epoch, backupId, onAttached));
+                }));
+    }
+
+    /** Writes the unchecked sector of each disk, after which no write through another gateway can take effect. */
+    void fenceOtherWriters(Runnable onFenced) {
+        fenceDisk(0, onFenced);
+    }
+
+    /** Writes {@code data}, or {@code length} zeroes if it is null. */
+    void write(int diskIndex, int offset, int length, byte[] data, Runnable onAcknowledged) {
+        Consumer<DiskError> callback = error -> continueUnlessFailed(error, onAcknowledged);
+        process.loop().execute(() -> {
+            if (data == null) {
+                handles.get(diskIndex).writeZeroes(offset, length, callback);
+            } else {
+                handles.get(diskIndex).writeData(offset, data, callback);
+            }
+        });
+    }
+
+    void readImage(Consumer<byte[]> callback) {
+        readDisk(0, new byte[DISK_NAMES.size() * CHECKED_BYTES], callback);
+    }
+
+    void close() {
+        closed = true;
+        process.loop().execute(() -> handles.forEach(DiskHandle::closeHandle));
+    }
+
+    private void fenceDisk(int diskIndex, Runnable onFenced) {
+        Runnable next = diskIndex + 1 < handles.size() ? () -> fenceDisk(diskIndex + 1, onFenced) : onFenced;
+        write(diskIndex, CHECKED_BYTES, 1, new byte[] {1}, next);
+    }
+
+    private void readDisk(int diskIndex, byte[] image, Consumer<byte[]> callback) {
+        if (diskIndex == handles.size()) {
+            callback.accept(image);
+            return;
+        }
+        process.loop()
+                .execute(() -> handles.get(diskIndex)
+                        .readData(
+                                0,
+                                CHECKED_BYTES,
+                                reply -> continueUnlessFailed(reply.error(), () -> {
+                                    System.arraycopy(reply.data(), 0, image, diskIndex * CHECKED_BYTES, CHECKED_BYTES);
+                                    readDisk(diskIndex + 1, image, callback);
+                                })));
+    }
+
+    private void continueUnlessFailed(DiskError error, Runnable next) {
+        assertThat(error)
+                .as("failovers must be hidden from clients")
+                .isIn(null, DiskError.NOT_ACTIVE, DiskError.WRITER_FENCED);
+        continueIf(error == null, next);
+    }
+
+    private void continueIf(boolean succeeded, Runnable next) {
+        if (closed) {
+            return;
+        }
+        if (succeeded) {
+            next.run();
+        } else {
+            close();
+            onFailure.run();
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package dev.custody.simulator;
+
+import dev.custody.simulation.Scheduler;
+import dev.custody.simulation.SimulatedEventLoop;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Injects random node, disk and network faults into one region. Each ends by itself within a few seconds. */
+final class FaultInjector {
+    private final Scheduler scheduler;
+    private final SimulatedRegion region;
+    private final Consumer<String> trace;
+    private boolean stopped;
+
+    FaultInjector(Scheduler scheduler, SimulatedRegion region, Consumer<String> trace) {
+        this.scheduler = scheduler;
+        this.region = region;
+        this.trace = trace;
+    }
+
+    void start(Duration maxInterval) {
+        scheduler.schedule(scheduler.drawDuration(Duration.ZERO, maxInterval), () -> {
+            if (!stopped) {
+                injectFault();
+                start(maxInterval);
+            }
+        });
+    }
+
+    void stop() {
+        stopped = true;
+        region.getNetwork().setFaultProbabilities(0, 0, 0);
+    }
+
+    /** Crashes one node or, now and then, the whole region. */
+    void injectCrash() {
+        if (scheduler.getRandom().nextInt(4) == 0) {
+            region.listNodes().forEach(node -> crashNode(node, "crash", () -> {}));
+        } else {
+            crashNode(region.chooseNode(), "crash", () -> {});
+        }
+    }
+
+    private void injectFault() {
+        SimulatedNode node = region.chooseNode();
+        switch (scheduler.getRandom().nextInt(9)) {
+            case 0, 1 -> injectCrash();
+            case 2 -> pauseNode(node);
+            case 3 -> isolateNode(node);
+            case 4 -> disturbNetwork();
+            case 5 -> disconnectCatalog(node);
+            case 6 -> node.saveDisk();
+            case 7 -> replaceDisk(node, "roll back", node::rollBackDisk);
+            default -> replaceDisk(node, "wipe", node::wipeDisk);
+        }
+    }
+
+    private void crashNode(SimulatedNode node, String description, Runnable changeDisk) {
+        if (node.isAlive()) {
+            trace.accept(description + " " + node.getName());
+            node.crash();
+            changeDisk.run();
+            endFault("start " + node.getName(), node::start);
+        }
+    }
+
+    /** A region survives the loss of one disk at a time, so this waits for the previous loss to be repaired. */
+    private void replaceDisk(SimulatedNode node, String description, Runnable changeDisk) {
+        if (region.isFullyReplicated()) {
+            crashNode(node, description, changeDisk);
+        }
+    }
+
+    private void pauseNode(SimulatedNode node) {
+        SimulatedEventLoop loop = node.getProcess().loop();
+        trace.accept("pause " + node.getName());
+        loop.pause();
+        endFault("resume " + node.getName(), loop::resume);
+    }
+
+    private void isolateNode(SimulatedNode node) {
+        trace.accept("isolate " + node.getName());
+        for (String otherName : region.listNodeNames()) {
+            if (!otherName.equals(node.getName())) {
+                if (scheduler.getRandom().nextInt(4) > 0) {
+                    region.getNetwork().blockRoute(node.getName(), otherName);
+                }
+                if (scheduler.getRandom().nextInt(4) > 0) {
+                    region.getNetwork().blockRoute(otherName, node.getName());
+                }
+            }
+        }
+        endFault("heal " + region.getName(), region.getNetwork()::healPartitions);
+    }
+
+    private void disturbNetwork() {
+        trace.accept("lose, duplicate and reorder messages in " + region.getName());
+        region.getNetwork().setFaultProbabilities(0.05, 0.1, 0.1);
+        endFault(
+                "restore the network of " + region.getName(),
+                () -> region.getNetwork().setFaultProbabilities(0, 0, 0));
+    }
+
+    private void disconnectCatalog(SimulatedNode node) {
+        trace.accept("disconnect the catalog of " + node.getName());
+        region.getCatalog().setConnected(node.getName(), false);
+        endFault(
+                "reconnect the catalog of " + node.getName(),
+                () -> region.getCatalog().setConnected(node.getName(), true));
+    }
+
+    private void endFault(String description, Runnable repair) {
+        Duration maxDuration = Duration.ofMillis(scheduler.getRandom().nextBoolean() ? 500 : 7_000);
+        scheduler.schedule(scheduler.drawDuration(Duration.ZERO, maxDuration), () -> {
+            trace.accept(description);
+            repair.run();
+        });
+    }
+}

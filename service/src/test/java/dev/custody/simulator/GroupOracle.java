@@ -1,0 +1,66 @@
+package dev.custody.simulator;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Knows every state that a group's disks may legally have, in either region, and what the standby must hold. */
+final class GroupOracle {
+    static final List<String> DISK_NAMES = List.of("data", "log");
+
+    /** The checked part of each disk. One more sector, in the same block as its end, takes the writes that fence. */
+    static final int CHECKED_BYTES = 4 * BLOCK_BYTES + 1024;
+
+    static final int DISK_BYTES = CHECKED_BYTES + 512;
+
+    private final String groupName;
+    private final Map<ByteBuffer, Version> versionsByImage = new HashMap<>();
+    private final Version initialVersion;
+    private Version mirroredVersion;
+
+    GroupOracle(String groupName) {
+        this.groupName = groupName;
+        this.initialVersion = addVersion(null, new byte[DISK_NAMES.size() * CHECKED_BYTES]);
+        this.mirroredVersion = initialVersion;
+    }
+
+    String getGroupName() {
+        return groupName;
+    }
+
+    Version getInitialVersion() {
+        return initialVersion;
+    }
+
+    /** Returns the newest version that a status has claimed to be in both regions. Every later state must include it. */
+    Version getMirroredVersion() {
+        return mirroredVersion;
+    }
+
+    void recordMirrored(Version version) {
+        if (version.includes(mirroredVersion)) {
+            mirroredVersion = version;
+        }
+        assertThat(mirroredVersion.includes(version))
+                .as("%s: both %s and %s were reported as mirrored", groupName, version, mirroredVersion)
+                .isTrue();
+    }
+
+    /** Returns null if another version already has this image. */
+    Version addVersion(Version parent, byte[] image) {
+        Version version = new Version(versionsByImage.size(), parent, image);
+        return versionsByImage.putIfAbsent(ByteBuffer.wrap(image), version) == null ? version : null;
+    }
+
+    Version identifyImage(byte[] image, String source) {
+        Version version = versionsByImage.get(ByteBuffer.wrap(image));
+        assertThat(version)
+                .as("%s: %s is not a crash-consistent state of the disks", groupName, source)
+                .isNotNull();
+        return version;
+    }
+}

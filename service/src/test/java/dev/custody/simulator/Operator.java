@@ -1,0 +1,96 @@
+package dev.custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.control.jobs.GroupProgress;
+import dev.custody.control.jobs.Job;
+import dev.custody.control.jobs.JobDefinition;
+import dev.custody.control.jobs.JobParameters;
+import dev.custody.control.jobs.JobSubmitter;
+import dev.custody.group.GroupReply.HistoryEvent;
+import dev.custody.group.GroupReply.Status;
+import dev.custody.model.Backup;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import dev.custody.simulation.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Submits, retries and cancels the jobs of one region, and checks that their results are true and final. */
+final class Operator {
+    private final Scheduler scheduler;
+    private final SimulatedRegion region;
+    private final JobSubmitter submitter;
+    private final Consumer<String> trace;
+    private final List<JobDefinition> jobs = new ArrayList<>();
+
+    Operator(Scheduler scheduler, SimulatedRegion region, Consumer<String> trace) {
+        this.scheduler = scheduler;
+        this.region = region;
+        this.submitter = new JobSubmitter(region.getJobStore());
+        this.trace = trace;
+    }
+
+    /** Submits a job for the group whose status, possibly stale by now, is given. */
+    void submitJob(JobAction action, boolean force, Status status) {
+        JobDefinition definition = new JobDefinition(
+                region.getName() + "-" + jobs.size(),
+                new JobParameters(action, force, status.name()),
+                "simulator",
+                scheduler.getTimeMillis(),
+                List.of(new JobDefinition.Group(status.name(), status.epoch())));
+        trace.accept("submit %s: %s %s at epoch %d, force=%s"
+                .formatted(definition.requestId(), action, status.name(), status.epoch(), force));
+        jobs.add(definition);
+        submitDefinition(definition);
+    }
+
+    /** Repeats a random earlier request, however old, or cancels the latest. */
+    void retryOrCancelJob() {
+        if (jobs.isEmpty()) {
+            return;
+        }
+        if (scheduler.getRandom().nextInt(4) == 0) {
+            trace.accept("cancel " + jobs.getLast().requestId());
+            submitter.cancelJob(getJob(jobs.getLast()));
+        } else {
+            JobDefinition definition = jobs.get(scheduler.getRandom().nextInt(jobs.size()));
+            trace.accept("retry " + definition.requestId());
+            submitDefinition(definition);
+        }
+    }
+
+    boolean isIdle() {
+        return region.getJobStore().listUnfinishedJobs().isEmpty();
+    }
+
+    /** Checks that exactly the requests reported as done have changed the group, each once. */
+    void checkResults(Status status) {
+        List<String> doneRequestIds = new ArrayList<>();
+        List<String> reportedBackupIds = new ArrayList<>();
+        for (JobDefinition definition : jobs) {
+            GroupProgress progress = getJob(definition).groups().getFirst();
+            if (definition.groups().getFirst().name().equals(status.name()) && progress.getOutcome() == Outcome.DONE) {
+                doneRequestIds.add(definition.requestId());
+                if (definition.parameters().action() == JobAction.RESYNC) {
+                    reportedBackupIds.add(progress.result().backupId());
+                }
+            }
+        }
+        assertThat(status.history().stream().map(HistoryEvent::requestId).filter(requestId -> !requestId.isEmpty()))
+                .as("requests that changed %s in %s", status.name(), region.getName())
+                .containsExactlyInAnyOrderElementsOf(doneRequestIds);
+        assertThat(status.backups().stream().map(Backup::id))
+                .as("backups of %s in %s", status.name(), region.getName())
+                .containsExactlyInAnyOrderElementsOf(reportedBackupIds);
+    }
+
+    private void submitDefinition(JobDefinition definition) {
+        submitter.submitJob(definition.requestId(), definition.parameters(), null, () -> definition);
+    }
+
+    private Job getJob(JobDefinition definition) {
+        return region.getJobStore().findJob(definition.requestId());
+    }
+}

@@ -1,0 +1,84 @@
+package dev.custody.simulator;
+
+import dev.custody.control.jobs.JobController;
+import dev.custody.gateway.Gateway;
+import dev.custody.group.GroupClient;
+import dev.custody.group.Shard;
+import dev.custody.group.ShardContext;
+import dev.custody.model.NodeId;
+import dev.custody.simulation.InMemoryVolume;
+import dev.custody.simulation.Scheduler;
+import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.storage.DiskShardStore;
+import dev.custody.storage.StorageOptions;
+import java.time.Duration;
+
+/** One node with one shard: the production storage, replication, group, gateway and job code on simulated devices. */
+final class SimulatedNode {
+    /** Small, so that a delta of a few blocks takes several chunks and can be interrupted between them. */
+    private static final int CHUNK_BLOCK_COUNT = 2;
+
+    /** What dies with the process. */
+    record NodeProcess(NodeId id, SimulatedEventLoop loop, GroupClient client, Gateway gateway, JobController jobs) {}
+
+    private final String name;
+    private final SimulatedRegion region;
+    private final Scheduler scheduler;
+    private InMemoryVolume volume;
+    private InMemoryVolume savedVolume;
+    private NodeProcess process;
+
+    SimulatedNode(String name, SimulatedRegion region, Scheduler scheduler) {
+        this.name = name;
+        this.region = region;
+        this.scheduler = scheduler;
+        this.volume = new InMemoryVolume();
+        this.savedVolume = new InMemoryVolume();
+    }
+
+    String getName() {
+        return name;
+    }
+
+    /** Returns the latest process, which may have been killed. */
+    NodeProcess getProcess() {
+        return process;
+    }
+
+    boolean isAlive() {
+        return !process.loop().isKilled();
+    }
+
+    void start() {
+        NodeId id = new NodeId(name, scheduler.getRandom().nextLong(1, Long.MAX_VALUE));
+        SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
+        loop.setMaxBackgroundDelay(Duration.ofMillis(1 + scheduler.getRandom().nextInt(15)));
+        ShardContext context = region.connectNode(id, loop);
+        Shard shard = new Shard(context, DiskShardStore.open(loop, volume, StorageOptions.SMALL), CHUNK_BLOCK_COUNT);
+        loop.execute(shard::start);
+        process = new NodeProcess(
+                id,
+                loop,
+                shard.getClient(),
+                new Gateway(loop, shard.getClient(), context.catalog()),
+                new JobController(region.getJobStore(), shard.getClient(), loop));
+    }
+
+    /** Cuts the power, which drops or tears whatever was not synced. */
+    void crash() {
+        process.loop().kill();
+        volume.crash(scheduler.getRandom());
+    }
+
+    void saveDisk() {
+        savedVolume = volume.copy();
+    }
+
+    void rollBackDisk() {
+        volume = savedVolume.copy();
+    }
+
+    void wipeDisk() {
+        volume = new InMemoryVolume();
+    }
+}

@@ -1,0 +1,132 @@
+package dev.custody.simulator;
+
+import dev.custody.control.jobs.JobStore;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.group.ShardContext;
+import dev.custody.model.Names;
+import dev.custody.model.NodeId;
+import dev.custody.model.RegionPair;
+import dev.custody.simulation.CatalogStore;
+import dev.custody.simulation.NetworkFabric;
+import dev.custody.simulation.Scheduler;
+import dev.custody.simulation.SimulatedEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** A region's nodes, its network, and stand-ins for the parts that ZooKeeper provides. */
+final class SimulatedRegion {
+    private static final int NODE_COUNT = 3;
+
+    private final Scheduler scheduler;
+    private final RegionPair pair;
+    private final NetworkFabric network;
+    private final NetworkFabric link;
+    private final CatalogStore catalog;
+    private final JobStore jobStore = new InMemoryJobStore();
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private SimulatedNode.NodeProcess controller;
+
+    SimulatedRegion(Scheduler scheduler, RegionPair pair, NetworkFabric link) {
+        this.scheduler = scheduler;
+        this.pair = pair;
+        this.link = link;
+        this.network = new NetworkFabric(scheduler);
+        this.catalog = new CatalogStore(scheduler);
+        catalog.setPlacementRequestHandler(this::placeGroup);
+        listNodeNames().forEach(name -> nodes.add(new SimulatedNode(name, this, scheduler)));
+        nodes.forEach(SimulatedNode::start);
+        electController();
+    }
+
+    String getName() {
+        return pair.localRegion();
+    }
+
+    NetworkFabric getNetwork() {
+        return network;
+    }
+
+    CatalogStore getCatalog() {
+        return catalog;
+    }
+
+    JobStore getJobStore() {
+        return jobStore;
+    }
+
+    List<SimulatedNode> listNodes() {
+        return nodes;
+    }
+
+    List<String> listNodeNames() {
+        return listNodeNames(pair.localRegion());
+    }
+
+    SimulatedNode chooseNode() {
+        return nodes.get(scheduler.getRandom().nextInt(nodes.size()));
+    }
+
+    void placeGroup(String groupName) {
+        List<String> replicas = new ArrayList<>(listNodeNames());
+        Collections.shuffle(replicas, scheduler.getRandom());
+        catalog.createPlacement(groupName, replicas);
+    }
+
+    ShardContext connectNode(NodeId id, SimulatedEventLoop loop) {
+        return new ShardContext(
+                loop,
+                network.attachNode(id, loop, listNodeNames()),
+                link.attachNode(id, loop, listNodeNames(pair.peerRegion())),
+                catalog.openView(id.name(), loop),
+                new SimulatedServers(loop),
+                () -> pair);
+    }
+
+    /** Returns whether every group has all its replicas in sync, each as the process that now runs. */
+    boolean isFullyReplicated() {
+        return nodes.stream()
+                .allMatch(node -> node.isAlive()
+                        && catalog.listPlacements().stream()
+                                .allMatch(placement -> placement
+                                        .inSync()
+                                        .contains(node.getProcess().id())));
+    }
+
+    /** Sends a request through a random node. The future never completes if that node is or gets killed. */
+    <R extends GroupReply> CompletableFuture<R> callGroup(String groupName, GroupRequest<R> request) {
+        return chooseNode().getProcess().client().call(Names.deriveGroupId(groupName), request, Duration.ofSeconds(30));
+    }
+
+    /** Replaces a controller that is killed or paused. A paused one learns of it only after it resumes. */
+    private void electController() {
+        SimulatedNode.NodeProcess candidate = chooseNode().getProcess();
+        if ((controller == null || !controller.loop().isRunning())
+                && candidate.loop().isRunning()) {
+            if (controller != null) {
+                controller.loop().schedule(Duration.ofMillis(700), controller.jobs()::stopControlling);
+                SimulatedNode.NodeProcess deposed = controller;
+                deposed.loop().schedule(Duration.ofMillis(800), () -> resumeIfElected(deposed));
+            }
+            controller = candidate;
+            controller.jobs().startControlling();
+        }
+        scheduler.schedule(Duration.ofMillis(500), this::electController);
+    }
+
+    private void resumeIfElected(SimulatedNode.NodeProcess process) {
+        if (process.id().equals(controller.id())) {
+            process.jobs().startControlling();
+        }
+    }
+
+    private static List<String> listNodeNames(String regionName) {
+        return IntStream.rangeClosed(1, NODE_COUNT)
+                .mapToObj(number -> regionName + "-" + number)
+                .toList();
+    }
+}

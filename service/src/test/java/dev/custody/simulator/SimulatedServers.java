@@ -1,0 +1,26 @@
+package dev.custody.simulator;
+
+import dev.custody.group.ServerSupervisor;
+import dev.custody.runtime.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** Servers that take a random time to stop, which opens the interval between a point of no return and its seal. */
+record SimulatedServers(EventLoop loop) implements ServerSupervisor {
+    @Override
+    public void applyPlan(Plan plan, Consumer<List<String>> onStopped) {
+        if (plan.goal() == Goal.STOPPED) {
+            loop.schedule(Duration.ofMillis(loop.getRandom().nextInt(1_500)), () -> onStopped.accept(List.of()));
+        }
+    }
+
+    @Override
+    public void withdrawPlan(UUID groupId) {}
+
+    @Override
+    public List<String> listRunningServers(UUID groupId) {
+        return List.of();
+    }
+}

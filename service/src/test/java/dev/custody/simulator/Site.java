@@ -1,0 +1,107 @@
+package dev.custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupReply.Status;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.Backup;
+import dev.custody.model.RegionPair;
+import dev.custody.simulation.NetworkFabric;
+import dev.custody.simulation.Scheduler;
+import dev.custody.simulator.DiskClient.ExpectedBackup;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A region with its operator, its fault injector and one client per group. The methods that wait advance the time. */
+record Site(
+        Scheduler scheduler,
+        SimulatedRegion region,
+        Operator operator,
+        FaultInjector faults,
+        Map<String, DiskClient> clients) {
+    static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(120);
+
+    static Site create(
+            Scheduler scheduler,
+            RegionPair pair,
+            NetworkFabric link,
+            List<GroupOracle> groups,
+            Consumer<String> trace) {
+        SimulatedRegion region = new SimulatedRegion(scheduler, pair, link);
+        Map<String, DiskClient> clients = new TreeMap<>();
+        groups.forEach(group -> clients.put(group.getGroupName(), new DiskClient(scheduler, region, group)));
+        return new Site(
+                scheduler,
+                region,
+                new Operator(scheduler, region, trace),
+                new FaultInjector(scheduler, region, trace),
+                clients);
+    }
+
+    /** Calls the group through one node after another until it answers. */
+    <R extends GroupReply> R awaitReply(String groupName, GroupRequest<R> request) {
+        for (int attempt = 0; attempt < RECOVERY_TIMEOUT.toSeconds(); attempt++) {
+            CompletableFuture<R> reply = region.callGroup(groupName, request);
+            if (scheduler.tryRunUntil(reply::isDone, Duration.ofSeconds(1))) {
+                return reply.join();
+            }
+            reply.cancel(false);
+        }
+        throw new AssertionError("%s in %s did not answer %s".formatted(groupName, region.getName(), request));
+    }
+
+    Status awaitStatus(String groupName) {
+        return awaitReply(groupName, new GroupRequest.GetStatus());
+    }
+
+    void awaitJobs() {
+        scheduler.runUntil("the jobs of " + region.getName() + " end", operator::isIdle, RECOVERY_TIMEOUT);
+    }
+
+    /** Makes the group's client attach anew, which checks the disks, and returns what they hold. */
+    Version awaitVerifiedDisks(String groupName) {
+        DiskClient client = clients.get(groupName);
+        client.disconnect();
+        long readCount = client.getVerifiedReadCount();
+        scheduler.runUntil(
+                groupName + " is read in " + region.getName(),
+                () -> client.getVerifiedReadCount() > readCount,
+                RECOVERY_TIMEOUT);
+        return client.getAcknowledged();
+    }
+
+    void checkBackups(GroupOracle group) {
+        Map<String, Version> versions = new HashMap<>();
+        for (Backup backup : awaitStatus(group.getGroupName()).backups()) {
+            versions.put(
+                    backup.id(),
+                    group.identifyImage(readBackup(group.getGroupName(), backup.id()), "backup " + backup.id()));
+        }
+        for (ExpectedBackup expected : clients.get(group.getGroupName()).listExpectedBackups()) {
+            Version found = versions.get(expected.backupId());
+            boolean isExact = expected.mayIncludePeerWrites()
+                    ? found.includes(expected.acknowledged())
+                    : found.equals(expected.acknowledged())
+                            || expected.unanswered().contains(found);
+            assertThat(isExact)
+                    .as("backup holds %s, expected %s", found, expected)
+                    .isTrue();
+        }
+    }
+
+    private byte[] readBackup(String groupName, String backupId) {
+        CompletableFuture<byte[]> image = new CompletableFuture<>();
+        DiskSet disks = new DiskSet(
+                region.chooseNode().getProcess(),
+                () -> image.completeExceptionally(new AssertionError(backupId + " is unreadable")));
+        disks.attachDisks(groupName, null, backupId, () -> disks.readImage(image::complete));
+        scheduler.runUntil(backupId + " is read", image::isDone, RECOVERY_TIMEOUT);
+        return image.join();
+    }
+}
