@@ -1,12 +1,18 @@
 package dev.custody.simulator;
 
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import dev.custody.replication.GroupRecovery;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Injects random node, disk and network faults into one region. Each ends by itself within a few seconds. */
 final class FaultInjector {
+    private static final Duration RECOVERY_DELAY = Duration.ofSeconds(30);
+
     private final Scheduler scheduler;
     private final SimulatedRegion region;
     private final Consumer<String> trace;
@@ -68,7 +74,35 @@ final class FaultInjector {
     private void replaceDisk(SimulatedNode node, String description, Runnable changeDisk) {
         if (region.isFullyReplicated()) {
             crashNode(node, description, changeDisk);
+            scheduleRecovery(node.getName(), node.getProcess().id());
         }
+    }
+
+    /**
+     * Acts as the operator after a double failure: a disk was lost while the in-sync set had two members, and the other
+     * one restarted. By design the group then waits for {@code group recover --accept-data-loss}. The remaining copy is
+     * intact, so every check for lost writes still applies.
+     */
+    private void scheduleRecovery(String nodeName, NodeId lostProcess) {
+        scheduler.schedule(RECOVERY_DELAY, () -> {
+            for (Placement placement : region.getCatalog().listPlacements()) {
+                if (placement.inSync().size() == 2
+                        && placement.inSync().contains(lostProcess)
+                        && region.listNodes().stream()
+                                .noneMatch(node -> placement
+                                        .inSync()
+                                        .contains(node.getProcess().id()))
+                        && GroupRecovery.planRecovery(placement, Set.of(nodeName), true)
+                                instanceof GroupRecovery.Plan.Accepted plan) {
+                    trace.accept("recover %s without %s".formatted(placement.groupName(), nodeName));
+                    region.getCatalog().compareAndSet(plan.proposal());
+                }
+            }
+            if (region.getCatalog().listPlacements().stream()
+                    .anyMatch(placement -> placement.inSync().contains(lostProcess))) {
+                scheduleRecovery(nodeName, lostProcess);
+            }
+        });
     }
 
     private void pauseNode(SimulatedNode node) {

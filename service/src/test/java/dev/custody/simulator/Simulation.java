@@ -145,12 +145,7 @@ final class Simulation {
         healLink();
         link.setFaultProbabilities(0, 0, 0);
         sites.forEach(site -> site.faults().stop());
-        for (Site site : sites) {
-            scheduler.runUntil(
-                    site.region().getName() + " is fully replicated",
-                    site.region()::isFullyReplicated,
-                    Site.RECOVERY_TIMEOUT);
-        }
+        sites.forEach(Site::awaitFullReplication);
         sites.forEach(Site::awaitJobs);
     }
 

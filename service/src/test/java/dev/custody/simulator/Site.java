@@ -25,7 +25,7 @@ record Site(
         Operator operator,
         FaultInjector faults,
         Map<String, DiskClient> clients) {
-    static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(120);
+    static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
     static Site create(
             Scheduler scheduler,
@@ -58,6 +58,10 @@ record Site(
 
     Status awaitStatus(String groupName) {
         return awaitReply(groupName, new GroupRequest.GetStatus());
+    }
+
+    void awaitFullReplication() {
+        scheduler.runUntil(region.getName() + " is fully replicated", region::isFullyReplicated, RECOVERY_TIMEOUT);
     }
 
     void awaitJobs() {
