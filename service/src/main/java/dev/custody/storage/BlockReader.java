@@ -12,6 +12,9 @@ import java.util.function.Consumer;
 
 /** Reads and verifies the blocks that a {@link MergeScan} finds. */
 final class BlockReader {
+    /** The scrub finds the damaged blocks that a copy does not list. */
+    private static final int MAX_DAMAGED_ADDRESS_COUNT = 256;
+
     private static final ByteBuffer ZERO_BLOCK =
             ByteBuffer.allocate(BLOCK_BYTES).asReadOnlyBuffer();
 
@@ -25,47 +28,47 @@ final class BlockReader {
     BlockBatch readVerified(MergeScan scan, long layerId, int maxBlockCount) {
         MergeScan.Step step = scan.advance(maxBlockCount, maxBlockCount);
         BlockBatch blocks = readUnverified(step);
-        int dataBlockIndex = 0;
-        for (Mapping mapping : step.mappings()) {
-            if (mapping instanceof Mapping.Data data) {
-                verifyData(layerId, data, blocks.getBytes(), blocks.getDataOffset(dataBlockIndex));
-                dataBlockIndex += (int) data.countBlocks();
-            } else if (mapping instanceof Mapping.Hole hole) {
-                verifyHole(hole);
-            }
+        List<Mapping.Data> damagedBlocks = findDamagedBlocks(step, blocks);
+        if (!damagedBlocks.isEmpty()) {
+            Mapping.Data first = damagedBlocks.getFirst();
+            throw new CorruptDataException(
+                    "block at address=%d in file=%s at position=%d fails its checksum"
+                            .formatted(first.startAddress(), first.fileName(), first.position()),
+                    new DamagedBlocks(
+                            layerId,
+                            first.startAddress(),
+                            damagedBlocks.getLast().endAddress()));
         }
+        step.holes().forEach(this::verifyHole);
         return blocks;
     }
 
     /**
-     * Passes the merged content of {@code sources} to {@code writer}, and returns whether all of it was intact. A
-     * damaged block keeps its recorded checksum, so its copy is just as detectable and repairable as the original.
+     * Passes the merged content of {@code sources} to {@code writer}, and returns the addresses of the first damaged
+     * blocks. A damaged block keeps its recorded checksum, so its copy is as detectable and repairable as the original.
      */
-    boolean copySources(List<? extends BlockSource> sources, Consumer<BlockBatch> writer) {
+    List<Long> copySources(List<? extends BlockSource> sources, Consumer<BlockBatch> writer) {
         int maxBlockCount = context.options().runSegmentBlockCount();
         MergeScan scan = new MergeScan(context, sources, 0, END_ADDRESS);
-        boolean intact = true;
+        List<Long> damagedAddresses = new ArrayList<>();
         while (!scan.isFinished()) {
-            BlockBatch blocks = readUnverified(scan.advance(maxBlockCount, maxBlockCount));
-            intact &= blocks.hasValidChecksums();
+            MergeScan.Step step = scan.advance(maxBlockCount, maxBlockCount);
+            BlockBatch blocks = readUnverified(step);
+            if (damagedAddresses.size() < MAX_DAMAGED_ADDRESS_COUNT) {
+                findDamagedBlocks(step, blocks).forEach(block -> damagedAddresses.add(block.startAddress()));
+            }
             writer.accept(blocks);
         }
-        return intact;
+        return damagedAddresses;
     }
 
     private BlockBatch readUnverified(MergeScan.Step step) {
-        List<Mapping.Data> dataMappings = new ArrayList<>();
-        int blockCount = 0;
-        for (Mapping mapping : step.mappings()) {
-            if (mapping instanceof Mapping.Data data) {
-                dataMappings.add(data);
-                blockCount += (int) data.countBlocks();
-            }
-        }
+        int blockCount =
+                (int) step.data().stream().mapToLong(Mapping::countBlocks).sum();
         int[] checksums = new int[blockCount];
         byte[] content = new byte[Math.multiplyExact(blockCount, BLOCK_BYTES)];
         int blockIndex = 0;
-        for (Mapping.Data data : dataMappings) {
+        for (Mapping.Data data : step.data()) {
             int count = (int) data.countBlocks();
             System.arraycopy(data.checksums(), data.checksumOffset(), checksums, blockIndex, count);
             ByteBuffer target = ByteBuffer.wrap(content, blockIndex * BLOCK_BYTES, count * BLOCK_BYTES);
@@ -75,24 +78,18 @@ final class BlockReader {
         return BlockBatch.create(step.extents(), checksums, content);
     }
 
-    private static void verifyData(long layerId, Mapping.Data data, byte[] content, int offset) {
-        int firstDamagedIndex = -1;
-        int lastDamagedIndex = -1;
-        for (int blockIndex = 0; blockIndex < data.countBlocks(); blockIndex++) {
-            if (BlockBatch.computeChecksum(content, offset + blockIndex * BLOCK_BYTES)
-                    != data.getChecksum(blockIndex)) {
-                firstDamagedIndex = firstDamagedIndex < 0 ? blockIndex : firstDamagedIndex;
-                lastDamagedIndex = blockIndex;
+    private static List<Mapping.Data> findDamagedBlocks(MergeScan.Step step, BlockBatch blocks) {
+        List<Mapping.Data> damagedBlocks = new ArrayList<>();
+        int dataBlockIndex = 0;
+        for (Mapping.Data data : step.data()) {
+            for (long address = data.startAddress(); address < data.endAddress(); address++, dataBlockIndex++) {
+                int checksum = BlockBatch.computeChecksum(blocks.getBytes(), blocks.getDataOffset(dataBlockIndex));
+                if (checksum != blocks.getChecksum(dataBlockIndex)) {
+                    damagedBlocks.add(data.slice(address, address + 1));
+                }
             }
         }
-        if (firstDamagedIndex >= 0) {
-            Mapping.Data damaged =
-                    data.slice(data.startAddress() + firstDamagedIndex, data.startAddress() + lastDamagedIndex + 1);
-            throw new CorruptDataException(
-                    "block at address=%d in file=%s at position=%d fails its checksum"
-                            .formatted(damaged.startAddress(), damaged.fileName(), damaged.position()),
-                    new DamagedBlocks(layerId, damaged.startAddress(), damaged.endAddress()));
-        }
+        return damagedBlocks;
     }
 
     /** Keeps a lost page of checksums from turning data into zeroes. */

@@ -33,9 +33,9 @@ final class BlockRepair {
         try {
             Set<String> changedFileNames = new TreeSet<>();
             for (MergeScan scan = startScan(); !scan.isFinished(); ) {
-                for (Mapping mapping :
-                        scan.advance(STEP_BLOCK_COUNT, STEP_BLOCK_COUNT).mappings()) {
-                    if (mapping instanceof Mapping.Data data && writeMatchingBlocks(data, replacement)) {
+                for (Mapping.Data data :
+                        scan.advance(STEP_BLOCK_COUNT, STEP_BLOCK_COUNT).data()) {
+                    if (writeMatchingBlocks(data, replacement)) {
                         changedFileNames.add(data.fileName());
                     }
                 }

@@ -22,7 +22,7 @@ final class Checkpointer {
     private final WriteAheadLog writeAheadLog;
     private final long salt;
     private final Collection<DiskGroupStore> groups;
-    private final Consumer<GroupCheckpoint.Result> completionListener;
+    private final Consumer<DiskGroupStore> completionListener;
     private final Set<DiskGroupStore> dirtyGroups = new LinkedHashSet<>();
     private final List<FileRegistry.Hold> retiredHolds = new ArrayList<>();
 
@@ -40,7 +40,7 @@ final class Checkpointer {
             WriteAheadLog writeAheadLog,
             long salt,
             Collection<DiskGroupStore> groups,
-            Consumer<GroupCheckpoint.Result> completionListener) {
+            Consumer<DiskGroupStore> completionListener) {
         this.context = context;
         this.writeAheadLog = writeAheadLog;
         this.salt = salt;
@@ -77,6 +77,12 @@ final class Checkpointer {
 
     private void runPeriodicCheck() {
         measureAvailableBytes();
+        if (availableBytes == 0) {
+            // Capturing a group on a full volume discards the log that it retains.
+            groups.stream()
+                    .filter(group -> group.getLog().hasArchivedAppliedEntries())
+                    .forEach(this::markDirty);
+        }
         long nowMillis = context.loop().getMonotonicMillis();
         boolean isIdle = writeAheadLog.getEndOffset() == previousTickOffset;
         writeAheadLog.appendSyncMarkerIfIdle();
@@ -156,7 +162,7 @@ final class Checkpointer {
     private void completeCheckpoint(Capture capture, List<GroupCheckpoint.Result> results) {
         for (GroupCheckpoint.Result result : results) {
             result.capture().group().completeCheckpoint(result);
-            completionListener.accept(result);
+            completionListener.accept(result.capture().group());
         }
         // Each group now holds the old segments that it still refers to.
         writeAheadLog.releaseSegmentsBefore(capture.firstSegmentNumber());

@@ -1,5 +1,7 @@
 package dev.custody.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -192,6 +194,11 @@ final class DiskGroupLog implements GroupLog {
             capture.image().tail().subList(0, capture.movedCount()).forEach(cache::removeEntry);
             locations.replaceArchives(image.archives(), lastCapturedIndex);
         }
+    }
+
+    boolean hasArchivedAppliedEntries() {
+        return getFirstIndex() < locations.getFirstTailIndex()
+                && requireNonNull(locations.findArchive(getFirstIndex())).lastIndex() <= group.getAppliedIndex();
     }
 
     List<String> listFiles() {

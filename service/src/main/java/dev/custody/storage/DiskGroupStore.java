@@ -58,7 +58,7 @@ final class DiskGroupStore implements GroupStore {
     }
 
     @Override
-    public Layers getLayers() {
+    public DiskLayers getLayers() {
         return layers;
     }
 
@@ -191,6 +191,7 @@ final class DiskGroupStore implements GroupStore {
             }
         }
         log.completeCheckpoint(result.capture().log(), image.log());
+        layers.verifyAddresses(result.damagedAddresses());
         encodedImage = result.encodedImage();
         durableRootRuns = image.layers().getFirst().runs();
         Set<String> neededFiles = new LinkedHashSet<>(image.listFiles());

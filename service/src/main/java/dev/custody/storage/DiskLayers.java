@@ -4,6 +4,8 @@ import static dev.custody.model.Blocks.END_ADDRESS;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
+import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import dev.custody.storage.ReplicaHeader.LayerLink;
 import java.util.List;
 import java.util.Set;
 
@@ -78,5 +80,26 @@ final class DiskLayers implements Layers {
             blockCount = dataBlockCount;
         }
         return new ChangeEstimate(blockCount, dataBlockCount, Math.min(extentCount, blockCount));
+    }
+
+    /**
+     * Reads one layer's own blocks only so that their damage is reported, and returns the address at which to continue.
+     * Damage to an index ends the layer, because the extents behind it are unknown.
+     */
+    long verifyBlocks(LayerLink layer, long startAddress, long endAddress, int maxBlockCount) {
+        try {
+            return readChanges(layer.parentLayerId(), layer.layerId(), startAddress, endAddress, maxBlockCount)
+                    .endAddress();
+        } catch (CorruptDataException damage) {
+            DamagedBlocks blocks = damage.getDamagedBlocks();
+            return blocks == null ? endAddress : blocks.endAddress();
+        }
+    }
+
+    /** Reports the blocks that background work found damaged, in whichever layers read them now. */
+    void verifyAddresses(List<Long> addresses) {
+        for (long address : addresses) {
+            tree.listLinks().forEach(layer -> verifyBlocks(layer, address, address + 1, 1));
+        }
     }
 }

@@ -15,21 +15,18 @@ public final class DiskShardStore implements ShardStore {
     private final StorageContext context;
     private final Map<UUID, DiskGroupStore> groups = new TreeMap<>();
     private final ShardServices services;
-    private final Scrubber scrubber;
     private final Maintenance maintenance;
     private final DamageReporter damageReporter;
 
     private DiskShardStore(StorageContext context, Manifest manifest) {
         this.context = context;
-        scrubber = new Scrubber(context, groups.values());
-        maintenance = new Maintenance(context, scrubber);
+        maintenance = new Maintenance(context);
         damageReporter = new DamageReporter(context.loop());
         var writeAheadLog = new WriteAheadLog(context, manifest.salt(), manifest.firstSegmentNumber());
         services = new ShardServices(
                 writeAheadLog,
                 new EntryCache(writeAheadLog, context.options().cacheBytes()),
-                new Checkpointer(
-                        context, writeAheadLog, manifest.salt(), groups.values(), this::continueAfterCheckpoint),
+                new Checkpointer(context, writeAheadLog, manifest.salt(), groups.values(), maintenance::scheduleGroup),
                 damageReporter);
     }
 
@@ -175,15 +172,7 @@ public final class DiskShardStore implements ShardStore {
 
     private void startBackgroundWork() {
         services.checkpointer().start();
-        scrubber.start();
+        new Scrubber(context, groups.values()).schedulePass();
         groups.values().forEach(maintenance::scheduleGroup);
-    }
-
-    private void continueAfterCheckpoint(GroupCheckpoint.Result result) {
-        DiskGroupStore group = result.capture().group();
-        if (!result.intact()) {
-            scrubber.scrubGroupNext(group);
-        }
-        maintenance.scheduleGroup(group);
     }
 }

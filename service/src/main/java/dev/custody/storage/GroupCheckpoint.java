@@ -11,25 +11,29 @@ record GroupCheckpoint(
         Base base,
         List<LayerTree.FrozenLayer> layers,
         DiskGroupLog.Capture log) {
-    /** @param intact false if a flushed block failed its checksum */
-    record Result(GroupCheckpoint capture, GroupImage image, byte[] encodedImage, OutputFiles output, boolean intact) {}
+    record Result(
+            GroupCheckpoint capture,
+            GroupImage image,
+            byte[] encodedImage,
+            OutputFiles output,
+            List<Long> damagedAddresses) {}
 
     /** Writes one run for the memtables of each layer, and the archives. The files are not yet synced. */
     Result writeFiles(StorageContext context) {
         OutputFiles output = new OutputFiles(context);
         List<GroupImage.LayerImage> layerImages = new ArrayList<>();
-        boolean intact = true;
+        List<Long> damagedAddresses = new ArrayList<>();
         for (LayerTree.FrozenLayer layer : layers) {
             List<Run> runs = new ArrayList<>(layer.runs());
             if (!layer.memtables().isEmpty()) {
                 RunWriter writer = new RunWriter(output);
-                intact &= new BlockReader(context).copySources(layer.memtables(), writer::writeBlocks);
+                damagedAddresses.addAll(new BlockReader(context).copySources(layer.memtables(), writer::writeBlocks));
                 runs.add(writer.finishRun());
             }
             layerImages.add(new GroupImage.LayerImage(layer.link(), runs));
         }
         GroupImage image = new GroupImage(
                 group.getGroupId(), appliedIndex, machineState, base, layerImages, log.writeArchives(context, output));
-        return new Result(this, image, image.encode(), output, intact);
+        return new Result(this, image, image.encode(), output, damagedAddresses);
     }
 }

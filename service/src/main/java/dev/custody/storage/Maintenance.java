@@ -22,9 +22,9 @@ final class Maintenance {
     }
 
     private sealed interface Outcome {
-        record Compacted(Run run, boolean intact) implements Outcome {}
+        record Compacted(Run run, List<Long> damagedAddresses) implements Outcome {}
 
-        record Folded(Base base, boolean intact) implements Outcome {}
+        record Folded(Base base, List<Long> damagedAddresses) implements Outcome {}
 
         record OutOfSpace() implements Outcome {}
 
@@ -32,16 +32,14 @@ final class Maintenance {
     }
 
     private final StorageContext context;
-    private final Scrubber scrubber;
     private final JobQueue smallJobs = new JobQueue();
     private final JobQueue largeJobs = new JobQueue();
 
     /** The groups with a queued or running job, or waiting to retry one. */
     private final Set<DiskGroupStore> busyGroups = new HashSet<>();
 
-    Maintenance(StorageContext context, Scrubber scrubber) {
+    Maintenance(StorageContext context) {
         this.context = context;
-        this.scrubber = scrubber;
     }
 
     void scheduleGroup(DiskGroupStore group) {
@@ -74,12 +72,12 @@ final class Maintenance {
         try {
             if (job.task() instanceof MaintenanceTask.Fold fold) {
                 BaseWriter writer = new BaseWriter(context, job.output(), fold.base(), fold.baseCountCoversFiles());
-                boolean intact = reader.copySources(fold.runs(), writer::writeBlocks);
-                return new Outcome.Folded(writer.finishBase(), intact);
+                List<Long> damagedAddresses = reader.copySources(fold.runs(), writer::writeBlocks);
+                return new Outcome.Folded(writer.finishBase(), damagedAddresses);
             }
             RunWriter writer = new RunWriter(job.output());
-            boolean intact = reader.copySources(job.task().runs(), writer::writeBlocks);
-            return new Outcome.Compacted(writer.finishRun(), intact);
+            List<Long> damagedAddresses = reader.copySources(job.task().runs(), writer::writeBlocks);
+            return new Outcome.Compacted(writer.finishRun(), damagedAddresses);
         } catch (CorruptDataException damage) {
             return new Outcome.Failed(damage);
         }
@@ -89,15 +87,17 @@ final class Maintenance {
         DiskGroupStore group = job.group();
         List<Run> runs = job.task().runs();
         switch (outcome) {
-            case Outcome.Compacted(Run run, boolean intact) -> {
+            case Outcome.Compacted(Run run, List<Long> damagedAddresses) -> {
                 group.completeCompaction(runs, run);
-                continueGroup(group, intact);
+                group.getLayers().verifyAddresses(damagedAddresses);
+                continueGroup(group);
             }
-            case Outcome.Folded(Base base, boolean intact) -> {
+            case Outcome.Folded(Base base, List<Long> damagedAddresses) -> {
                 group.completeFold(runs, base);
-                continueGroup(group, intact);
+                group.getLayers().verifyAddresses(damagedAddresses);
+                continueGroup(group);
             }
-            case Outcome.OutOfSpace _ -> context.loop().schedule(RETRY_DELAY, () -> continueGroup(group, true));
+            case Outcome.OutOfSpace _ -> context.loop().schedule(RETRY_DELAY, () -> continueGroup(group));
             // The inputs stay in place, and the group stays busy: a retry would meet the same damage.
             case Outcome.Failed(CorruptDataException damage) -> group.reportDamage(damage);
         }
@@ -105,10 +105,7 @@ final class Maintenance {
         context.files().discardFiles(job.output().getCreatedNames());
     }
 
-    private void continueGroup(DiskGroupStore group, boolean intact) {
-        if (!intact) {
-            scrubber.scrubGroupNext(group);
-        }
+    private void continueGroup(DiskGroupStore group) {
         busyGroups.remove(group);
         scheduleGroup(group);
     }

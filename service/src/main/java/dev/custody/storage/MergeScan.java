@@ -12,8 +12,8 @@ final class MergeScan {
     /** Bounds the work of a step that finds few extents, for example because newer zeroes hide them. */
     private static final int EXTRA_MAPPING_COUNT = 1024;
 
-    /** The result of one step: adjacent mappings are joined in {@code extents}, and {@code mappings} has no gaps. */
-    record Step(List<Extent> extents, List<Mapping> mappings) {}
+    /** The extents of one step, with adjacent ones joined, and the stored ranges that they depend on. */
+    record Step(List<Extent> extents, List<Mapping.Data> data, List<Mapping.Hole> holes) {}
 
     private final List<BlockSource.Cursor> cursors;
     private final Mapping[] currentMappings;
@@ -51,7 +51,7 @@ final class MergeScan {
         if (maxExtentCount < 1) {
             throw new IllegalArgumentException("maxExtentCount=%d must be positive".formatted(maxExtentCount));
         }
-        Step step = new Step(new ArrayList<>(), new ArrayList<>());
+        Step step = new Step(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         long remainingBlockCount = maxDataBlockCount;
         long remainingMappingCount = 2L * maxExtentCount + EXTRA_MAPPING_COUNT;
         while (!isFinished() && remainingMappingCount-- > 0) {
@@ -67,10 +67,12 @@ final class MergeScan {
             if (isListed && !addExtent(step.extents(), mapping.endAddress(), !isData, maxExtentCount)) {
                 break;
             }
-            if (!(mapping instanceof Mapping.Gap)) {
-                step.mappings().add(mapping);
+            if (mapping instanceof Mapping.Data data) {
+                step.data().add(data);
+                remainingBlockCount -= data.countBlocks();
+            } else if (mapping instanceof Mapping.Hole hole) {
+                step.holes().add(hole);
             }
-            remainingBlockCount -= isData ? mapping.countBlocks() : 0;
             address = mapping.endAddress();
         }
         return step;

@@ -2,23 +2,23 @@ package dev.custody.storage;
 
 import static dev.custody.model.Blocks.END_ADDRESS;
 
-import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.ReplicaHeader.LayerLink;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.Set;
+import java.util.Queue;
 
-/** Reads every layer of every group at a low rate. The reads themselves report the damage that they meet. */
+/** Reads every layer of every group at a low rate, so that damage is reported while another replica is intact. */
 final class Scrubber {
     private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
     private static final int STEP_BLOCK_COUNT = 256;
 
     private final StorageContext context;
     private final Collection<DiskGroupStore> groups;
-    private final LinkedHashMap<DiskGroupStore, GroupScrub> pendingScrubs = new LinkedHashMap<>();
-    private boolean running;
+    private final Queue<DiskGroupStore> remainingGroups = new ArrayDeque<>();
+
+    /** The scrub covers one address range in all layers at once, so that merges between steps hide no block. */
+    private long address;
 
     /** {@code groups} is a live view of the shard's groups. */
     Scrubber(StorageContext context, Collection<DiskGroupStore> groups) {
@@ -26,72 +26,30 @@ final class Scrubber {
         this.groups = groups;
     }
 
-    void start() {
-        context.loop().scheduleRepeatedly(context.options().scrubInterval(), () -> {
-            if (!running) {
-                groups.forEach(group -> pendingScrubs.put(group, new GroupScrub(group)));
-                scheduleStep();
-            }
+    void schedulePass() {
+        context.loop().schedule(context.options().scrubInterval(), () -> {
+            remainingGroups.addAll(groups);
+            verifyNextRange();
         });
     }
 
-    /** Locates damage that background work has met without knowing in which layer it is visible now. */
-    void scrubGroupNext(DiskGroupStore group) {
-        pendingScrubs.putFirst(group, new GroupScrub(group));
-        if (!running) {
-            scheduleStep();
+    private void verifyNextRange() {
+        DiskGroupStore group = remainingGroups.peek();
+        if (group == null) {
+            schedulePass();
+            return;
         }
-    }
-
-    private void scheduleStep() {
-        running = !pendingScrubs.isEmpty();
-        if (running) {
-            context.loop().schedule(STEP_INTERVAL, () -> {
-                if (!pendingScrubs.firstEntry().getValue().verifyNextBlocks()) {
-                    pendingScrubs.pollFirstEntry();
-                }
-                scheduleStep();
-            });
-        }
-    }
-
-    private static final class GroupScrub {
-        private final DiskGroupStore group;
-
-        /** Layers come and go during a scrub; it continues at the same address in the oldest unfinished one. */
-        private final Set<Long> finishedLayerIds = new HashSet<>();
-
-        private long address;
-
-        GroupScrub(DiskGroupStore group) {
-            this.group = group;
-        }
-
-        /** Returns false once nothing is left to verify. */
-        boolean verifyNextBlocks() {
-            LayerLink next = group.getTree().listLinks().stream()
-                    .filter(link -> !finishedLayerIds.contains(link.layerId()))
-                    .findFirst()
-                    .orElse(null);
-            if (next == null || group.isRetired()) {
-                return false;
+        long endAddress = END_ADDRESS;
+        if (!group.isRetired()) {
+            for (LayerLink layer : group.getTree().listLinks()) {
+                endAddress = group.getLayers().verifyBlocks(layer, address, endAddress, STEP_BLOCK_COUNT);
             }
-            try {
-                address = group.getLayers()
-                        .readChanges(next.parentLayerId(), next.layerId(), address, END_ADDRESS, STEP_BLOCK_COUNT)
-                        .endAddress();
-            } catch (CorruptDataException damage) {
-                DamagedBlocks blocks = damage.getDamagedBlocks();
-                if (blocks == null) {
-                    return false;
-                }
-                address = blocks.endAddress();
-            }
-            if (address == END_ADDRESS) {
-                finishedLayerIds.add(next.layerId());
-                address = 0;
-            }
-            return true;
         }
+        address = endAddress;
+        if (address == END_ADDRESS) {
+            remainingGroups.remove();
+            address = 0;
+        }
+        context.loop().schedule(STEP_INTERVAL, this::verifyNextRange);
     }
 }

@@ -189,6 +189,12 @@ class StoreModelTest {
         store.setDamageListener((_, damage) -> {
             throw new AssertionError("an intact volume was reported as damaged", damage);
         });
+        for (UUID groupId : store.listGroups()) {
+            GroupStore group = store.openGroup(groupId);
+            if (group.getAppliedIndex() > 0) {
+                assertThat(group.getLoadedMachineState()).isEqualTo(encodeNumber(group.getAppliedIndex()));
+            }
+        }
         states.removeIf(state -> !GROUP_IDS.stream()
                 .allMatch(groupId -> matchesLog(groupId, state.getOrDefault(groupId, ExpectedLog.EMPTY))));
         assertThat(states)

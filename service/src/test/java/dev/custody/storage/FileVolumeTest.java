@@ -1,0 +1,104 @@
+package dev.custody.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.custody.model.Blocks;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs on a real file system. */
+class FileVolumeTest {
+    private static final long ROOT = StoreFixture.ROOT;
+    private static final long FOUR_TIB = 4L << 40;
+
+    @TempDir
+    Path directory;
+
+    private FileVolume volume;
+
+    @BeforeEach
+    void openVolume() {
+        volume = new FileVolume(directory.resolve("node").resolve("shard"));
+    }
+
+    @AfterEach
+    void closeVolume() {
+        volume.close();
+    }
+
+    @Test
+    void sparseDiskCostsItsDataAndZeroingFreesIt() throws Exception {
+        StoreFixture fixture = new StoreFixture(volume, StorageOptions.DEFAULT);
+        long emptyKib = measureAllocatedKib();
+        for (long offset = 0; offset < FOUR_TIB; offset += FOUR_TIB / 8) {
+            fixture.write(ROOT, TestBlocks.createData(Blocks.toAddress(1, offset) + 1000, 32, 1));
+        }
+        fixture.finishBackgroundWork();
+        assertThat(measureAllocatedKib() - emptyKib).isBetween(1024L, 1280L);
+
+        volume.close();
+        fixture.restart();
+        assertThat(fixture.readVersions(ROOT)).hasSize(256);
+
+        fixture.write(ROOT, TestBlocks.createZeroes(Blocks.toAddress(1, 0) + 1001, Blocks.toAddress(1, FOUR_TIB)));
+        fixture.finishBackgroundWork();
+        assertThat(fixture.readVersions(ROOT)).containsOnlyKeys(Blocks.toAddress(1, 0) + 1000);
+        assertThat(measureAllocatedKib() - emptyKib).isLessThan(128);
+    }
+
+    @Test
+    void recoversLayersAndUnappliedEntries() {
+        StoreFixture fixture = new StoreFixture(volume, StorageOptions.SMALL);
+        RandomWorkload workload = new RandomWorkload(new SplittableRandom(1));
+        List<LogEntry> entries = new ArrayList<>();
+        for (int count = 1; count <= 150; count++) {
+            entries.add(workload.createEntry(entries));
+            fixture.getLog().append(entries.getLast());
+            fixture.sync();
+            if (count % 25 == 0) {
+                volume.close();
+                fixture.restart();
+            }
+            fixture.applyAll();
+            workload.checkLayers(fixture.getLayers(), entries);
+        }
+    }
+
+    @Test
+    void servesMoreFilesThanItKeepsOpen() {
+        List<String> names = IntStream.range(0, 700).mapToObj(Integer::toString).toList();
+        for (String name : names) {
+            volume.createFile(name);
+            volume.write(name, 4, ByteBuffer.allocate(Integer.BYTES).putInt(0, Integer.parseInt(name)));
+        }
+
+        volume.syncFiles(names);
+
+        assertThat(names)
+                .allSatisfy(name ->
+                        assertThat(volume.readBytes(name, 0, 16).getLong()).isEqualTo(Long.parseLong(name)));
+    }
+
+    @Test
+    void reportsMissingFileAsDamage() {
+        assertThatThrownBy(() -> volume.readBytes("absent", 0, 1)).isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(() -> volume.findData("absent", 0)).isInstanceOf(CorruptDataException.class);
+    }
+
+    private long measureAllocatedKib() throws Exception {
+        Process process = new ProcessBuilder("du", "-sk", directory.toString()).start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).isZero();
+        return Long.parseLong(output.substring(0, output.indexOf('\t')));
+    }
+}
