@@ -34,7 +34,9 @@ final class JobRunner {
     /** A slower group leaves the window, so that unavailable groups cannot fill it. */
     private static final long WINDOW_TIMEOUT_MILLIS = 2_000;
 
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+    /** A command that times out is aborted, so this exceeds the time that a release takes to stop its servers. */
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+
     private static final Duration BATCH_DELAY = Duration.ofMillis(5);
 
     // Together these keep an event far below ZooKeeper's limit of 1 MB.
