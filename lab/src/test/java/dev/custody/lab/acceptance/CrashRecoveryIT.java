@@ -1,0 +1,121 @@
+package dev.custody.lab.acceptance;
+
+import static dev.custody.lab.acceptance.RecordingWriter.RANGE_BYTES;
+import static dev.custody.lab.local.LocalCluster.NORTH;
+import static dev.custody.lab.local.LocalCluster.REGIONS;
+import static dev.custody.lab.local.LocalCluster.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.lab.harness.TestCluster;
+import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.local.LocalNode;
+import dev.custody.lab.nbd.NbdClient;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Sends SIGKILL to every node of both regions while clients write, first while mirroring and then during a split. */
+class CrashRecoveryIT {
+    private static final List<String> GROUP_NAMES = List.of("group-a", "group-b", "group-c", "group-d");
+    private static final int WRITER_COUNT_PER_DISK = 3;
+    private static final int MIN_WRITE_COUNT = 200;
+
+    private record Client(
+            String region, String groupName, RecordingWriter writer, CompletableFuture<IOException> end) {}
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster();
+
+    private long nextSeed;
+
+    @Test
+    void losesNoAcknowledgedWrite() throws IOException {
+        for (String groupName : GROUP_NAMES) {
+            cluster.createGroup(groupName, NORTH, "1GiB", "data");
+        }
+        List<Client> clients = crashUnderLoad(List.of(NORTH));
+        assertWrites(clients, NORTH, NORTH, UnaryOperator.identity());
+        GROUP_NAMES.forEach(groupName -> getOperator(groupName).waitFor("mirrored"));
+        GROUP_NAMES.forEach(groupName -> getOperator(groupName).activateStandby(SOUTH));
+        assertWrites(clients, NORTH, SOUTH, UnaryOperator.identity());
+
+        clients = crashUnderLoad(REGIONS);
+        assertWrites(clients, NORTH, NORTH, UnaryOperator.identity());
+        assertWrites(clients, SOUTH, SOUTH, UnaryOperator.identity());
+
+        Map<String, String> backupIds = new HashMap<>();
+        for (String groupName : GROUP_NAMES) {
+            backupIds.put(groupName, getOperator(groupName).resyncGroup(NORTH));
+        }
+        restartAllNodes();
+        assertWrites(clients, NORTH, NORTH, groupName -> "backup:" + backupIds.get(groupName));
+        GROUP_NAMES.forEach(groupName -> getOperator(groupName).activateStandby(NORTH));
+        assertWrites(clients, SOUTH, NORTH, UnaryOperator.identity());
+    }
+
+    private List<Client> crashUnderLoad(List<String> activeRegions) throws IOException {
+        List<Client> clients = new ArrayList<>();
+        for (String region : activeRegions) {
+            for (String groupName : GROUP_NAMES) {
+                for (int writerIndex = 0; writerIndex < WRITER_COUNT_PER_DISK; writerIndex++) {
+                    clients.add(startClient(region, groupName, (long) writerIndex * RANGE_BYTES));
+                }
+            }
+        }
+        Operator.awaitCondition("every client has written")
+                .until(() -> clients.stream()
+                        .allMatch(client -> client.writer().getAcknowledgedCount() >= MIN_WRITE_COUNT
+                                || client.end().isDone()));
+        assertThat(clients).allSatisfy(client -> assertThat(client.end()).isNotDone());
+        restartAllNodes();
+        clients.forEach(client -> client.end().join());
+        System.out.printf(
+                "killed all nodes after %d acknowledged writes in %s%n",
+                clients.stream()
+                        .mapToInt(client -> client.writer().getAcknowledgedCount())
+                        .sum(),
+                activeRegions);
+        return clients;
+    }
+
+    /** The groups use different gateways, so that some writes are forwarded. */
+    private Client startClient(String region, String groupName, long rangeOffset) throws IOException {
+        List<LocalNode> nodes = cluster.getLocalCluster().listNodes(region);
+        LocalNode gateway = nodes.get(GROUP_NAMES.indexOf(groupName) % nodes.size());
+        NbdClient disk = NbdClient.connect(gateway.nbdUrl(), groupName + "/data");
+        var writer = new RecordingWriter(rangeOffset, disk.read(rangeOffset, RANGE_BYTES), nextSeed++);
+        var end = CompletableFuture.supplyAsync(() -> writer.writeUntilFailure(disk), Thread::startVirtualThread);
+        return new Client(region, groupName, writer, end);
+    }
+
+    private void restartAllNodes() throws IOException {
+        LocalCluster localCluster = cluster.getLocalCluster();
+        localCluster.killNodes(
+                localCluster.readState().nodes().stream().map(LocalNode::name).toList());
+        localCluster.startAllProcesses();
+    }
+
+    /** Reads, in {@code readRegion}, the writes that {@code writeRegion} acknowledged. */
+    private void assertWrites(
+            List<Client> clients, String writeRegion, String readRegion, UnaryOperator<String> exportPrefixOfGroup)
+            throws IOException {
+        for (Client client : clients) {
+            if (client.region().equals(writeRegion)) {
+                String exportName = exportPrefixOfGroup.apply(client.groupName()) + "/data";
+                try (NbdClient disk = cluster.connectExport(readRegion, exportName)) {
+                    client.writer().assertContent(disk, exportName + " in " + readRegion);
+                }
+            }
+        }
+    }
+
+    private Operator getOperator(String groupName) {
+        return new Operator(cluster, groupName);
+    }
+}
