@@ -3,7 +3,9 @@ package dev.custody.replication;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
+import dev.custody.replication.ReplicationMessage.PrimaryMessage;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.GroupStore;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaExport;
 import java.util.ArrayDeque;
@@ -18,7 +20,7 @@ final class CopySender {
     private static final int FAILURE_RETRY_TICKS = 20;
 
     private final ReplicationContext context;
-    private final LocalCopy copy;
+    private final GroupStore store;
     private final NodeId followerNode;
     private final CopyOffer offer;
     private final Queue<CopyChunk> unconfirmedChunks = new ArrayDeque<>();
@@ -28,9 +30,9 @@ final class CopySender {
     private boolean failed;
     private long lastSendTick;
 
-    CopySender(ReplicationContext context, LocalCopy copy, NodeId followerNode, CopyOffer offer) {
+    CopySender(ReplicationContext context, GroupStore store, NodeId followerNode, CopyOffer offer) {
         this.context = context;
-        this.copy = copy;
+        this.store = store;
         this.followerNode = followerNode;
         this.offer = offer;
         send(offer);
@@ -56,6 +58,10 @@ final class CopySender {
         unconfirmedChunks.forEach(this::send);
     }
 
+    boolean hasFailed() {
+        return failed;
+    }
+
     /** Returns whether the image turned out to be damaged, long enough ago to try again. */
     boolean isRetryDue() {
         return failed && context.getTickCount() - lastSendTick >= FAILURE_RETRY_TICKS;
@@ -72,7 +78,7 @@ final class CopySender {
     }
 
     private void startExport() {
-        export = copy.startExport();
+        export = store.startExport();
         fillWindow();
     }
 
@@ -90,14 +96,14 @@ final class CopySender {
                 unconfirmedChunks.add(message);
                 send(message);
             }
-        } catch (CorruptDataException exception) {
-            copy.markDamaged(exception);
+        } catch (CorruptDataException _) {
+            // The store reports the damage to its listener, which starts the repair.
             failed = true;
             close();
         }
     }
 
-    private void send(ReplicationMessage.PrimaryMessage message) {
+    private void send(PrimaryMessage message) {
         lastSendTick = context.getTickCount();
         context.outbox().send(followerNode, message);
     }

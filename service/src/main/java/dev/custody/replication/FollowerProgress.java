@@ -61,6 +61,11 @@ final class FollowerProgress {
         return beyondLogRepair || (damaged && !primary.getCopy().isDamaged());
     }
 
+    /** Returns whether the follower needs entries or blocks that the primary cannot read. */
+    boolean isBlockedByDamage() {
+        return (logSender != null && logSender.hasFailed()) || (copySender != null && copySender.hasFailed());
+    }
+
     /** Commits wait for a joiner that is close, which could otherwise trail continuous writes forever. */
     boolean isNearlyCaughtUp() {
         return logSender != null && logSender.hasReachedEnd();
@@ -147,6 +152,6 @@ final class FollowerProgress {
         close();
         sessionId = primary.createSessionId();
         var offer = new CopyOffer(primary.getGroupId(), primary.getTerm(), sessionId);
-        copySender = new CopySender(context, primary.getCopy(), node, offer);
+        copySender = new CopySender(context, primary.getCopy().getStore(), node, offer);
     }
 }

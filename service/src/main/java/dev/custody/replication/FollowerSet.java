@@ -20,6 +20,9 @@ final class FollowerSet {
     /** How long an admission waits for another joiner, so that both need one update. */
     private static final int ADMISSION_DELAY_TICKS = 2;
 
+    /** Limits the rate of new terms while every comparison elects a damaged copy. */
+    private static final int ABDICATION_DELAY_TICKS = 20;
+
     /** How long the preferred primary must have been running before the role returns to it. */
     static final int PREFERRED_PRIMARY_DELAY_TICKS = 120;
 
@@ -145,10 +148,27 @@ final class FollowerSet {
         if (successor != null) {
             return Placements.replaceTerm(placement, placement.term() + 1, successor, placement.inSync());
         }
+        if (shouldAbdicate(placement)) {
+            return Placements.replaceInSync(
+                    placement, Placements.createUnverifiedMembers(Placements.listNames(placement.inSync())));
+        }
         List<NodeId> inSync = planInSync(placement, mayAdmitJoiners && !isJoinerStarting(placement));
         boolean unchanged =
                 inSync.size() == placement.inSync().size() && placement.inSync().containsAll(inSync);
         return unchanged ? null : Placements.replaceInSync(placement, inSync);
+    }
+
+    /**
+     * A damaged primary may be the only verified member, and unable to read what the others lack. If there are two
+     * others, a log comparison can go on without its copy.
+     */
+    private boolean shouldAbdicate(Placement placement) {
+        return primary.getCopy().isDamaged()
+                && placement.inSync().size() > Placements.MIN_COPY_COUNT
+                && requiredMembers.stream().noneMatch(context.detector()::isAlive)
+                && followers.values().stream()
+                        .anyMatch(follower ->
+                                follower.isBlockedByDamage() && follower.getAgeTicks() >= ABDICATION_DELAY_TICKS);
     }
 
     private boolean isJoinerStarting(Placement placement) {

@@ -60,8 +60,7 @@ public final class GroupRecovery {
             return new Plan.Refused(risk + "; to continue, repeat the command with --accept-data-loss");
         }
         // The new term fences a primary that is still running. Without a primary, a comparison accepts any copy.
-        List<NodeId> members =
-                sources.stream().map(Placements::createUnverifiedMember).toList();
+        List<NodeId> members = Placements.createUnverifiedMembers(sources);
         return new Plan.Accepted(Placements.replaceTerm(placement, placement.term() + 1, null, members), true, risk);
     }
 }

@@ -5,7 +5,6 @@ import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.LogEntry;
-import dev.custody.storage.ReplicaExport;
 import dev.custody.storage.ReplicaImport;
 import java.util.List;
 import java.util.UUID;
@@ -44,6 +43,10 @@ final class LocalCopy {
                 : CODEC.decode(encodedState, DurableState.class);
         stateMachine = factory.create(groupId, store.getLayers(), store.getLoadedMachineState());
         store.setMachineStateSource(stateMachine::encodeState);
+    }
+
+    GroupStore getStore() {
+        return store;
     }
 
     GroupLog getLog() {
@@ -126,10 +129,6 @@ final class LocalCopy {
             afterEachEntry.run();
         }
         return !entries.isEmpty() && getAppliedIndex() < lastIndex;
-    }
-
-    ReplicaExport startExport() {
-        return store.startExport();
     }
 
     /** Replaces this copy, which is then unusable, and returns its successor. */

@@ -4,6 +4,7 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.LogReport;
 import dev.custody.storage.GroupLog;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -138,11 +139,15 @@ final class LogComparison {
                 || (isNewGroup() && context.getTickCount() - startTick >= NEW_GROUP_TIMEOUT_TICKS);
     }
 
-    /** A single copy may have been rolled back, and nothing could show it. */
-    private boolean hasEnoughCopies() {
-        long completeCount = candidates.values().stream()
+    private static long countCompleteCopies(Collection<Candidate> copies) {
+        return copies.stream()
                 .filter(candidate -> candidate.report().complete())
                 .count();
+    }
+
+    /** A single copy may have been rolled back, and nothing could show it. */
+    private boolean hasEnoughCopies() {
+        long completeCount = countCompleteCopies(candidates.values());
         boolean enough = completeCount >= Math.min(Placements.MIN_COPY_COUNT, participants.size());
         if (!enough && !stallLogged && !isNewGroup()) {
             stallLogged = true;
@@ -155,14 +160,20 @@ final class LogComparison {
         return enough;
     }
 
+    /** Damaged copies are passed over like wiped ones, if enough others remain. */
     private NodeId findWinner() {
+        List<Candidate> undamaged = candidates.values().stream()
+                .filter(candidate -> !candidate.report().damaged())
+                .toList();
+        Collection<Candidate> eligible =
+                countCompleteCopies(undamaged) >= Placements.MIN_COPY_COUNT ? undamaged : candidates.values();
         Comparator<LogReport> byLog = Comparator.comparingLong(LogReport::lastTerm)
                 .thenComparingLong(LogReport::lastIndex)
                 .thenComparing(report -> !report.damaged());
         Comparator<NodeId> byPreference =
                 Placements.orderByPreference(placement).reversed();
         return Collections.max(
-                        candidates.values(),
+                        eligible,
                         Comparator.comparing(Candidate::report, byLog).thenComparing(Candidate::node, byPreference))
                 .node();
     }

@@ -30,6 +30,7 @@ final class LogSender {
     private boolean streaming;
     private boolean reachedEnd;
     private boolean waitingForWindow;
+    private boolean failed;
     private boolean closed;
 
     /** Probes whether the follower holds the entry at {@code previousIndex}, which is in the retained log. */
@@ -58,6 +59,11 @@ final class LogSender {
     /** Returns whether, at some time, every entry had been sent: the follower is at most one window behind. */
     boolean hasReachedEnd() {
         return reachedEnd;
+    }
+
+    /** Returns whether the next entries to send are damaged. */
+    boolean hasFailed() {
+        return failed;
     }
 
     /** Returns whether a checkpoint has discarded the next entry to send. */
@@ -119,11 +125,12 @@ final class LogSender {
 
     private void sendEntries() {
         waitingForWindow = false;
-        if (closed || isBehindRetainedLog() || nextIndex > log.getLastIndex()) {
+        if (closed || failed || isBehindRetainedLog() || nextIndex > log.getLastIndex()) {
             return;
         }
         List<LogEntry> entries = primary.getCopy().readEntries(nextIndex);
-        if (!entries.isEmpty()) {
+        failed = entries.isEmpty();
+        if (!failed) {
             sendAppend(entries, true);
             requestWindow();
         }

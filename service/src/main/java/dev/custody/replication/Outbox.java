@@ -2,7 +2,6 @@ package dev.custody.replication;
 
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
-import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.ReplicaMessage;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import dev.custody.runtime.EventLoop;
@@ -46,7 +45,7 @@ final class Outbox {
     }
 
     void send(NodeId destination, ReplicaMessage message) {
-        if (message instanceof CopyChunk) {
+        if (message.isBulk()) {
             network.send(destination.name(), new ReplicationBatch(destination.bootId(), 0, 0, List.of(message)));
         } else {
             getChannel(destination).addMessage(message);

@@ -23,6 +23,10 @@ final class Placements {
         return new NodeId(nodeName, UNVERIFIED_BOOT_ID);
     }
 
+    static List<NodeId> createUnverifiedMembers(List<String> nodeNames) {
+        return nodeNames.stream().map(Placements::createUnverifiedMember).toList();
+    }
+
     static boolean namesBoot(NodeId member) {
         return member.bootId() != UNVERIFIED_BOOT_ID;
     }

@@ -97,10 +97,7 @@ final class Primary implements Role, ReplicatedLog {
 
     @Override
     public boolean reportDamage(CorruptDataException cause) {
-        if (!closed) {
-            copy.markDamaged(cause);
-        }
-        return closed || followers.hasUndamagedMember();
+        return closed || replica.getRepairer().startRepair(cause) || followers.hasUndamagedMember();
     }
 
     @Override

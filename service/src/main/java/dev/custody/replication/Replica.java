@@ -18,6 +18,7 @@ final class Replica {
     private final ReplicationContext context;
     private final CoalescedTask reconcileTask;
     private final Failover failover;
+    private final BlockRepairer repairer;
     private LocalCopy copy;
     private Placement placement;
     private @Nullable Placement pendingProposal;
@@ -31,6 +32,7 @@ final class Replica {
         copy = new LocalCopy(
                 placement.groupId(), context.store().openGroup(placement.groupId()), factory, reconcileTask::schedule);
         failover = new Failover(context, this);
+        repairer = new BlockRepairer(context, this);
     }
 
     UUID getGroupId() {
@@ -43,6 +45,10 @@ final class Replica {
 
     LocalCopy getCopy() {
         return copy;
+    }
+
+    BlockRepairer getRepairer() {
+        return repairer;
     }
 
     /** Returns the proposal that may or may not have been stored, until a newer placement shows the outcome. */
@@ -85,6 +91,7 @@ final class Replica {
     }
 
     void reconcileState() {
+        repairer.reconcileState();
         if (role != null) {
             role.reconcileState();
         }

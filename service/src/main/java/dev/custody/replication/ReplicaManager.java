@@ -8,6 +8,8 @@ import dev.custody.replication.ReplicationMessage.LeaseRequest;
 import dev.custody.replication.ReplicationMessage.LeaseRevoked;
 import dev.custody.replication.ReplicationMessage.LogReport;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
+import dev.custody.replication.ReplicationMessage.RepairBlocks;
+import dev.custody.replication.ReplicationMessage.RepairRequest;
 import dev.custody.replication.ReplicationMessage.ReplicaMessage;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import dev.custody.replication.ReplicationMessage.RevokeLease;
@@ -99,7 +101,7 @@ public final class ReplicaManager {
     }
 
     private void handleDamage(UUID groupId, CorruptDataException cause) {
-        runOnReplica(groupId, replica -> replica.getCopy().markDamaged(cause));
+        runOnReplica(groupId, replica -> replica.getRepairer().startRepair(cause));
     }
 
     private void handleTick() {
@@ -143,6 +145,10 @@ public final class ReplicaManager {
                 runOnReplica(groupId, replica -> replica.receiveFromPrimary(sender, request));
             case FollowerMessage reply -> runOnReplica(groupId, replica -> replica.receiveFromFollower(sender, reply));
             case LogReport report -> runOnReplica(groupId, replica -> replica.receiveReport(sender, report));
+            case RepairRequest request ->
+                runOnReplica(groupId, replica -> replica.getRepairer().answerRequest(sender, request.range()));
+            case RepairBlocks reply ->
+                runOnReplica(groupId, replica -> replica.getRepairer().receiveBlocks(sender, reply));
             case RevokeLease revocation -> {
                 runOnReplica(groupId, replica -> replica.raiseTerm(revocation.term()));
                 context.outbox().send(sender, new LeaseRevoked(groupId, revocation.term()));

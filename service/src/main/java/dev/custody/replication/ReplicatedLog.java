@@ -33,10 +33,10 @@ public interface ReplicatedLog {
     void confirmTerm(Runnable callback);
 
     /**
-     * Reports that reading this replica failed. Later, never inside this call, the primary role moves to an undamaged
-     * replica and this one is rebuilt.
+     * Reports that reading this replica failed. Later, never inside this call, the damaged blocks are fetched from
+     * another replica. If that fails, the primary role moves to an undamaged replica and this one is rebuilt.
      *
-     * @return whether such a replica is in sync, so that the failed request can succeed when its client resends it
+     * @return whether the failed request may succeed when its client resends it
      */
     boolean reportDamage(CorruptDataException cause);
 }

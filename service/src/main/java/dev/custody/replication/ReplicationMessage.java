@@ -1,5 +1,7 @@
 package dev.custody.replication;
 
+import dev.custody.model.BlockBatch;
+import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaHeader;
@@ -26,7 +28,7 @@ public sealed interface ReplicationMessage extends Message {
             implements ReplicationMessage {
         @Override
         public boolean isBulk() {
-            return !messages.isEmpty() && messages.getFirst() instanceof CopyChunk;
+            return messages.stream().anyMatch(Message::isBulk);
         }
     }
 
@@ -50,6 +52,17 @@ public sealed interface ReplicationMessage extends Message {
             boolean complete,
             boolean damaged)
             implements ReplicaMessage {}
+
+    record RepairRequest(UUID groupId, DamagedBlocks range) implements ReplicaMessage {}
+
+    /** The sender's content of the requested {@code range}, up to {@code endAddress}. */
+    record RepairBlocks(UUID groupId, DamagedBlocks range, long endAddress, BlockBatch blocks)
+            implements ReplicaMessage {
+        @Override
+        public boolean isBulk() {
+            return true;
+        }
+    }
 
     /** A message from a primary. Within a term, a higher {@code sessionId} supersedes the lower ones. */
     sealed interface PrimaryMessage extends ReplicaMessage {
@@ -112,7 +125,12 @@ public sealed interface ReplicationMessage extends Message {
             long term,
             long sessionId,
             @Nullable ReplicaHeader header,
-            ReplicaChunk chunk) implements PrimaryMessage {}
+            ReplicaChunk chunk) implements PrimaryMessage {
+        @Override
+        public boolean isBulk() {
+            return true;
+        }
+    }
 
     record CopyProgress(UUID groupId, long term, long sessionId, long writtenChunkCount) implements FollowerMessage {}
 }

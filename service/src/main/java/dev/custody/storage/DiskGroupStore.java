@@ -99,6 +99,11 @@ final class DiskGroupStore implements GroupStore {
     }
 
     @Override
+    public boolean containsLayer(long layerId) {
+        return tree.containsLayer(layerId);
+    }
+
+    @Override
     public boolean repairBlocks(DamagedBlocks damagedBlocks, BlockBatch blocks) {
         checkNotRetired();
         long layerId = damagedBlocks.layerId();

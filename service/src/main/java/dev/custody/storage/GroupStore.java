@@ -13,6 +13,9 @@ public interface GroupStore {
 
     Layers getLayers();
 
+    /** Returns whether the tree has the layer now. Replicas drop and merge unretained layers at different times. */
+    boolean containsLayer(long layerId);
+
     long getAppliedIndex();
 
     /** Records that the entry at {@code index}, which is committed and durable here, has been applied. */

@@ -1,0 +1,124 @@
+package dev.custody.replication;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Extent;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
+import dev.custody.storage.LogEntry;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Applies a sequence of values, each stamped into blocks, and checks all that it observes against the history. */
+final class CheckedStateMachine implements StateMachine {
+    private static final int ADDRESS_COUNT = 16;
+
+    private final History history;
+    private final Layers layers;
+    private int valueCount;
+    private ReplicatedLog log;
+
+    CheckedStateMachine(History history, Layers layers, byte[] encodedState) {
+        this.history = history;
+        this.layers = layers;
+        valueCount =
+                encodedState.length == 0 ? 0 : ByteBuffer.wrap(encodedState).getInt();
+    }
+
+    @Override
+    public void apply(LogEntry entry) {
+        history.recordApplied(valueCount++, ByteBuffer.wrap(entry.command()).getLong());
+        layers.writeBlocks(Layers.INITIAL_LAYER_ID, entry);
+    }
+
+    @Override
+    public byte[] encodeState() {
+        return ByteBuffer.allocate(Integer.BYTES).putInt(valueCount).array();
+    }
+
+    @Override
+    public void startPrimary(ReplicatedLog newLog) {
+        assertNull(log, "startPrimary was called twice");
+        log = newLog;
+    }
+
+    @Override
+    public void stopPrimary() {
+        assertNotNull(log, "stopPrimary was called without startPrimary");
+        log = null;
+    }
+
+    boolean isPrimary() {
+        return log != null;
+    }
+
+    ReplicatedLog getLog() {
+        return log;
+    }
+
+    int getValueCount() {
+        return valueCount;
+    }
+
+    /** Stamps the positive {@code value} into one block, and pads the entry with {@code paddingBytes}. */
+    void writeValue(long value, int paddingBytes) {
+        long address = value % ADDRESS_COUNT;
+        byte[] data = ByteBuffer.allocate(BLOCK_BYTES).putLong(value).array();
+        log.append(
+                ByteBuffer.allocate(Long.BYTES + paddingBytes).putLong(value).array(),
+                BlockBatch.create(List.of(new Extent(address, address + 1, false)), data));
+        log.runAfterCommit(() -> history.recordAcknowledged(valueCount, value));
+    }
+
+    void readUnderLease() {
+        log.runUnderLease(createRead());
+    }
+
+    void readAfterConfirmation() {
+        log.confirmTerm(createRead());
+    }
+
+    /** Returns false if the blocks are damaged, and fails if they are readable but wrong. */
+    boolean verifyBlocks() {
+        try {
+            checkBlocks();
+            return true;
+        } catch (CorruptDataException exception) {
+            if (log != null) {
+                log.reportDamage(exception);
+            }
+            return false;
+        }
+    }
+
+    private Runnable createRead() {
+        int acknowledgedCount = history.getAcknowledgedCount();
+        return () -> {
+            assertNotNull(log, "a callback ran after stopPrimary");
+            history.recordRead(acknowledgedCount, valueCount);
+        };
+    }
+
+    private void checkBlocks() {
+        long[] expectedStamps = new long[ADDRESS_COUNT];
+        for (long value : history.listValues().subList(0, valueCount)) {
+            expectedStamps[(int) (value % ADDRESS_COUNT)] = value;
+        }
+        var content = ByteBuffer.allocate(ADDRESS_COUNT * BLOCK_BYTES);
+        for (long address = 0; address < ADDRESS_COUNT; ) {
+            Layers.BlockSlice slice =
+                    layers.readChanges(Layers.EMPTY, Layers.INITIAL_LAYER_ID, address, ADDRESS_COUNT, ADDRESS_COUNT);
+            slice.blocks().copyTo(0, 0, content.array());
+            address = slice.endAddress();
+        }
+        long[] actualStamps = new long[ADDRESS_COUNT];
+        for (int address = 0; address < ADDRESS_COUNT; address++) {
+            actualStamps[address] = content.getLong(address * BLOCK_BYTES);
+        }
+        assertArrayEquals(expectedStamps, actualStamps, "the blocks differ from the applied values");
+    }
+}

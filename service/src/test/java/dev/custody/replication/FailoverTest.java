@@ -1,0 +1,126 @@
+package dev.custody.replication;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.custody.model.NodeId;
+import dev.custody.replication.ReplicationMessage.ReplicationBatch;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FailoverTest extends GroupFixture {
+    @Test
+    void nextReplicaServesWithinThreeSecondsOfAKill() {
+        region.getNode("n1").kill();
+        region.getScheduler().runFor(Duration.ofMillis(2500));
+
+        assertTrue(region.getNode("n2").isPrimaryOf(groupId));
+        assertEquals(List.of("n2", "n3"), listInSyncNames());
+        region.commitWrites(groupId, 1);
+    }
+
+    @Test
+    void resumedPrimaryServesNoStaleReadAndRejoins() {
+        ReplicaNode paused = region.getNode("n1");
+        CheckedStateMachine stalePrimary = paused.findStateMachine(groupId);
+        paused.getLoop().pause();
+        runForSeconds(3);
+        region.commitWrites(groupId, 2);
+
+        stalePrimary.readUnderLease();
+        stalePrimary.writeValue(1000, 0);
+        paused.getLoop().resume();
+        region.waitForConvergence();
+
+        assertEquals(0, history.getReadCount());
+        assertFalse(history.listValues().contains(1000L));
+    }
+
+    @Test
+    void pauseOfTheWholeRegionChangesNothing() {
+        region.listNodes().forEach(node -> node.getLoop().pause());
+        runForSeconds(30);
+        region.getNode("n2").getLoop().resume();
+        runForSeconds(1);
+        region.listNodes().forEach(node -> node.getLoop().resume());
+        runForSeconds(5);
+
+        assertEquals(1, getPlacement().version());
+    }
+
+    @Test
+    void isolatedFollowerIsRemovedAndDoesNotTakeOver() {
+        region.isolateNode("n2");
+        region.commitWrites(groupId, 1);
+        runForSeconds(10);
+
+        assertEquals(1, getPlacement().term());
+        assertEquals(List.of("n1", "n3"), listInSyncNames());
+    }
+
+    @Test
+    void writesWaitInsteadOfCommittingOnOneCopy() {
+        cutPower("n2", "n3");
+        region.submitWrite(groupId, 0);
+        runForSeconds(20);
+
+        assertEquals(3, history.getAcknowledgedCount());
+        assertTrue(listInSyncNames().size() >= 2);
+        startNodes("n3");
+        region.waitUntil("the write commits", () -> history.getAcknowledgedCount() == 4);
+    }
+
+    @Test
+    void writesWaitForAFailedMemberUntilItsRemovalIsStored() {
+        region.getCatalog().setConnected("n1", false);
+        cutPower("n3");
+        region.submitWrite(groupId, 0);
+        runForSeconds(10);
+        assertEquals(3, history.getAcknowledgedCount());
+
+        region.getCatalog().setConnected("n1", true);
+        region.waitUntil("the write commits", () -> history.getAcknowledgedCount() == 4);
+    }
+
+    @Test
+    void primaryWithAHungDiskIsReplaced() {
+        region.getNode("n1").getLoop().setMaxBackgroundDelay(Duration.ofDays(1000));
+        region.submitWrite(groupId, 0);
+
+        region.waitUntil("n2 serves", () -> region.getNode("n2").isPrimaryOf(groupId));
+        assertEquals(List.of("n2", "n3"), listInSyncNames());
+    }
+
+    @Test
+    void successorWaitsOutTheLeaseOfAPrimaryThatMissedTheHandover() {
+        region.getCatalog().setConnected("n1", false);
+        List<NodeId> members = getPlacement().inSync().subList(1, 3);
+        region.getCatalog().compareAndSet(Placements.replaceTerm(getPlacement(), 2, members.getFirst(), members));
+        region.getFabric()
+                .setDropFilter(message -> message instanceof ReplicationBatch batch
+                        && batch.receiverBootId()
+                                == region.getNode("n1").getNodeId().bootId());
+
+        region.waitUntil("n2 has committed writes", () -> {
+            region.submitWrite(groupId, 0);
+            region.getNode("n1").findStateMachine(groupId).readUnderLease();
+            return history.getAcknowledgedCount() > 100;
+        });
+
+        assertTrue(history.getReadCount() > 0);
+    }
+
+    @Test
+    void roleReturnsToThePreferredReplica() {
+        cutPower("n1");
+        region.commitWrites(groupId, 1);
+        startNodes("n1");
+        region.waitForConvergence();
+        assertEquals("n2", getPlacement().primary().name());
+
+        region.waitUntil("n1 serves", () -> region.getNode("n1").isPrimaryOf(groupId));
+        region.commitWrites(groupId, 1);
+    }
+}

@@ -1,0 +1,54 @@
+package dev.custody.replication;
+
+import dev.custody.model.Cbor;
+import dev.custody.model.Placement;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** One group with three committed writes on n1, n2 and n3, in a region of five nodes. All times are virtual. */
+@ExtendWith(SilentLogging.class)
+abstract class GroupFixture {
+    final ReplicaRegion region = new ReplicaRegion(7, 5);
+    final UUID groupId = region.createGroup(List.of("n1", "n2", "n3"));
+    final History history = region.getHistory(groupId);
+
+    @BeforeEach
+    void commitInitialWrites() {
+        region.getFabric().setCodec(new Cbor(List.of(ReplicationMessage.class)));
+        region.commitWrites(groupId, 3);
+        runForSeconds(3);
+    }
+
+    Placement getPlacement() {
+        return region.getCatalog().getPlacement(groupId);
+    }
+
+    List<String> listInSyncNames() {
+        return Placements.listNames(getPlacement().inSync());
+    }
+
+    void runForSeconds(int seconds) {
+        region.getScheduler().runFor(Duration.ofSeconds(seconds));
+    }
+
+    void cutPower(String... nodeNames) {
+        List.of(nodeNames).forEach(name -> region.getNode(name).cutPower());
+    }
+
+    void startNodes(String... nodeNames) {
+        List.of(nodeNames).forEach(name -> region.getNode(name).start());
+    }
+
+    /** Writes and reads at every node that acts as primary, once per poll, until the group is fully replicated. */
+    void runLoadUntilFullyReplicated() {
+        region.waitUntil("the group is fully replicated", () -> {
+            region.submitWrite(groupId, 0);
+            region.listPrimaries(groupId)
+                    .forEach(node -> node.findStateMachine(groupId).readUnderLease());
+            return region.isFullyReplicated(groupId);
+        });
+    }
+}

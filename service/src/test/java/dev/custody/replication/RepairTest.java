@@ -1,0 +1,124 @@
+package dev.custody.replication;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.custody.model.Blocks;
+import dev.custody.replication.ReplicationMessage.CopyChunk;
+import dev.custody.replication.ReplicationMessage.CopyOffer;
+import dev.custody.simulation.InMemoryVolume;
+import dev.custody.storage.CorruptDataException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RepairTest extends GroupFixture {
+    @Test
+    void shortAbsenceIsRepairedFromTheLogOfAnotherPrimary() {
+        var recorder = new MessageRecorder(region.getFabric());
+        cutPower("n3");
+        region.commitWrites(groupId, 20);
+        runForSeconds(10);
+        cutPower("n1");
+        startNodes("n1", "n3");
+        region.waitForConvergence();
+
+        assertEquals("n2", getPlacement().primary().name());
+        assertEquals(List.of(), recorder.listMessages(CopyOffer.class));
+    }
+
+    @Test
+    void wipedReplicaIsRebuiltWhileWritesContinue() {
+        var recorder = new MessageRecorder(region.getFabric());
+        region.getNode("n1").replaceVolume(new InMemoryVolume());
+        startNodes("n1");
+
+        runLoadUntilFullyReplicated();
+        region.waitForConvergence();
+
+        assertFalse(recorder.listMessages(CopyChunk.class).isEmpty());
+    }
+
+    @Test
+    void joinerReplacesADeadMemberInOneUpdate() {
+        cutPower("n3");
+        region.commitWrites(groupId, 1);
+        cutPower("n2");
+        runForSeconds(5);
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n4", "n5"));
+        int version = getPlacement().version();
+        region.getNode("n5").kill();
+
+        region.commitWrites(groupId, 1);
+
+        assertEquals(List.of("n1", "n4"), listInSyncNames());
+        assertEquals(version + 1, getPlacement().version());
+    }
+
+    @Test
+    void moveAddsFirstAndThenHandsOverAndDeletes() {
+        region.getNode("n5").kill();
+        region.getCatalog().setReplicas(groupId, List.of("n4", "n5", "n3"));
+        runForSeconds(10);
+        assertEquals(List.of("n4", "n3", "n1", "n2"), listInSyncNames());
+
+        startNodes("n5");
+        runLoadUntilFullyReplicated();
+        region.waitForConvergence();
+        runForSeconds(1);
+
+        assertEquals("n4", getPlacement().primary().name());
+        assertFalse(region.getNode("n1").storesGroup(groupId));
+        assertFalse(region.getNode("n2").storesGroup(groupId));
+    }
+
+    @Test
+    void differentDamagedBlocksOnAllReplicasAreRepairedWithoutACopy() {
+        runForSeconds(30);
+        var recorder = new MessageRecorder(region.getFabric());
+        for (int address = 1; address <= 3; address++) {
+            ReplicaNode node = region.getNode("n" + address);
+            flipStoredBlock(node, address);
+            assertFalse(node.findStateMachine(groupId).verifyBlocks());
+        }
+
+        region.waitForConvergence();
+
+        assertEquals(1, getPlacement().version());
+        assertEquals(List.of(), recorder.listMessages(CopyOffer.class));
+    }
+
+    @Test
+    void blockDamagedOnAllReplicasFailsReadsButNotWrites() {
+        runForSeconds(30);
+        List.of("n1", "n2", "n3").forEach(name -> flipStoredBlock(region.getNode(name), 1));
+        runForSeconds(60);
+
+        CheckedStateMachine primary = region.listPrimaries(groupId).getFirst().findStateMachine(groupId);
+        assertFalse(primary.verifyBlocks());
+        assertFalse(primary.getLog().reportDamage(new CorruptDataException("the same block")));
+        region.commitWrites(groupId, 1);
+    }
+
+    @Test
+    void primaryWithDamagedMetadataHandsOverAndIsRebuilt() {
+        var recorder = new MessageRecorder(region.getFabric());
+        ReplicatedLog log = region.getNode("n1").findStateMachine(groupId).getLog();
+
+        assertTrue(log.reportDamage(new CorruptDataException("a damaged index")));
+        runForSeconds(5);
+
+        assertEquals("n2", getPlacement().primary().name());
+        assertFalse(recorder.listMessages(CopyChunk.class).isEmpty());
+        assertTrue(region.hasConverged(groupId));
+    }
+
+    /** Requires that the writes have been folded into the sparse base file, where a block is at its own offset. */
+    private static void flipStoredBlock(ReplicaNode node, int address) {
+        String fileName = node.getVolume().listFiles().stream()
+                .filter(name -> name.endsWith(".base"))
+                .findFirst()
+                .orElseThrow();
+        node.getVolume().flipBit(fileName, (long) address * Blocks.BLOCK_BYTES);
+    }
+}

@@ -1,0 +1,29 @@
+package dev.custody.replication;
+
+import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Runs {@link FaultScenario}. {@code -Dsimulation.firstSeed} and {@code -Dsimulation.seedCount} select the seeds. */
+@ExtendWith(SilentLogging.class)
+class ReplicationSimulationTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
+    private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 48);
+
+    @Test
+    void losesNoCommittedEntryAndServesNoStaleReadUnderFaults() {
+        assertAll(LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .parallel()
+                .mapToObj(
+                        seed -> () -> assertDoesNotThrow(() -> new FaultScenario(seed).runScenario(), "seed=" + seed)));
+    }
+
+    @Test
+    void replaysSeedExactly() {
+        assertEquals(new FaultScenario(FIRST_SEED).runScenario(), new FaultScenario(FIRST_SEED).runScenario());
+    }
+}
