@@ -1,6 +1,8 @@
 package dev.custody.runtime;
 
 import dev.custody.model.Shards;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -21,6 +23,9 @@ import java.util.stream.IntStream;
 
 /** A node's threads: one event loop per shard, one that accepts connections, and a shared pool for blocking work. */
 public final class ShardLoops implements AutoCloseable {
+    /** Netty's default allocator does not pool a buffer of over 1 MiB, such as a 1 MiB read with its header. */
+    public static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
+
     // The pool has no queue, so a log sync never waits behind a fold. Callers bound the work they have in flight.
     private final ExecutorService backgroundPool =
             Executors.newCachedThreadPool(new DefaultThreadFactory("background", true));

@@ -30,6 +30,7 @@ final class Sockets {
                 .channel(USE_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
                 // Netty's default resolver blocks the event loop.
                 .disableResolver()
+                .option(ChannelOption.ALLOCATOR, ShardLoops.ALLOCATOR)
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, createReceiveAllocator());
     }
@@ -39,6 +40,7 @@ final class Sockets {
                 .group(loop)
                 .channel(USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.ALLOCATOR, ShardLoops.ALLOCATOR)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, createReceiveAllocator());

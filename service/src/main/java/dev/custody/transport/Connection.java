@@ -3,6 +3,7 @@ package dev.custody.transport;
 import dev.custody.model.NodeId;
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.NettyEventLoop;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -72,12 +73,13 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
     }
 
     void sendHeartbeat() {
-        sendFrame(HEARTBEAT);
+        sendFrame(Frames.encodeFrame(HEARTBEAT));
     }
 
-    /** Queues a frame. All the frames of one loop turn share a flush. */
-    void sendFrame(byte[] body) {
+    /** Takes ownership of {@code frame}. All the frames of one loop turn share a flush. */
+    void sendFrame(ByteBuf frame) {
         if (!channel.isWritable()) {
+            frame.release();
             if (isOpen()) {
                 LOG.warn("closing the connection to {}: over {} bytes are unsent", remote.sender(), MAX_QUEUED_BYTES);
                 closeChannel();
@@ -85,7 +87,7 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
             return;
         }
         ticksSinceSend = 0;
-        channel.write(Frames.encodeFrame(body), channel.voidPromise());
+        channel.write(frame, channel.voidPromise());
         flushTask.scheduleRun();
     }
 

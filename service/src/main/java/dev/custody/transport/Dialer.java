@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -22,7 +23,7 @@ final class Dialer {
     private final Runnable onEstablished;
     private final Consumer<byte[]> onFrame;
     private final List<Channel> attempts = new ArrayList<>();
-    private final List<byte[]> queuedBodies = new ArrayList<>();
+    private final List<ByteBuf> queuedFrames = new ArrayList<>();
     private long queuedBytes;
     private int queueAgeTicks;
     private int ticksUntilDial;
@@ -47,16 +48,16 @@ final class Dialer {
         return findRemoteNode() != null;
     }
 
-    void sendFrame(byte[] body) {
+    void sendFrame(ByteBuf frame) {
         if (connection != null && connection.isOpen()) {
-            connection.sendFrame(body);
+            connection.sendFrame(frame);
             return;
         }
-        if (queuedBytes + body.length > Connection.MAX_QUEUED_BYTES) {
+        if (queuedBytes + frame.readableBytes() > Connection.MAX_QUEUED_BYTES) {
             clearQueue();
         }
-        queuedBodies.add(body);
-        queuedBytes += body.length;
+        queuedFrames.add(frame);
+        queuedBytes += frame.readableBytes();
     }
 
     void handleTick() {
@@ -65,7 +66,7 @@ final class Dialer {
             connection.handleTick();
         }
         // The next connection raises the generation, which tells the protocols that messages were lost.
-        if (!queuedBodies.isEmpty() && ++queueAgeTicks > Ticks.TIMEOUT) {
+        if (!queuedFrames.isEmpty() && ++queueAgeTicks > Ticks.TIMEOUT) {
             clearQueue();
         }
     }
@@ -119,13 +120,14 @@ final class Dialer {
         connection = established;
         established.startReading();
         established.sendHeartbeat();
-        queuedBodies.forEach(established::sendFrame);
+        queuedFrames.forEach(frame -> established.sendFrame(frame.retain()));
         clearQueue();
         onEstablished.run();
     }
 
     private void clearQueue() {
-        queuedBodies.clear();
+        queuedFrames.forEach(ByteBuf::release);
+        queuedFrames.clear();
         queuedBytes = 0;
         queueAgeTicks = 0;
     }

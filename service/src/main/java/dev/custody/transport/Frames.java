@@ -1,7 +1,7 @@
 package dev.custody.transport;
 
+import dev.custody.runtime.ShardLoops;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** The framing between nodes: the body's length (4 bytes), a CRC32C of length and body (4 bytes), and the body. */
+/** The framing between nodes: the body's length (4 bytes), a CRC32C of body and length (4 bytes), and the body. */
 final class Frames {
     static final int HEADER_BYTES = 8;
     static final int MAX_BODY_BYTES = 40 << 20;
@@ -17,18 +17,15 @@ final class Frames {
     private Frames() {}
 
     static ByteBuf encodeFrame(byte[] body) {
-        byte[] header = ByteBuffer.allocate(HEADER_BYTES)
-                .putInt(body.length)
-                .putInt(computeChecksum(body))
-                .array();
-        return Unpooled.wrappedBuffer(header, body);
+        var writer = new FrameWriter(ShardLoops.ALLOCATOR);
+        writer.write(body, 0, body.length);
+        return writer.finishFrame();
     }
 
-    private static int computeChecksum(byte[] body) {
-        var checksum = new CRC32C();
-        checksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(body.length).array());
-        checksum.update(body);
-        return (int) checksum.getValue();
+    /** Covering the length keeps a run of zero bytes from passing as empty frames. */
+    static int finishChecksum(CRC32C bodyChecksum, int bodyBytes) {
+        bodyChecksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(bodyBytes).array());
+        return (int) bodyChecksum.getValue();
     }
 
     /** Emits each verified body as a byte array. Its memory follows the bytes received, not the claimed length. */
@@ -63,7 +60,9 @@ final class Frames {
             int expectedChecksum = input.skipBytes(Integer.BYTES).readInt();
             byte[] body = new byte[(int) bodyBytes];
             input.readBytes(body);
-            if (computeChecksum(body) != expectedChecksum) {
+            var checksum = new CRC32C();
+            checksum.update(body);
+            if (finishChecksum(checksum, body.length) != expectedChecksum) {
                 throw recordFailure("checksum mismatch in a frame of length=%d".formatted(bodyBytes));
             }
             output.add(body);

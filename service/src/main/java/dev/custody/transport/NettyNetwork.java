@@ -3,6 +3,8 @@ package dev.custody.transport;
 import dev.custody.model.Cbor;
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
+import dev.custody.runtime.ShardLoops;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -130,13 +132,10 @@ final class NettyNetwork implements Network {
         });
     }
 
-    private byte[] encodeMessage(Message message) {
-        byte[] body = cbor.encode(message);
-        if (body.length > Frames.MAX_BODY_BYTES) {
-            throw new IllegalArgumentException("message type=%s has %d bytes, above the limit of %d"
-                    .formatted(message.getClass().getName(), body.length, Frames.MAX_BODY_BYTES));
-        }
-        return body;
+    private ByteBuf encodeMessage(Message message) {
+        var writer = new FrameWriter(ShardLoops.ALLOCATOR);
+        cbor.encodeTo(writer, message);
+        return writer.finishFrame();
     }
 
     private void dispatchMessage(NodeId sender, Message message) {

@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -41,8 +42,8 @@ final class RemoteNode {
         return generation;
     }
 
-    void sendFrame(byte[] body, boolean bulk) {
-        (bulk ? bulkDialer : controlDialer).sendFrame(body);
+    void sendFrame(ByteBuf frame, boolean bulk) {
+        (bulk ? bulkDialer : controlDialer).sendFrame(frame);
     }
 
     void updateRoute(@Nullable InetSocketAddress newAddress, @Nullable RegionIds newRegionIds) {

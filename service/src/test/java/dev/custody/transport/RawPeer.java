@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.Cbor;
 import dev.custody.model.NodeId;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -39,7 +40,10 @@ final class RawPeer implements AutoCloseable {
     }
 
     static byte[] encodeFrame(byte[] body) {
-        return ByteBufUtil.getBytes(Frames.encodeFrame(body));
+        ByteBuf frame = Frames.encodeFrame(body);
+        byte[] bytes = ByteBufUtil.getBytes(frame);
+        frame.release();
+        return bytes;
     }
 
     void sendBytes(byte[] bytes) throws IOException {
