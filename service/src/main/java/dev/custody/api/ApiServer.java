@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.Readiness;
+import dev.custody.control.Maintenance;
 import dev.custody.control.Region;
 import dev.custody.control.RegionException;
 import dev.custody.control.jobs.JobStore;
@@ -39,7 +40,12 @@ public final class ApiServer implements AutoCloseable {
     private volatile boolean started;
 
     private ApiServer(
-            Settings settings, Region region, GroupClient groupClient, JobStore jobStore, BooleanSupplier readiness) {
+            Settings settings,
+            Region region,
+            Maintenance maintenance,
+            GroupClient groupClient,
+            JobStore jobStore,
+            BooleanSupplier readiness) {
         this.settings = settings;
         this.readiness = readiness;
         GroupCalls calls = new GroupCalls(groupClient);
@@ -50,13 +56,19 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new GroupRoutes(region, finder, calls).listRoutes());
         routes.addAll(new JobRoutes(region, finder, calls, jobStore).listRoutes());
         routes.addAll(new BackupRoutes(region, finder, calls).listRoutes());
+        routes.addAll(new MaintenanceRoutes(region, maintenance).listRoutes());
         javalin = Javalin.create(this::configureJavalin);
     }
 
     /** Until {@code readiness} has been true once, the region's caches may be incomplete and requests get status 503. */
     public static ApiServer start(
-            Settings settings, Region region, GroupClient groupClient, JobStore jobStore, BooleanSupplier readiness) {
-        ApiServer server = new ApiServer(settings, region, groupClient, jobStore, readiness);
+            Settings settings,
+            Region region,
+            Maintenance maintenance,
+            GroupClient groupClient,
+            JobStore jobStore,
+            BooleanSupplier readiness) {
+        ApiServer server = new ApiServer(settings, region, maintenance, groupClient, jobStore, readiness);
         server.javalin.start(settings.bindHost(), settings.port());
         return server;
     }
@@ -97,6 +109,9 @@ public final class ApiServer implements AutoCloseable {
             throw new ApiException(
                     ApiError.Code.UNAUTHORIZED,
                     "missing or wrong token; send the content of the node's api_token_file as \"Authorization: Bearer TOKEN\"");
+        }
+        if (context.path().equals(MaintenanceRoutes.REGION_RECOVERY_PATH)) {
+            return;
         }
         if (!started && !readiness.getAsBoolean()) {
             throw new ApiException(ApiError.Code.UNAVAILABLE, "node %s is starting".formatted(settings.nodeName()));

@@ -109,6 +109,7 @@ final class RegionRoutes {
                                 node.name(),
                                 node.live(),
                                 node.storage(),
+                                node.draining(),
                                 node.name().equals(controllerName),
                                 "http://" + node.apiAddress(),
                                 "nbd://" + node.nbdAddress(),

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 
 /** Counts the replicas and preferred primaries assigned to each node, and chooses the nodes for further ones. */
 final class LoadTable {
@@ -18,24 +19,30 @@ final class LoadTable {
     /** A node with less than this fraction of its capacity free is chosen only if no other node can be. */
     private static final double MIN_AVAILABLE_FRACTION = 0.05;
 
-    private final List<NodeStatus> candidates;
+    private final Map<String, NodeStatus> candidates = new TreeMap<>();
     private final Map<String, Integer> replicaCounts = new HashMap<>();
     private final Map<String, Integer> primaryCounts = new HashMap<>();
 
     LoadTable(List<NodeStatus> nodes, Collection<Placement> placements) {
-        candidates = nodes.stream()
-                .filter(node -> node.storage() && !node.draining())
-                .toList();
+        nodes.stream().filter(LoadTable::isCandidate).forEach(node -> candidates.put(node.name(), node));
         placements.forEach(placement -> countReplicas(placement.replicas(), 1));
     }
 
+    static boolean isCandidate(NodeStatus node) {
+        return node.storage() && !node.draining();
+    }
+
     static boolean hasSpace(NodeStatus node) {
-        return node.availableBytes() >= node.capacityBytes() * MIN_AVAILABLE_FRACTION;
+        return computeAvailableFraction(node) >= MIN_AVAILABLE_FRACTION;
+    }
+
+    static double computeAvailableFraction(NodeStatus node) {
+        return node.availableBytes() / (double) Math.max(1, node.capacityBytes());
     }
 
     /** Returns the storage nodes that are not draining, live or not. */
     List<NodeStatus> listCandidates() {
-        return candidates;
+        return List.copyOf(candidates.values());
     }
 
     Placement placeGroup(String groupName) {
@@ -53,7 +60,7 @@ final class LoadTable {
      * with many others and is rebuilt from all of them.
      */
     List<NodeStatus> rankCandidates(String groupName) {
-        List<NodeStatus> ranking = new ArrayList<>(candidates);
+        List<NodeStatus> ranking = new ArrayList<>(candidates.values());
         Collections.shuffle(ranking, new SplittableRandom(groupName.hashCode()));
         ranking.sort(Comparator.comparing((NodeStatus node) -> !node.live())
                 .thenComparing(node -> !hasSpace(node))
@@ -78,12 +85,24 @@ final class LoadTable {
                 .toList();
     }
 
+    /** A node that is not a candidate counts as the most loaded. */
+    List<String> orderByDescendingLoad(List<String> nodeNames) {
+        return nodeNames.stream()
+                .sorted(Comparator.comparingDouble((String name) -> {
+                            NodeStatus node = candidates.get(name);
+                            return node == null ? Double.MAX_VALUE : computeLoad(node, 0);
+                        })
+                        .reversed())
+                .toList();
+    }
+
     void countReplicas(List<String> replicas, int increment) {
         replicas.forEach(name -> replicaCounts.merge(name, increment, Integer::sum));
         primaryCounts.merge(replicas.getFirst(), increment, Integer::sum);
     }
 
     private boolean isLiveCandidate(String nodeName) {
-        return candidates.stream().anyMatch(node -> node.live() && node.name().equals(nodeName));
+        NodeStatus node = candidates.get(nodeName);
+        return node != null && node.live();
     }
 }

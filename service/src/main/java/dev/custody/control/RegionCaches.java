@@ -61,6 +61,10 @@ record RegionCaches(
         return state;
     }
 
+    List<Placement> listPlacements() {
+        return List.copyOf(placements.getValues().values());
+    }
+
     List<NodeStatus> listNodes() {
         Map<String, Integer> replicaCounts = new HashMap<>();
         Map<String, Integer> primaryCounts = new HashMap<>();

@@ -1,6 +1,7 @@
 package dev.custody.control;
 
 import dev.custody.control.Znodes.RegionState;
+import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.model.Placement;
 import dev.custody.model.RegionPair;
 import dev.custody.replication.Catalog;
@@ -83,8 +84,16 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         sessionWorker.scheduleRepeatedly(PUBLISH_INTERVAL, this::publishNode);
     }
 
-    public void startElection() {
+    /** Makes this node a candidate. As the controller, it replaces nodes that are absent for {@code repairDelay}. */
+    public void startElection(Duration repairDelay) {
+        Rebalancer rebalancer = new Rebalancer(curator, caches, repairDelay);
+        election.addListener(rebalancer);
+        placementWorker.scheduleRepeatedly(Rebalancer.ROUND_INTERVAL, rebalancer::runRound);
         election.start();
+    }
+
+    public Maintenance createMaintenance(EnsembleAccess ensembleAccess) {
+        return new ZooKeeperMaintenance(curator, caches, ensembleAccess);
     }
 
     /** Tasks that are queued on {@code loop} after this call find the catalog loaded. */
@@ -131,7 +140,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
 
     @Override
     public List<Placement> listPlacements() {
-        return List.copyOf(caches.placements().getValues().values());
+        return caches.listPlacements();
     }
 
     @Override

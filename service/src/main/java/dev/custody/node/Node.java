@@ -10,6 +10,7 @@ import dev.custody.control.jobs.JobController;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.ZooKeeperJobStore;
 import dev.custody.model.NodeId;
+import dev.custody.model.Units;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -52,7 +53,7 @@ public final class Node {
         AtomicBoolean ready = new AtomicBoolean();
         var apiSettings =
                 new ApiServer.Settings(nodeId.name(), configuration.bindHost(), configuration.apiPort(), token);
-        ApiServer.start(apiSettings, region, dataPlane, jobStore, ready::get);
+        ApiServer.start(apiSettings, region, region.createMaintenance(ensembleAccess), dataPlane, jobStore, ready::get);
 
         ensembleAccess.awaitQuorum();
         region.connect();
@@ -60,7 +61,7 @@ public final class Node {
         region.join();
         dataPlane.start(region);
         region.addControllerListener(new JobController(jobStore, dataPlane, dataPlane.createLoop("jobs")));
-        region.startElection();
+        region.startElection(Units.parseDuration(configuration.repairDelay()));
         ready.set(true);
         LOG.info(
                 "node={} is ready with {} groups",

@@ -97,6 +97,77 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/GroupList'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/nodes/{node}/drain:
+    post:
+      operationId: drainNode
+      summary: Move a node's replicas to other nodes
+      description: >-
+        The drain is complete when a dry run reports a replica_count of 0.
+      parameters:
+        - $ref: '#/components/parameters/NodeName'
+        - $ref: '#/components/parameters/DryRun'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/NodeChangeView'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/nodes/{node}/undrain:
+    post:
+      operationId: undrainNode
+      summary: Let a node hold replicas again
+      parameters:
+        - $ref: '#/components/parameters/NodeName'
+        - $ref: '#/components/parameters/DryRun'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/NodeChangeView'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/nodes/{node}/remove:
+    post:
+      operationId: removeNode
+      summary: Forget a stopped node, and rebuild its replicas
+      parameters:
+        - $ref: '#/components/parameters/NodeName'
+        - $ref: '#/components/parameters/DryRun'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/NodeChangeView'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/region/recover:
+    post:
+      operationId: recoverRegion
+      summary: Form a ZooKeeper quorum without lost members
+      description: >-
+        Send it to a node in zookeeper_members, which serves it even while it is not ready. A dry run names the lost
+        members and says what could be lost.
+      parameters:
+        - $ref: '#/components/parameters/DryRun'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/RegionRecoveryRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RegionRecoveryView'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/recover:
+    post:
+      operationId: recoverGroups
+      summary: Stop groups from waiting for lost nodes
+      description: >-
+        An empty list selects all groups. The response omits those that wait for none of the nodes.
+      parameters:
+        - $ref: '#/components/parameters/DryRun'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/GroupRecoveryRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/GroupRecoveryView'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/groups/apply:
     post:
       operationId: applyGroups
@@ -254,6 +325,7 @@ components:
 
   parameters:
     GroupName: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
+    NodeName: {name: node, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     RequestId: {name: request_id, in: path, required: true, schema: {$ref: '#/components/schemas/RequestId'}}
     BackupId: {name: id, in: path, required: true, schema: {type: string}}
     DiskName: {name: disk, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
@@ -554,6 +626,47 @@ components:
         backup_id: {type: [string, 'null']}
         epoch: {type: [integer, 'null'], format: int64}
         message: {type: string}
+    GroupRecoveryRequest:
+      type: object
+      additionalProperties: false
+      required: [groups, lost_nodes]
+      properties:
+        groups: {type: array, items: {$ref: '#/components/schemas/Name'}}
+        lost_nodes: {type: array, minItems: 1, items: {$ref: '#/components/schemas/Name'}}
+        accept_data_loss: {type: boolean, default: false}
+    GroupRecoveryView:
+      type: object
+      properties:
+        dry_run: {type: boolean}
+        results: {type: array, items: {$ref: '#/components/schemas/GroupRecoveryView.Result'}}
+    GroupRecoveryView.Result:
+      type: object
+      properties:
+        group: {type: string}
+        outcome: {$ref: '#/components/schemas/Outcome'}
+        risks_data_loss: {type: boolean}
+        message: {type: string}
+    RegionRecoveryRequest:
+      type: object
+      additionalProperties: false
+      required: [region, lost_members]
+      properties:
+        region: {$ref: '#/components/schemas/Name'}
+        lost_members: {type: array, items: {$ref: '#/components/schemas/Name'}}
+    RegionRecoveryView:
+      type: object
+      properties:
+        dry_run: {type: boolean}
+        lost_members: {type: array, items: {type: string}}
+        message: {type: string}
+    NodeChangeView:
+      type: object
+      properties:
+        dry_run: {type: boolean}
+        node: {type: string}
+        draining: {type: boolean}
+        replica_count: {type: integer}
+        message: {type: string}
     NodeList:
       type: object
       properties:
@@ -565,6 +678,7 @@ components:
         name: {type: string}
         live: {type: boolean}
         storage: {type: boolean}
+        draining: {type: boolean}
         controller: {type: boolean}
         api_url: {type: string}
         nbd_url: {type: string}

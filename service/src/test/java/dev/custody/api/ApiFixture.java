@@ -26,6 +26,7 @@ final class ApiFixture implements AutoCloseable {
     final ApiServer server = ApiServer.start(
             new ApiServer.Settings("north-1", "127.0.0.1", 0, new ApiToken(TOKEN)),
             region,
+            /* maintenance= */ null,
             region,
             jobStore,
             ready::get);

@@ -7,6 +7,7 @@ import dev.custody.runtime.ShardLoops;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,7 @@ final class TestRegion implements Closeable {
         nodes.add(node);
         node.connect();
         node.join();
-        node.startElection();
+        node.startElection(Duration.ofHours(1));
         return node;
     }
 

@@ -152,7 +152,12 @@ public final class ApiClient {
         }
     }
 
-    private <T> T sendRequest(String path, @Nullable Object body, Class<T> responseType) {
+    /** For a request that a node serves before it is ready, and that names the region in its body. */
+    <T> T sendRequestToStartingNode(String path, Object body, Class<T> responseType) {
+        return endpoints.runOnNodesInTurn(node -> node.sendRequest(path, body, responseType, STREAM_READ_TIMEOUT));
+    }
+
+    <T> T sendRequest(String path, @Nullable Object body, Class<T> responseType) {
         return endpoints.runOnAnyNode(node -> node.sendRequest(path, body, responseType, RESPONSE_TIMEOUT));
     }
 

@@ -71,7 +71,27 @@ final class EndpointPool {
             deselectEndpoint();
             candidates.remove(endpoint);
         }
-        throw new ApiException(
+        throw createUnavailable(lastFailure);
+    }
+
+    /** Like {@link #runOnAnyNode}, but tries every node, ready or not, and does not check its region. */
+    <T> T runOnNodesInTurn(Exchange<T> exchange) {
+        String lastFailure = "";
+        for (NodeEndpoint endpoint : endpoints) {
+            try {
+                return runWhileAlive(endpoint, exchange);
+            } catch (IOException | ApiException exception) {
+                if (exception instanceof ApiException failure && !failure.isUnavailable()) {
+                    throw failure;
+                }
+                lastFailure = endpoint + ": " + exception.getMessage();
+            }
+        }
+        throw createUnavailable(lastFailure);
+    }
+
+    private ApiException createUnavailable(String lastFailure) {
+        return new ApiException(
                 ApiError.Code.UNAVAILABLE, "region %s did not answer (%s)".formatted(regionName, lastFailure));
     }
 

@@ -21,7 +21,7 @@ public record RegionResponses<T>(List<String> regionNames, Map<String, T> respon
     }
 
     /** Reports that {@code subject} is missing, without claiming so for a region that did not answer. */
-    ApiException createNotFoundError(ApiError.Code code, String subject) {
+    public ApiException createNotFoundError(ApiError.Code code, String subject) {
         List<String> answeredRegions =
                 regionNames.stream().filter(name -> !failures.containsKey(name)).toList();
         String message = "%s not found in region %s".formatted(subject, String.join(" or ", answeredRegions));

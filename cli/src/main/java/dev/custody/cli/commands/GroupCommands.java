@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             GroupShowCommand.class,
             GroupHistoryCommand.class,
             GroupDiffCommand.class,
-            GroupWaitCommand.class
+            GroupWaitCommand.class,
+            GroupRecoverCommand.class
         })
 final class GroupCommands implements Interruptible {}

@@ -4,6 +4,6 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "node",
-        description = "Run and list nodes.",
-        subcommands = {NodeRunCommand.class, NodeListCommand.class})
+        description = "Run, list, drain and remove nodes.",
+        subcommands = {NodeRunCommand.class, NodeListCommand.class, NodeDrainCommand.class, NodeRemoveCommand.class})
 final class NodeCommands {}

@@ -37,7 +37,7 @@ final class NodeListCommand extends ClusterCommand {
             table.addRow(
                     node.name(),
                     entry.region(),
-                    node.live() ? "up" : "down",
+                    (node.live() ? "up" : "down") + (node.draining() ? ", draining" : ""),
                     (node.storage() ? "storage" : "gateway") + (node.controller() ? ", controller" : ""),
                     node.replicaCount(),
                     node.primaryCount(),

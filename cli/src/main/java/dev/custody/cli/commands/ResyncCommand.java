@@ -16,7 +16,6 @@ import dev.custody.cli.client.MergedGroup;
 import dev.custody.cli.client.NameLists;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
-import java.io.Console;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -59,7 +58,7 @@ final class ResyncCommand extends JobSubmitCommand {
             output.printProgress(preview.formatText());
         }
         if (!changeOptions.confirmed && !changeOptions.dryRun) {
-            askForConfirmation();
+            Confirmation.askForConfirmation("Stand down %s?".formatted(losingRegion));
             if (!preview.hasSameCustody(readPreview(cluster, order.groups()))) {
                 throw new CommandException(
                         "the selected groups or their custody changed after they were shown; nothing was changed. Run the command again");
@@ -83,20 +82,6 @@ final class ResyncCommand extends JobSubmitCommand {
         ClusterClient.GroupListing listing = cluster.queryGroups(selection);
         reportFailures(listing.source());
         return ResyncPreview.createPreview(cluster, losingRegion, selection, listing.groups());
-    }
-
-    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal; JDK 22 to 24 did not.
-    private void askForConfirmation() {
-        Console console = System.console();
-        if (console == null || !console.isTerminal()) {
-            throw new CommandException(
-                    ExitCode.USAGE,
-                    "resync needs confirmation, but there is no terminal; nothing was changed. Pass --yes to confirm");
-        }
-        String answer = console.readLine("Stand down %s? [y/N] ", losingRegion);
-        if (answer == null || !answer.strip().matches("(?i)y|yes")) {
-            throw new CommandException(ExitCode.INCOMPLETE, "not confirmed; nothing was changed");
-        }
     }
 
     private int awaitProtection(

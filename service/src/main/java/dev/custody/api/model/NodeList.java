@@ -8,6 +8,7 @@ public record NodeList(String region, List<NodeView> nodes) {
             String name,
             boolean live,
             boolean storage,
+            boolean draining,
             boolean controller,
             String apiUrl,
             String nbdUrl,

@@ -36,6 +36,11 @@ public record EnsembleAccess(Ensemble ensemble, @Nullable EmbeddedMember localMe
         }
     }
 
+    /** Asks all members for their state. */
+    public RecoveryPlan planRecovery() {
+        return RecoveryPlan.planRecovery(ensemble, RecoveryPort.fetchReports(ensemble));
+    }
+
     private boolean hasServingMember() {
         return RecoveryPort.fetchReports(ensemble).stream().anyMatch(report -> report.phase() == Phase.SERVING);
     }

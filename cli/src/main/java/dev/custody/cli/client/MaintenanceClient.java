@@ -1,0 +1,79 @@
+package dev.custody.cli.client;
+
+import dev.custody.api.model.GroupRecoveryRequest;
+import dev.custody.api.model.GroupRecoveryView;
+import dev.custody.api.model.NodeChangeView;
+import dev.custody.api.model.RegionRecoveryRequest;
+import dev.custody.api.model.RegionRecoveryView;
+import dev.custody.model.Names;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Drains and removes one region's nodes, and recovers its groups and its ZooKeeper quorum. */
+public final class MaintenanceClient {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    private final ApiClient region;
+    private final Deadline deadline;
+    private final OutageRetrier retrier;
+
+    public MaintenanceClient(ApiClient region, Deadline deadline, Consumer<String> warningListener) {
+        this.region = region;
+        this.deadline = deadline;
+        retrier = new OutageRetrier(deadline, warningListener);
+    }
+
+    public NodeChangeView setDraining(String nodeName, boolean draining, boolean dryRun) {
+        return changeNode(nodeName, draining ? "drain" : "undrain", dryRun);
+    }
+
+    public NodeChangeView removeNode(String nodeName, boolean dryRun) {
+        return changeNode(nodeName, "remove", dryRun);
+    }
+
+    /** Throws {@link IncompleteException} at the deadline, or if the drain is cancelled. */
+    public NodeChangeView awaitDrained(String nodeName, Consumer<String> progressListener) {
+        while (true) {
+            NodeChangeView state = setDraining(nodeName, true, true);
+            if (!state.draining()) {
+                throw new IncompleteException("the drain of node %s was cancelled".formatted(nodeName));
+            } else if (state.replicaCount() == 0) {
+                return state;
+            } else if (deadline.hasExpired()) {
+                throw new IncompleteException("timeout: %s; the drain continues".formatted(state.message()));
+            }
+            progressListener.accept(state.message());
+            deadline.sleepFor(POLL_INTERVAL);
+        }
+    }
+
+    public GroupRecoveryView recoverGroups(GroupRecoveryRequest request, boolean dryRun) {
+        return retrier.retryRequest(
+                () -> region.sendRequest("/v1/groups/recover?dry_run=" + dryRun, request, GroupRecoveryView.class));
+    }
+
+    public RegionRecoveryView recoverRegion(List<String> lostMembers, boolean dryRun) {
+        return region.sendRequestToStartingNode(
+                "/v1/region/recover?dry_run=" + dryRun,
+                new RegionRecoveryRequest(region.getRegionName(), lostMembers),
+                RegionRecoveryView.class);
+    }
+
+    /** Waits until a node is ready and names a live controller, which takes a quorum. */
+    public void awaitQuorum() {
+        while (!retrier.retryRequest(region::listNodes).nodes().stream()
+                .anyMatch(node -> node.controller() && node.live())) {
+            if (deadline.hasExpired()) {
+                throw new IncompleteException("timeout: region %s has no controller".formatted(region.getRegionName()));
+            }
+            deadline.sleepFor(POLL_INTERVAL);
+        }
+    }
+
+    private NodeChangeView changeNode(String nodeName, String action, boolean dryRun) {
+        String path = "/v1/nodes/%s/%s?dry_run=%s".formatted(Names.checkName("node", nodeName), action, dryRun);
+        return retrier.retryRequest(() -> region.sendRequest(path, Map.of(), NodeChangeView.class));
+    }
+}

@@ -1,0 +1,81 @@
+package dev.custody.cli.commands;
+
+import dev.custody.api.model.GroupRecoveryRequest;
+import dev.custody.api.model.GroupRecoveryView;
+import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Table;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.MaintenanceClient;
+import dev.custody.model.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "recover", description = "Stop groups from waiting for nodes that are dead or have lost their disks.")
+final class GroupRecoverCommand extends MaintenanceCommand {
+    @Parameters(paramLabel = "GROUP", description = "The groups' names.")
+    private List<String> groupNames = new ArrayList<>();
+
+    @Option(names = "--all", description = "Every group that waits for one of the nodes.")
+    private boolean allGroups;
+
+    @Option(names = "--region", required = true, paramLabel = "REGION", description = "The region of the lost nodes.")
+    private String regionName;
+
+    @Option(names = "--lost", required = true, split = ",", paramLabel = "NODE", description = "A lost node.")
+    private List<String> lostNodes;
+
+    @Option(names = "--accept-data-loss", description = "Continue even from fewer than two in-sync copies.")
+    private boolean acceptDataLoss;
+
+    @Override
+    ApiClient selectRegion(ClusterClient cluster) {
+        return cluster.getRegion(regionName);
+    }
+
+    @Override
+    int runMaintenance(MaintenanceClient client) {
+        if (allGroups != groupNames.isEmpty()) {
+            throw new CommandException(ExitCode.USAGE, "pass either group names or --all");
+        }
+        GroupRecoveryView plan =
+                client.recoverGroups(new GroupRecoveryRequest(groupNames, lostNodes, acceptDataLoss), true);
+        if (changeOptions.dryRun || plan.results().stream().noneMatch(result -> result.outcome() == Outcome.DONE)) {
+            return printResults(new GroupRecoveryView(changeOptions.dryRun, plan.results()));
+        }
+        confirmChange(formatResults(plan), "Recover these groups in region %s?".formatted(regionName));
+        // The request covers only what was shown: no further group, and no loss of data unless one was announced.
+        GroupRecoveryRequest confirmed = new GroupRecoveryRequest(
+                plan.results().stream().map(GroupRecoveryView.Result::group).toList(),
+                lostNodes,
+                acceptDataLoss && plan.results().stream().anyMatch(GroupRecoveryView.Result::risksDataLoss));
+        return printResults(client.recoverGroups(confirmed, false));
+    }
+
+    private int printResults(GroupRecoveryView view) {
+        output.printResult(view, () -> formatResults(view));
+        return view.results().stream().anyMatch(result -> result.outcome() == Outcome.REFUSED)
+                ? ExitCode.REFUSED
+                : ExitCode.DONE;
+    }
+
+    private String formatResults(GroupRecoveryView view) {
+        if (view.results().isEmpty()) {
+            return "no selected group waits for " + String.join(" or ", lostNodes);
+        }
+        Table table = new Table("GROUP", "OUTCOME", "DETAIL");
+        for (GroupRecoveryView.Result result : view.results()) {
+            boolean planned = view.dryRun() && result.outcome() == Outcome.DONE;
+            table.addRow(
+                    result.group(),
+                    planned ? "planned" : result.outcome().name().toLowerCase(Locale.ROOT),
+                    result.message());
+        }
+        return table.formatRows();
+    }
+}

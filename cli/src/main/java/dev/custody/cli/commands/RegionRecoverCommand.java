@@ -1,0 +1,42 @@
+package dev.custody.cli.commands;
+
+import dev.custody.api.model.RegionRecoveryView;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.MaintenanceClient;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "recover",
+        description = "Let a region's ZooKeeper form a quorum without members that are lost for good.")
+final class RegionRecoverCommand extends MaintenanceCommand {
+    @Option(names = "--region", required = true, paramLabel = "REGION", description = "The region without a quorum.")
+    private String regionName;
+
+    @Override
+    ApiClient selectRegion(ClusterClient cluster) {
+        return cluster.getRegion(regionName);
+    }
+
+    @Override
+    int runMaintenance(MaintenanceClient client) {
+        RegionRecoveryView plan = client.recoverRegion(List.of(), true);
+        if (changeOptions.dryRun) {
+            output.printResult(plan, () -> markDryRun(plan.message()));
+            return ExitCode.DONE;
+        }
+        confirmChange(plan.message(), "Recover region %s?".formatted(regionName));
+        RegionRecoveryView result = client.recoverRegion(plan.lostMembers(), false);
+        if (!changeOptions.noWait) {
+            client.awaitQuorum();
+        }
+        output.printResult(
+                result,
+                () -> "region %s %s. A group that still waits for a lost node needs `custody group recover`"
+                        .formatted(regionName, changeOptions.noWait ? "is recovering" : "has a quorum"));
+        return ExitCode.DONE;
+    }
+}

@@ -1,0 +1,99 @@
+package dev.custody.api;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.GroupRecoveryRequest;
+import dev.custody.api.model.GroupRecoveryView;
+import dev.custody.api.model.NodeChangeView;
+import dev.custody.api.model.RegionRecoveryRequest;
+import dev.custody.api.model.RegionRecoveryView;
+import dev.custody.control.Maintenance;
+import dev.custody.control.Maintenance.NodeChange;
+import dev.custody.control.Region;
+import dev.custody.model.Names;
+import dev.custody.model.Placement;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+
+/** Draining and removing nodes, and recovering groups and the region. */
+final class MaintenanceRoutes {
+    /** A node that waits for a ZooKeeper quorum is not ready, and must serve this path all the same. */
+    static final String REGION_RECOVERY_PATH = "/v1/region/recover";
+
+    private static final String DRY_RUN = "dry_run";
+
+    private final Region region;
+    private final Maintenance maintenance;
+
+    MaintenanceRoutes(Region region, Maintenance maintenance) {
+        this.region = region;
+        this.maintenance = maintenance;
+    }
+
+    List<Route> listRoutes() {
+        return List.of(
+                createNodeRoute("drain", (name, dryRun) -> maintenance.setDraining(name, true, dryRun)),
+                createNodeRoute("undrain", (name, dryRun) -> maintenance.setDraining(name, false, dryRun)),
+                createNodeRoute("remove", (name, dryRun) -> maintenance.removeNode(name, dryRun)),
+                Route.createPost("/v1/groups/recover", this::recoverGroups, DRY_RUN),
+                Route.createPost(REGION_RECOVERY_PATH, this::recoverRegion, DRY_RUN));
+    }
+
+    private static Route createNodeRoute(String action, BiFunction<String, Boolean, NodeChange> operation) {
+        return Route.createPost(
+                "/v1/nodes/{node}/" + action,
+                call -> {
+                    String name =
+                            ApiException.validateInput(() -> Names.checkName("node", call.getPathParameter("node")));
+                    boolean dryRun = call.getFlag(DRY_RUN);
+                    NodeChange change = operation.apply(name, dryRun);
+                    return new NodeChangeView(dryRun, name, change.draining(), change.replicaCount(), change.message());
+                },
+                DRY_RUN);
+    }
+
+    private GroupRecoveryView recoverGroups(ApiCall call) {
+        boolean dryRun = call.getFlag(DRY_RUN);
+        GroupRecoveryRequest request = call.readBody(GroupRecoveryRequest.class);
+        checkNames("groups", "group", request.groups());
+        checkNames("lost_nodes", "node", request.lostNodes());
+        if (request.lostNodes().isEmpty()) {
+            throw ApiException.createInvalidRequest("lost_nodes: expected at least one node");
+        }
+        for (String name : request.groups()) {
+            if (region.findPlacement(name) == null) {
+                throw new ApiException(
+                        ApiError.Code.UNKNOWN_GROUP,
+                        "group \"%s\" is unknown in region %s".formatted(name, region.getName()));
+            }
+        }
+        List<String> groupNames = request.groups().isEmpty()
+                ? region.listPlacements().stream().map(Placement::groupName).toList()
+                : request.groups().stream().distinct().toList();
+        return new GroupRecoveryView(
+                dryRun,
+                maintenance
+                        .recoverGroups(groupNames, Set.copyOf(request.lostNodes()), request.acceptDataLoss(), dryRun)
+                        .stream()
+                        .map(result -> new GroupRecoveryView.Result(
+                                result.group(), result.outcome(), result.risksDataLoss(), result.message()))
+                        .toList());
+    }
+
+    private RegionRecoveryView recoverRegion(ApiCall call) {
+        boolean dryRun = call.getFlag(DRY_RUN);
+        RegionRecoveryRequest request = call.readBody(RegionRecoveryRequest.class);
+        checkNames("lost_members", "node", request.lostMembers());
+        if (!region.getName().equals(request.region())) {
+            throw ApiException.createInvalidRequest(
+                    "region=%s, but this node belongs to region %s".formatted(request.region(), region.getName()));
+        }
+        Maintenance.RegionRecoveryResult result = maintenance.recoverRegion(request.lostMembers(), dryRun);
+        return new RegionRecoveryView(dryRun, result.lostMembers(), result.message());
+    }
+
+    private static void checkNames(String field, String kind, List<String> names) {
+        ApiCall.checkPresent(field, names);
+        names.forEach(name -> ApiException.validateInput(() -> Names.checkName(field + ": " + kind, name)));
+    }
+}

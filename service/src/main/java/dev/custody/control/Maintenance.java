@@ -1,0 +1,37 @@
+package dev.custody.control;
+
+import dev.custody.model.Outcome;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * An operator's changes to a region's nodes, and the ways out of a stall. Methods block, are safe to repeat, and throw
+ * {@link RegionException}. With {@code dryRun} they refuse and report as they otherwise would, and change nothing.
+ */
+public interface Maintenance {
+    /** {@code replicaCount} counts the groups that the node holds or is assigned. */
+    record NodeChange(String node, boolean draining, int replicaCount, String message) {}
+
+    /** {@code outcome} is done or refused, and {@code message} says what could be lost. */
+    record GroupRecoveryResult(String group, Outcome outcome, boolean risksDataLoss, String message) {}
+
+    /** {@code lostMembers} are the ZooKeeper members that do not answer, and {@code message} says what could be lost. */
+    record RegionRecoveryResult(List<String> lostMembers, String message) {}
+
+    /** Starts or ends the moving of a node's replicas to other nodes. */
+    NodeChange setDraining(String nodeName, boolean draining, boolean dryRun);
+
+    /** Forgets a stopped node, whose replicas are then replaced at once. Its data directory is not touched. */
+    NodeChange removeNode(String nodeName, boolean dryRun);
+
+    /** Stops groups from waiting for {@code lostNodes}. The result omits the groups that wait for none of them. */
+    List<GroupRecoveryResult> recoverGroups(
+            List<String> groupNames, Set<String> lostNodes, boolean acceptDataLoss, boolean dryRun);
+
+    /**
+     * Lets ZooKeeper form a quorum from the members that answer. It needs no quorum, but this node must be a member.
+     *
+     * @param lostMembers those of a dry run's result; it is refused if any other member has stopped answering since
+     */
+    RegionRecoveryResult recoverRegion(List<String> lostMembers, boolean dryRun);
+}

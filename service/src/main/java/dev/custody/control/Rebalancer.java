@@ -1,0 +1,86 @@
+package dev.custody.control;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.custody.model.Placement;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.ZooKeeper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies {@link ReplicaPlanner} while this node is the controller. It keeps no durable state of its own. */
+final class Rebalancer implements ControllerListener {
+    static final Duration ROUND_INTERVAL = Duration.ofMillis(500);
+    private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
+
+    private final CuratorFramework curator;
+    private final RegionCaches caches;
+    private final Duration repairDelay;
+
+    /** When this controller first saw each node absent. A new controller starts over, which only delays a repair. */
+    private final Map<String, Long> absenceStartNanos = new HashMap<>();
+
+    private volatile boolean controlling;
+
+    Rebalancer(CuratorFramework curator, RegionCaches caches, Duration repairDelay) {
+        this.curator = curator;
+        this.caches = caches;
+        this.repairDelay = repairDelay;
+    }
+
+    @Override
+    public void startControlling() {
+        controlling = true;
+    }
+
+    @Override
+    public void stopControlling() {
+        controlling = false;
+    }
+
+    /** Blocks on ZooKeeper. Call it from one thread. */
+    void runRound() {
+        ZooKeeper handle = StoreClient.findConnectedHandle(curator);
+        if (!controlling || handle == null) {
+            absenceStartNanos.clear();
+            return;
+        }
+        // This also waits for the previous round's writes.
+        caches.synchronizeAll();
+        List<NodeStatus> nodes = caches.listNodes();
+        Set<String> overdueNodes = findOverdueNodes(nodes);
+        List<Placement> changes = ReplicaPlanner.planChanges(nodes, overdueNodes, caches.listPlacements());
+        if (!changes.isEmpty()) {
+            LOG.info("changing {} placements; nodes past the repair delay: {}", changes.size(), overdueNodes);
+        }
+        for (Placement change : changes) {
+            handle.setData(
+                    Znodes.getGroupPath(change.groupName()),
+                    Znodes.CBOR.encode(change),
+                    change.version(),
+                    // A change that lost its compare-and-set is planned again in the next round.
+                    (code, path, _, _) -> LOG.debug("changing {} ended with code={}", path, code),
+                    null);
+        }
+    }
+
+    private Set<String> findOverdueNodes(List<NodeStatus> nodes) {
+        long nowNanos = System.nanoTime();
+        Set<String> absentNames = nodes.stream()
+                .filter(node -> !node.live())
+                .map(NodeStatus::name)
+                .collect(toSet());
+        absenceStartNanos.keySet().retainAll(absentNames);
+        absentNames.forEach(name -> absenceStartNanos.putIfAbsent(name, nowNanos));
+        return absenceStartNanos.entrySet().stream()
+                .filter(absence ->
+                        Duration.ofNanos(nowNanos - absence.getValue()).compareTo(repairDelay) >= 0)
+                .map(Map.Entry::getKey)
+                .collect(toSet());
+    }
+}

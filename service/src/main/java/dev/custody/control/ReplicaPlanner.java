@@ -1,0 +1,217 @@
+package dev.custody.control;
+
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round of the controller's policy, as a pure function. It only names the nodes that should hold a group;
+ * replication copies the data, and keeps a replaced node in the in-sync set until its successor has caught up.
+ */
+final class ReplicaPlanner {
+    /** Bounds the optional copies to one node, so that a repair never queues behind many of them. */
+    static final int MAX_INCOMING_COPY_COUNT = 16;
+
+    /** A move must leave its target this much less loaded than its source was. Smaller gains do not pay for it. */
+    private static final double IMBALANCE_FACTOR = 1.1;
+
+    private static final double LOW_SPACE_FRACTION = 0.1;
+    private static final double AMPLE_SPACE_FRACTION = 0.2;
+
+    /** Nodes publish their free space at different times, so equal values can differ by about this much. */
+    private static final double SPACE_TOLERANCE_FRACTION = 0.02;
+
+    private final Map<String, NodeStatus> nodesByName;
+    private final Set<String> overdueNodes;
+    private final LoadTable loads;
+    private final List<Placement> unchanged;
+    private final List<Placement> changed = new ArrayList<>();
+    private final Map<String, Integer> incomingCounts = new HashMap<>();
+    private final Map<String, Integer> outgoingCounts = new HashMap<>();
+
+    private ReplicaPlanner(List<NodeStatus> nodes, Set<String> overdueNodes, List<Placement> placements) {
+        this.overdueNodes = overdueNodes;
+        nodesByName = nodes.stream().collect(toMap(NodeStatus::name, Function.identity()));
+        loads = new LoadTable(nodes, placements);
+        unchanged = new ArrayList<>(placements);
+        placements.forEach(placement -> countCopies(placement, 1));
+    }
+
+    /**
+     * Returns the placements to store, each with at most one change.
+     *
+     * @param overdueNodes the registered nodes that have been absent for longer than the repair delay
+     */
+    static List<Placement> planChanges(List<NodeStatus> nodes, Set<String> overdueNodes, List<Placement> placements) {
+        ReplicaPlanner planner = new ReplicaPlanner(nodes, overdueNodes, placements);
+        planner.applyRule(planner::replaceLostReplica);
+        planner.applyRule(planner::replaceRemovedHome);
+        planner.applyRule(planner::replaceDrainingReplica);
+        if (planner.hasImbalancedPair()) {
+            planner.applyRule(planner::balanceReplicas);
+        }
+        planner.applyRule(planner::balancePrimaries);
+        return planner.changed;
+    }
+
+    /** A rule returns its argument to leave a placement unchanged. */
+    private void applyRule(UnaryOperator<Placement> rule) {
+        unchanged.removeIf(placement -> {
+            Placement result = rule.apply(placement);
+            if (result.equals(placement)) {
+                return false;
+            }
+            loads.countReplicas(placement.replicas(), -1);
+            loads.countReplicas(result.replicas(), 1);
+            countCopies(placement, -1);
+            countCopies(result, 1);
+            return changed.add(result);
+        });
+    }
+
+    private Placement replaceLostReplica(Placement placement) {
+        return replaceReplica(placement, this::isLost, (_, _) -> true);
+    }
+
+    private Placement replaceDrainingReplica(Placement placement) {
+        return replaceReplica(
+                placement,
+                name -> testNode(name, node -> node.draining() || !node.storage()),
+                (_, target) -> acceptsOptionalCopy(target));
+    }
+
+    private Placement balanceReplicas(Placement placement) {
+        return isSettled(placement)
+                ? replaceReplica(
+                        placement,
+                        _ -> true,
+                        (sourceName, target) -> testNode(sourceName, source -> isWorthMoving(source, target)))
+                : placement;
+    }
+
+    /** The managed servers of a group need a host that exists. */
+    private Placement replaceRemovedHome(Placement placement) {
+        String successor = placement.replicas().getFirst();
+        return nodesByName.containsKey(placement.homeNode()) || isLost(successor)
+                ? placement
+                : updatePlacement(placement, successor, placement.replicas());
+    }
+
+    private Placement balancePrimaries(Placement placement) {
+        List<String> reordered = loads.orderByPrimaryCount(placement.replicas());
+        boolean imbalanced = (loads.getPrimaryCount(reordered.getFirst()) + 1) * IMBALANCE_FACTOR
+                < loads.getPrimaryCount(placement.replicas().getFirst());
+        return imbalanced && isSettled(placement)
+                ? updatePlacement(placement, placement.homeNode(), reordered)
+                : placement;
+    }
+
+    /** Replaces the most loaded source that has an eligible target. */
+    private Placement replaceReplica(
+            Placement placement, Predicate<String> isSource, BiPredicate<String, NodeStatus> isEligible) {
+        for (String source : loads.orderByDescendingLoad(
+                placement.replicas().stream().filter(isSource).toList())) {
+            String target = findTarget(placement, node -> isEligible.test(source, node));
+            if (target != null) {
+                List<String> replicas = new ArrayList<>(placement.replicas());
+                Collections.replaceAll(replicas, source, target);
+                boolean wasPreferredPrimary = placement.replicas().getFirst().equals(source);
+                return updatePlacement(
+                        placement,
+                        placement.homeNode(),
+                        wasPreferredPrimary ? loads.orderByPrimaryCount(replicas) : List.copyOf(replicas));
+            }
+        }
+        return placement;
+    }
+
+    private @Nullable String findTarget(Placement placement, Predicate<NodeStatus> isEligible) {
+        return loads.rankCandidates(placement.groupName()).stream()
+                .filter(node -> node.live() && !placement.replicas().contains(node.name()))
+                .filter(isEligible)
+                .map(NodeStatus::name)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean hasImbalancedPair() {
+        List<NodeStatus> liveNodes =
+                loads.listCandidates().stream().filter(NodeStatus::live).toList();
+        return liveNodes.stream()
+                .anyMatch(source -> liveNodes.stream().anyMatch(target -> isWorthMoving(source, target)));
+    }
+
+    /** The gap between low and ample space keeps a replica from moving back to the node that it has relieved. */
+    private boolean isWorthMoving(NodeStatus source, NodeStatus target) {
+        double sourceSpace = LoadTable.computeAvailableFraction(source);
+        double targetSpace = LoadTable.computeAvailableFraction(target);
+        boolean relievesSpace = sourceSpace < LOW_SPACE_FRACTION
+                && targetSpace >= AMPLE_SPACE_FRACTION
+                && outgoingCounts.getOrDefault(source.name(), 0) == 0;
+        boolean evensLoad = loads.computeLoad(target, 1) * IMBALANCE_FACTOR < loads.computeLoad(source, 0)
+                && targetSpace >= Math.min(AMPLE_SPACE_FRACTION, sourceSpace - SPACE_TOLERANCE_FRACTION);
+        return acceptsOptionalCopy(target) && (relievesSpace || evensLoad);
+    }
+
+    private boolean acceptsOptionalCopy(NodeStatus target) {
+        return LoadTable.hasSpace(target) && incomingCounts.getOrDefault(target.name(), 0) < MAX_INCOMING_COPY_COUNT;
+    }
+
+    private boolean isLost(String nodeName) {
+        return !nodesByName.containsKey(nodeName) || overdueNodes.contains(nodeName);
+    }
+
+    private boolean isSettled(Placement placement) {
+        return listInSyncNames(placement).equals(Set.copyOf(placement.replicas()))
+                && placement.replicas().stream().allMatch(name -> testNode(name, NodeStatus::live));
+    }
+
+    /** A group without a live primary makes no progress, and must not hold up the others. */
+    private void countCopies(Placement placement, int increment) {
+        NodeId primary = placement.primary();
+        if (primary == null || !testNode(primary.name(), NodeStatus::live)) {
+            return;
+        }
+        Set<String> inSyncNames = listInSyncNames(placement);
+        placement.replicas().stream()
+                .filter(name -> !inSyncNames.contains(name))
+                .forEach(name -> incomingCounts.merge(name, increment, Integer::sum));
+        inSyncNames.stream()
+                .filter(name -> !placement.replicas().contains(name))
+                .forEach(name -> outgoingCounts.merge(name, increment, Integer::sum));
+    }
+
+    private boolean testNode(String nodeName, Predicate<NodeStatus> condition) {
+        NodeStatus node = nodesByName.get(nodeName);
+        return node != null && condition.test(node);
+    }
+
+    private static Set<String> listInSyncNames(Placement placement) {
+        return placement.inSync().stream().map(NodeId::name).collect(toSet());
+    }
+
+    private static Placement updatePlacement(Placement placement, String homeNode, List<String> replicas) {
+        return new Placement(
+                placement.groupId(),
+                placement.groupName(),
+                placement.version(),
+                homeNode,
+                replicas,
+                placement.term(),
+                placement.primary(),
+                placement.inSync());
+    }
+}

@@ -1,0 +1,170 @@
+package dev.custody.control;
+
+import static dev.custody.control.RegionException.createRefusal;
+
+import dev.custody.control.ensemble.EmbeddedMember;
+import dev.custody.control.ensemble.EnsembleAccess;
+import dev.custody.control.ensemble.RecoveryPlan;
+import dev.custody.model.NodeId;
+import dev.custody.model.Outcome;
+import dev.custody.model.Placement;
+import dev.custody.replication.GroupRecovery;
+import dev.custody.replication.GroupRecovery.Plan;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.curator.framework.CuratorFramework;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records an operator's orders in ZooKeeper, where the controller and the replicas act on them. */
+record ZooKeeperMaintenance(CuratorFramework curator, RegionCaches caches, EnsembleAccess ensembleAccess)
+        implements Maintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperMaintenance.class);
+
+    @Override
+    public NodeChange setDraining(String nodeName, boolean draining, boolean dryRun) {
+        caches.synchronizeAll();
+        if (!caches.nodes().getValues().containsKey(nodeName)) {
+            throw createRefusal("node %s is not registered; see `custody node list`".formatted(nodeName));
+        }
+        int replicaCount = countReplicas(nodeName);
+        if (draining && replicaCount > 0) {
+            checkEnoughNodesRemain(nodeName);
+        }
+        if (!dryRun) {
+            writeDraining(nodeName, draining);
+        }
+        return new NodeChange(
+                nodeName,
+                dryRun ? caches.drainingNodes().getValues().containsKey(nodeName) : draining,
+                replicaCount,
+                (draining ? "node %s has %d replicas to move to other nodes" : "node %s accepts replicas, and has %d")
+                        .formatted(nodeName, replicaCount));
+    }
+
+    @Override
+    public NodeChange removeNode(String nodeName, boolean dryRun) {
+        caches.synchronizeAll();
+        if (caches.liveNodes().getValues().containsKey(nodeName)) {
+            throw createRefusal(
+                    "node %s is running; run `custody node drain %1$s`, stop it, and wait until `custody node list` shows it down"
+                            .formatted(nodeName));
+        }
+        int replicaCount = countReplicas(nodeName);
+        if (replicaCount > 0) {
+            checkEnoughNodesRemain(nodeName);
+        }
+        if (!dryRun) {
+            StoreClient.tryWrite(() -> curator.delete().forPath(Znodes.NODES + "/" + nodeName));
+            writeDraining(nodeName, false);
+        }
+        String message = "node %s leaves the region, and %d replicas are rebuilt on other nodes"
+                .formatted(nodeName, replicaCount);
+        if (ensembleAccess.ensemble().findMember(nodeName) != null) {
+            message += "; it remains one of zookeeper_members, so start a replacement with its name and host";
+        }
+        return new NodeChange(nodeName, false, replicaCount, message);
+    }
+
+    @Override
+    public List<GroupRecoveryResult> recoverGroups(
+            List<String> groupNames, Set<String> lostNodes, boolean acceptDataLoss, boolean dryRun) {
+        caches.synchronizeAll();
+        for (String nodeName : lostNodes) {
+            if (!caches.nodes().getValues().containsKey(nodeName) && countReplicas(nodeName) == 0) {
+                throw createRefusal("node %s is not known in this region; see `custody node list`".formatted(nodeName));
+            }
+        }
+        return groupNames.stream()
+                .map(groupName -> recoverGroup(groupName, lostNodes, acceptDataLoss, dryRun))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    @Override
+    public RegionRecoveryResult recoverRegion(List<String> lostMembers, boolean dryRun) {
+        EmbeddedMember localMember = ensembleAccess.localMember();
+        if (localMember == null) {
+            throw new RegionException(
+                    RegionException.Kind.UNAVAILABLE,
+                    "this node is not a ZooKeeper member; ask one of "
+                            + ensembleAccess.ensemble().listNames(),
+                    null);
+        }
+        RecoveryPlan plan = ensembleAccess.planRecovery();
+        if (!plan.feasible()) {
+            throw createRefusal(plan.message());
+        }
+        if (!dryRun) {
+            if (!lostMembers.containsAll(plan.lostMembers())) {
+                throw createRefusal("members %s do not answer, but only %s were declared lost; run the command again"
+                        .formatted(plan.lostMembers(), lostMembers));
+            }
+            LOG.warn("an operator ordered a region recovery: {}", plan.message());
+            localMember.orderRecovery(plan.lostMembers());
+        }
+        return new RegionRecoveryResult(plan.lostMembers(), plan.message());
+    }
+
+    private @Nullable GroupRecoveryResult recoverGroup(
+            String groupName, Set<String> lostNodes, boolean acceptDataLoss, boolean dryRun) {
+        while (true) {
+            Placement placement = caches.placements().getValues().get(groupName);
+            if (placement == null
+                    || placement.inSync().stream().map(NodeId::name).noneMatch(lostNodes::contains)) {
+                return null;
+            }
+            switch (GroupRecovery.planRecovery(placement, lostNodes, acceptDataLoss)) {
+                case Plan.Refused(String message) -> {
+                    return new GroupRecoveryResult(groupName, Outcome.REFUSED, true, message);
+                }
+                case Plan.Accepted(Placement proposal, boolean risksDataLoss, String message) -> {
+                    if (dryRun || tryStoreRecovery(proposal, message)) {
+                        return new GroupRecoveryResult(groupName, Outcome.DONE, risksDataLoss, message);
+                    }
+                    StoreClient.awaitResult(caches.placements().synchronizeValues());
+                }
+            }
+        }
+    }
+
+    private boolean tryStoreRecovery(Placement proposal, String message) {
+        boolean stored = StoreClient.tryWrite(() -> curator.setData()
+                .withVersion(proposal.version())
+                .forPath(Znodes.getGroupPath(proposal.groupName()), Znodes.CBOR.encode(proposal)));
+        if (stored) {
+            LOG.warn("an operator ordered a group recovery: {}", message);
+        }
+        return stored;
+    }
+
+    private void writeDraining(String nodeName, boolean draining) {
+        String path = Znodes.DRAINING + "/" + nodeName;
+        StoreClient.tryWrite(() ->
+                draining ? curator.create().forPath(path) : curator.delete().forPath(path));
+        caches.synchronizeAll();
+    }
+
+    private int countReplicas(String nodeName) {
+        return (int) caches.listPlacements().stream()
+                .filter(placement -> Stream.concat(
+                                placement.replicas().stream(),
+                                placement.inSync().stream().map(NodeId::name))
+                        .anyMatch(nodeName::equals))
+                .count();
+    }
+
+    private void checkEnoughNodesRemain(String nodeName) {
+        long remainingCount = caches.listNodes().stream()
+                .filter(node -> LoadTable.isCandidate(node) && !node.name().equals(nodeName))
+                .count();
+        if (remainingCount < LoadTable.REPLICA_COUNT) {
+            throw createRefusal(
+                    "without node %s the region has %d storage nodes, and a group needs %d; add a node first"
+                            .formatted(nodeName, remainingCount, LoadTable.REPLICA_COUNT));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package dev.custody.control.ensemble;
+
+import dev.custody.control.ensemble.MemberReport.Phase;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * What {@code region recover} would do.
+ *
+ * @param lostMembers the members that do not answer
+ * @param message what could be lost or, unless the plan is {@code feasible}, why not and what to do
+ */
+public record RecoveryPlan(boolean feasible, List<String> lostMembers, String message) {
+    static RecoveryPlan planRecovery(Ensemble ensemble, List<MemberReport> reports) {
+        List<String> reachableNames = reports.stream().map(MemberReport::name).toList();
+        List<String> lostMembers = ensemble.listNames().stream()
+                .filter(name -> !reachableNames.contains(name))
+                .toList();
+        if (reports.stream().anyMatch(report -> report.phase() == Phase.SERVING)) {
+            return new RecoveryPlan(
+                    false,
+                    lostMembers,
+                    "region %s has a ZooKeeper quorum, and needs no recovery".formatted(ensemble.region()));
+        }
+        if (reports.size() < ensemble.getQuorumSize()) {
+            return new RecoveryPlan(
+                    false,
+                    lostMembers,
+                    "only members %s answer, and a quorum needs %d; start %d of %s, with an empty data_directory if its disk is lost"
+                            .formatted(
+                                    reachableNames,
+                                    ensemble.getQuorumSize(),
+                                    ensemble.getQuorumSize() - reports.size(),
+                                    lostMembers));
+        }
+        return new RecoveryPlan(true, lostMembers, describeRisk(ensemble, reports));
+    }
+
+    private static String describeRisk(Ensemble ensemble, List<MemberReport> reports) {
+        List<MemberReport> holders = reports.stream()
+                .filter(report -> !getHistory(report).isEmpty())
+                .sorted(Comparator.comparing(RecoveryPlan::getHistory))
+                .toList();
+        if (holders.isEmpty()) {
+            return "no member that answers has data: region %s starts anew, unpaired and without groups, and nodes that hold its earlier data refuse to start"
+                    .formatted(ensemble.region());
+        }
+        List<String> holderNames =
+                holders.stream().map(MemberReport::name).sorted().toList();
+        List<String> otherNames = ensemble.listNames().stream()
+                .filter(name -> !holderNames.contains(name))
+                .toList();
+        return ("region %s continues from the configuration on %s (zxid 0x%x), without the data of %s. %s. "
+                        + "Lost changes can be new groups, jobs, the pairing and in-sync sets; a group whose in-sync set "
+                        + "is outdated can lose acknowledged writes if its newest replica is gone too")
+                .formatted(
+                        ensemble.region(),
+                        holders.getLast().name(),
+                        getHistory(holders.getLast()).zxid(),
+                        otherNames,
+                        holders.size() >= ensemble.getQuorumSize()
+                                ? "No change is lost unless one of the disks of %s was rolled back"
+                                        .formatted(holderNames)
+                                : "Every change committed while %s were down or behind is lost".formatted(holderNames));
+    }
+
+    private static History getHistory(MemberReport report) {
+        return Objects.requireNonNullElse(report.history(), History.NONE);
+    }
+}

@@ -1,0 +1,39 @@
+package dev.custody.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.api.model.ApiError;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The fixture has no {@code Maintenance}, so a request that passed validation would fail with status 500. */
+class MaintenanceRoutesTest {
+    @AutoClose
+    private final ApiFixture api = new ApiFixture();
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            /v1/nodes/-x/drain          | {}                                       | INVALID_REQUEST | node name
+            /v1/nodes/a/remove?dryrun=1 | {}                                       | INVALID_REQUEST | is unknown
+            /v1/groups/recover          | {'lost_nodes': ['a']}                    | INVALID_REQUEST | groups is required
+            /v1/groups/recover          | {'groups': [], 'lost_nodes': []}         | INVALID_REQUEST | at least one node
+            /v1/groups/recover          | {'groups': [], 'lost_nodes': [null]}     | INVALID_REQUEST | node name
+            /v1/groups/recover          | {'groups': ['x'], 'lost_nodes': ['a']}   | UNKNOWN_GROUP   | is unknown
+            /v1/region/recover          | {'region': 'south', 'lost_members': []}  | INVALID_REQUEST | belongs to region north
+            """)
+    void refusesBadInput(String path, String body, ApiError.Code expectedCode, String expectedText) {
+        assertThat(api.expectError("POST", path, body, expectedCode)).contains(expectedText);
+    }
+
+    @Test
+    void regionRecoveryNeedsTokenButNotReadiness() {
+        api.ready.set(false);
+        api.expectError("POST", "/v1/region/recover", "{}", ApiError.Code.INVALID_REQUEST);
+        api.expectError("POST", "/v1/groups/recover", "{}", ApiError.Code.UNAVAILABLE);
+
+        api.authorization = null;
+        api.expectError("POST", "/v1/region/recover", "{}", ApiError.Code.UNAUTHORIZED);
+    }
+}

@@ -1,0 +1,180 @@
+package dev.custody.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicaPlannerTest {
+    private static final long CAPACITY_BYTES = 1000;
+    private static final int MAX_ROUND_COUNT = 1000;
+
+    private final Map<String, NodeStatus> nodes = new TreeMap<>();
+    private final Map<String, Placement> placements = new TreeMap<>();
+    private final Set<String> overdueNodes = new HashSet<>();
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 7, 64})
+    void placesNewGroupsEvenlyAndLeavesThemAlone(int nodeCount) {
+        createRegion(nodeCount, nodeCount * 60);
+
+        for (String name : nodes.keySet()) {
+            assertThat(countReplicas(name)).isBetween(179L, 181L);
+            assertThat(countPrimaries(name)).isBetween(57L, 63L);
+        }
+        assertThat(planChanges()).isEmpty();
+    }
+
+    @Test
+    void rebuildsNodeOnlyAfterDelayAndThenAcrossAllOthersAtOnce() {
+        createRegion(10, 1000);
+        putNode("n0", false, false, CAPACITY_BYTES, 0);
+        assertThat(planChanges()).isEmpty();
+
+        overdueNodes.add("n0");
+        planChanges().forEach(this::completeChange);
+
+        assertThat(countReplicas("n0")).isZero();
+        IntStream.range(1, 10)
+                .forEach(index -> assertThat(countReplicas("n" + index)).isBetween(325L, 342L));
+    }
+
+    @Test
+    void keepsLostReplicaWhileNoOtherNodeIsLive() {
+        createRegion(3, 10);
+        putNode("n0", false, false, CAPACITY_BYTES, 0);
+        overdueNodes.add("n0");
+
+        assertThat(planChanges()).isEmpty();
+    }
+
+    @Test
+    void givesGroupsOfRemovedNodeAnotherHome() {
+        createRegion(4, 40);
+        nodes.remove("n0");
+
+        runUntilStable();
+
+        assertThat(placements.values()).allMatch(placement -> nodes.containsKey(placement.homeNode()));
+        assertThat(countReplicas("n0")).isZero();
+    }
+
+    @Test
+    void fillsAddedNodeInProportionToCapacityThroughBoundedWindow() {
+        createRegion(6, 800);
+        putNode("large", true, false, 2 * CAPACITY_BYTES, 2 * CAPACITY_BYTES);
+        planChanges().forEach(change -> placements.put(change.groupName(), change));
+        planChanges().forEach(change -> placements.put(change.groupName(), change));
+        assertThat(countReplicas("large")).isEqualTo(ReplicaPlanner.MAX_INCOMING_COPY_COUNT);
+
+        List.copyOf(placements.values()).forEach(this::completeChange);
+        runUntilStable();
+
+        assertThat(countReplicas("large")).isBetween(540L, 600L);
+        assertThat(countPrimaries("large")).isBetween(100L, 128L);
+    }
+
+    @Test
+    void relievesFullNodeOneReplicaAtATimeAndDoesNotRefillIt() {
+        createRegion(5, 100);
+        putNode("n0", true, false, CAPACITY_BYTES, 90);
+        for (int roundIndex = 0; roundIndex < 20; roundIndex++) {
+            planChanges().forEach(this::completeChange);
+        }
+        assertThat(countReplicas("n0")).isEqualTo(40);
+
+        putNode("n0", true, false, CAPACITY_BYTES, 150);
+        runUntilStable();
+
+        assertThat(countReplicas("n0")).isEqualTo(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void convergesAfterRandomDrainsLossesAndAdditions(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        createRegion(9, 300);
+        for (int index = 0; index < 6; index++) {
+            String name = "n" + index;
+            long capacityBytes = random.nextLong(200, 5000);
+            switch (random.nextInt(3)) {
+                case 0 -> putNode(name, true, true, CAPACITY_BYTES, CAPACITY_BYTES);
+                case 1 -> nodes.remove(name);
+                default -> putNode("added" + index, true, false, capacityBytes, capacityBytes);
+            }
+            planChanges().forEach(this::completeChange);
+        }
+
+        runUntilStable();
+
+        assertThat(placements.values())
+                .allSatisfy(placement -> assertThat(placement.replicas())
+                        .hasSize(3)
+                        .doesNotHaveDuplicates()
+                        .allMatch(name ->
+                                nodes.containsKey(name) && !nodes.get(name).draining()));
+    }
+
+    private void createRegion(int nodeCount, int groupCount) {
+        IntStream.range(0, nodeCount)
+                .forEach(index -> putNode("n" + index, true, false, CAPACITY_BYTES, CAPACITY_BYTES));
+        LoadTable loads = new LoadTable(List.copyOf(nodes.values()), List.of());
+        IntStream.range(0, groupCount).forEach(index -> completeChange(loads.placeGroup("g" + index)));
+    }
+
+    private void putNode(String name, boolean live, boolean draining, long capacityBytes, long availableBytes) {
+        nodes.put(
+                name, new NodeStatus(name, live, true, draining, "", "", "", "", capacityBytes, availableBytes, 0, 0));
+    }
+
+    private List<Placement> planChanges() {
+        return ReplicaPlanner.planChanges(List.copyOf(nodes.values()), overdueNodes, List.copyOf(placements.values()));
+    }
+
+    private void runUntilStable() {
+        int roundCount = 0;
+        for (var changes = planChanges(); !changes.isEmpty(); changes = planChanges()) {
+            assertThat(++roundCount).isLessThan(MAX_ROUND_COUNT);
+            changes.forEach(this::completeChange);
+        }
+    }
+
+    /** Stores the placement as it is once replication has followed it. */
+    private void completeChange(Placement change) {
+        List<NodeId> inSync =
+                change.replicas().stream().map(name -> new NodeId(name, 1)).toList();
+        placements.put(
+                change.groupName(),
+                new Placement(
+                        change.groupId(),
+                        change.groupName(),
+                        1,
+                        change.homeNode(),
+                        change.replicas(),
+                        1,
+                        inSync.getFirst(),
+                        inSync));
+    }
+
+    private long countReplicas(String nodeName) {
+        return placements.values().stream()
+                .filter(placement -> placement.replicas().contains(nodeName))
+                .count();
+    }
+
+    private long countPrimaries(String nodeName) {
+        return placements.values().stream()
+                .filter(placement -> placement.replicas().getFirst().equals(nodeName))
+                .count();
+    }
+}

@@ -1,0 +1,60 @@
+package dev.custody.control.ensemble;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.control.ensemble.MemberReport.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdmissionTest {
+    /** A member is down (-), serving (S), synchronizing (Y), or electing with the given zxid. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # states, excluded member, expected
+            5 S S,     , Join
+            5 S Y,     , Wait
+            5 9 -,     , Wait
+            5 9 Y,     , Wait
+            5 9 0,     , Elect
+            0 0 0,     , Bootstrap
+            0 0 -,     , Wait
+            9 0 0,     , Wait
+            5 9 -,   m2, Recover
+            0 9 -,   m2, Recover
+            5 - -,   m2, Wait
+            5 S S - -, , Wait
+            5 S S S -, , Join
+            5 9 9 9 -, , Wait
+            5 9 9 0 0, , Elect
+            5 9 0 0 0, , Wait
+            5 9 9 - -, m4, Wait
+            """)
+    void admitsOnlyToRunningQuorumOrAfterFullComparison(String states, String excludedMember, String expected) {
+        String[] memberStates = states.split(" ", -1);
+        Ensemble ensemble = new Ensemble(
+                "north",
+                IntStream.range(0, memberStates.length)
+                        .mapToObj(index -> new ZooKeeperMember("m" + index, "127.0.0.1", 1, 2, 3, 4))
+                        .toList());
+        List<String> excluded = excludedMember == null ? null : List.of(excludedMember);
+        List<MemberReport> reports = new ArrayList<>();
+        for (int index = 0; index < memberStates.length; index++) {
+            String name = "m" + index;
+            switch (memberStates[index]) {
+                case "-" -> {}
+                case "S" -> reports.add(new MemberReport(ensemble, name, Phase.SERVING, null, null));
+                case "Y" -> reports.add(new MemberReport(ensemble, name, Phase.SYNCHRONIZING, null, null));
+                default -> {
+                    History history = new History(1, Long.parseLong(memberStates[index]));
+                    reports.add(new MemberReport(ensemble, name, Phase.ELECTING, history, excluded));
+                }
+            }
+        }
+
+        assertThat(Admission.decideAdmission(ensemble, reports).getClass().getSimpleName())
+                .isEqualTo(expected);
+    }
+}
