@@ -44,11 +44,11 @@ final class ClusterProvisioner {
         Files.createDirectory(layout.getConfigurationDirectory());
         Files.createDirectories(layout.getLogDirectory());
         writeToken();
+        int controlPort = ports.allocatePort();
         Map<String, ClientConfiguration.Region> clientRegions = new LinkedHashMap<>();
         for (String region : LocalCluster.REGIONS) {
             clientRegions.put(region, writeRegion(region));
         }
-        int controlPort = ports.allocatePort();
         YamlFiles.write(
                 layout.getConfigurationFile(ClusterLayout.LINK_NAME),
                 new LinkConfiguration(controlPort, layout.getTokenFile(), options.link(), routes));

@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
  * takes the port of a node that is down.
  *
  * <p>A block is only chosen if all its ports are free. This object binds the first one, which excludes a concurrent
- * allocation; keep it open until a long-lived process, the link emulator, has bound one of the others.
+ * allocation. Keep it open until a long-lived process, the link emulator, has bound the first allocated port: a later
+ * search stops there, and never probes the port of a node that is about to restart.
  */
 public final class PortBlock implements Closeable {
     private static final int FIRST_PORT = 10_240;
