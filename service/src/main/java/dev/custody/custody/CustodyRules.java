@@ -15,7 +15,6 @@ import static dev.custody.model.RefusalReason.STAND_DOWN_IN_PROGRESS;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Units;
-import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -78,12 +77,16 @@ public record CustodyRules(String groupName, RegionPair regions) {
         return null;
     }
 
-    /** Checks the part of a stand-down that needs no answer from the peer. */
-    public @Nullable Refusal checkStandDownLocally(RegionCustody local, long expectedEpoch) {
+    /**
+     * Checks the part of a stand-down that needs no answer from the peer.
+     *
+     * @param reseedsSnapshot whether this is a reseed of a region that holds a snapshot, which even a standby may undergo
+     */
+    public @Nullable Refusal checkStandDownLocally(RegionCustody local, long expectedEpoch, boolean reseedsSnapshot) {
         if (local.demotion() != null) {
             return refuseDuringStandDown();
         }
-        if (local.current().isStandby()) {
+        if (local.current().isStandby() && !reseedsSnapshot) {
             return refuse(
                     ALREADY_STANDBY,
                     "{local} is already " + describe(local.current())
@@ -99,14 +102,17 @@ public record CustodyRules(String groupName, RegionPair regions) {
                         + " the link and repeat this command, or stop {local} now with custody release {group} --region {local}");
     }
 
-    /** Checks a stand-down against the record that the peer gave just now. */
+    /** Checks a stand-down to {@code forkSnapshotId}, if there is one, against the record that the peer gave just now. */
     public @Nullable Refusal checkStandDownAgainstPeer(
-            RegionCustody local, List<UUID> localSnapshotIds, PeerRecord peer, @Nullable UUID expectedPeerTakeoverId) {
+            RegionCustody local,
+            @Nullable UUID forkSnapshotId,
+            PeerRecord peer,
+            @Nullable UUID expectedPeerTakeoverId) {
         CustodyRecord peerCustody = peer.custody();
         if (expectedPeerTakeoverId != null && !expectedPeerTakeoverId.equals(peerCustody.takeoverId())) {
             return refuseChangedCustody("{peer} is now " + describe(peerCustody));
         }
-        if (!peerCustody.isActive() || peerCustody.epoch() <= local.current().epoch()) {
+        if (!peerCustody.isActive() || !local.canYieldTo(peerCustody.epoch())) {
             String nextStep = peerCustody.isStandby()
                     ? "Next: custody group show {group}"
                     : "Next, to keep {peer}: custody takeover {group} --region {peer}, then a new resync. To keep"
@@ -116,10 +122,11 @@ public record CustodyRules(String groupName, RegionPair regions) {
                     "{peer} is %s, but must be active above epoch %d of {local}. %s"
                             .formatted(describe(peerCustody), local.current().epoch(), nextStep));
         }
-        if (peer.findFork(localSnapshotIds) == null) {
+        if (forkSnapshotId == null) {
             return refuse(
                     NO_COMMON_SNAPSHOT,
-                    "{local} and {peer} retain no common snapshot, so their divergence is unknown. Next: custody group show {group}");
+                    "{local} and {peer} retain no common snapshot, so their divergence is unknown. Next, to keep all of"
+                            + " {local} as a backup and copy {peer} in full: custody resync {group} --stand-down {local} --reseed");
         }
         return null;
     }

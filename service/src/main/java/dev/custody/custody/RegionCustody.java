@@ -45,6 +45,11 @@ public record RegionCustody(
         return current.isActive() && epoch >= activeSinceEpoch && heldEpochs.contains(epoch);
     }
 
+    /** Returns whether {@code peerEpoch} is strictly newer custody or, for a standby, the custody that it follows. */
+    public boolean canYieldTo(long peerEpoch) {
+        return peerEpoch > current.epoch() || (current.isStandby() && peerEpoch == current.epoch());
+    }
+
     public RegionCustody create(long epoch, UUID takeoverId) {
         return activate(new CustodyRecord(CustodyState.ACTIVE, epoch, takeoverId, null, ""), false);
     }
@@ -67,7 +72,10 @@ public record RegionCustody(
     }
 
     public RegionCustody beginDemotion(Demotion newDemotion) {
-        checkEpochIncreases(newDemotion.peerEpoch());
+        if (!canYieldTo(newDemotion.peerEpoch())) {
+            throw new IllegalStateException(
+                    "%s cannot yield to peerEpoch=%d".formatted(current, newDemotion.peerEpoch()));
+        }
         return new RegionCustody(current, splitBrainRisk, activeSinceEpoch, heldEpochs, newDemotion, false, peer);
     }
 
@@ -102,16 +110,13 @@ public record RegionCustody(
     }
 
     private RegionCustody activate(CustodyRecord active, boolean flagged) {
-        checkEpochIncreases(active.epoch());
+        if (active.epoch() <= current.epoch()) {
+            throw new IllegalStateException(
+                    "new epoch=%d must exceed epoch=%d".formatted(active.epoch(), current.epoch()));
+        }
         List<Long> epochs =
                 Stream.concat(heldEpochs.stream(), Stream.of(active.epoch())).toList();
         return new RegionCustody(
                 active, flagged, current.isActive() ? activeSinceEpoch : active.epoch(), epochs, null, false, peer);
-    }
-
-    private void checkEpochIncreases(long newEpoch) {
-        if (newEpoch <= current.epoch()) {
-            throw new IllegalStateException("newEpoch=%d must exceed epoch=%d".formatted(newEpoch, current.epoch()));
-        }
     }
 }

@@ -11,6 +11,7 @@ import dev.custody.group.GroupRequest.Attempt;
 import dev.custody.group.RequestTable.Action;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.Snapshot;
+import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
@@ -89,17 +90,17 @@ final class CustodyCommands {
 
     void standDown(GroupRequest.StandDown request, Consumer<GroupReply> respond) {
         AttemptRun run = createRun(request.attempt(), Action.STAND_DOWN, respond);
-        if (!isStandDownAllowedLocally(run)) {
+        if (!isStandDownAllowedLocally(run, request)) {
             return;
         }
         mirror.readFreshReport(STAND_DOWN_CHECK_TIMEOUT, report -> {
-            if (!isStandDownAllowedLocally(run)) {
+            if (!isStandDownAllowedLocally(run, request)) {
                 return;
             }
             if (report == null) {
                 run.refuseIfPresent(context.getRules().refuseUnreachablePeer(), null);
             } else {
-                decideStandDown(run, report, request.expectedPeerTakeoverId());
+                decideStandDown(run, request, report);
             }
         });
     }
@@ -160,25 +161,30 @@ final class CustodyCommands {
                         null);
     }
 
-    private boolean isStandDownAllowedLocally(AttemptRun run) {
+    private boolean isStandDownAllowedLocally(AttemptRun run, GroupRequest.StandDown request) {
+        boolean reseedsSnapshot =
+                request.reseed() && context.getProposed().getChain().getLayout() != null;
         return !run.answerIfClosed()
                 && !run.refuseIfPresent(
                         context.getRules()
                                 .checkStandDownLocally(
-                                        getCustody(), run.attempt().expectedEpoch()),
+                                        getCustody(), run.attempt().expectedEpoch(), reseedsSnapshot),
                         null);
     }
 
-    private void decideStandDown(AttemptRun run, PeerReport report, @Nullable UUID expectedPeerTakeoverId) {
+    private void decideStandDown(AttemptRun run, GroupRequest.StandDown request, PeerReport report) {
         CustodyRules rules = context.getRules();
         PeerRecord peer = report.record();
         UUID peerTakeoverId = peer.custody().takeoverId();
-        List<UUID> snapshotIds = context.getProposed().getChain().listSnapshotIds();
+        UUID forkSnapshotId = request.reseed()
+                ? Snapshot.INITIAL.id()
+                : peer.findFork(context.getProposed().getChain().listSnapshotIds());
+        long requiredBytes = request.reseed() ? report.storedBytes() : report.unmirroredBytes();
         if (run.refuseIfPresent(
-                        rules.checkStandDownAgainstPeer(getCustody(), snapshotIds, peer, expectedPeerTakeoverId),
+                        rules.checkStandDownAgainstPeer(
+                                getCustody(), forkSnapshotId, peer, request.expectedPeerTakeoverId()),
                         peerTakeoverId)
-                || run.refuseIfPresent(
-                        rules.checkSpace(report.unmirroredBytes(), countUnreservedBytes()), peerTakeoverId)) {
+                || run.refuseIfPresent(rules.checkSpace(requiredBytes, countUnreservedBytes()), peerTakeoverId)) {
             return;
         }
         Attempt attempt = run.attempt();
@@ -187,17 +193,20 @@ final class CustodyCommands {
                 attempt.requestId(),
                 attempt.operator(),
                 peer.custody().epoch(),
-                requireNonNull(peer.findFork(snapshotIds)),
+                requireNonNull(forkSnapshotId),
                 Names.formatBackupId(
                         context.getGroupName(),
                         epoch,
                         context.getLoop().getRandom().nextInt()));
-        String message = "epoch %d yields to epoch %d at fork %s"
-                .formatted(epoch, demotion.peerEpoch(), demotion.forkSnapshotId());
+        String message = "epoch %d yields to epoch %d %s"
+                .formatted(
+                        epoch,
+                        demotion.peerEpoch(),
+                        request.reseed() ? "for a full copy" : "at fork " + forkSnapshotId);
         CommandResult result = attempt.dryRun()
                 ? new CommandResult(Outcome.DONE, null, message, demotion.peerEpoch(), peerTakeoverId, null)
                 : new CommandResult(Outcome.RUNNING, null, message, epoch, peerTakeoverId, demotion.backupId());
-        reservedBytes = report.unmirroredBytes();
+        reservedBytes = requiredBytes;
         run.finish(result, entry -> new GroupCommand.BeginStandDown(entry, demotion));
     }
 
@@ -220,7 +229,7 @@ final class CustodyCommands {
                 begun.operator(),
                 context.getLoop().getWallClockMillis(),
                 result);
-        context.propose(new GroupCommand.Seal(finished, context.getRegions().localRegion()));
+        context.propose(new GroupCommand.Seal(finished, context.getRegions().localRegion()), SnapshotChain.ERASURE);
     }
 
     private long countUnreservedBytes() {

@@ -1,6 +1,6 @@
 package dev.custody.group;
 
-import dev.custody.custody.CustodyRecord;
+import dev.custody.custody.RegionCustody;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
@@ -51,9 +51,10 @@ final class DeltaReceiver {
 
     /** A region that holds custody never takes a delta, so a split is never silently overwritten. */
     private boolean isAcceptable(Delta delta) {
-        CustodyRecord custody = context.getProposed().getCustody().current();
-        return custody.isStandby()
-                && delta.epoch() >= custody.epoch()
+        RegionCustody custody = context.getProposed().getCustody();
+        return custody.current().isStandby()
+                && custody.demotion() == null
+                && delta.epoch() >= custody.current().epoch()
                 && context.getProposed().getChain().canStage(delta)
                 && hasSpace();
     }

@@ -53,9 +53,7 @@ final class DeltaSender {
                 && peer != null
                 && peer.custody().isStandby()
                 && peer.custody().epoch() <= state.getCustody().current().epoch()
-                && peer.snapshotIds()
-                        .getLast()
-                        .equals(state.getChain().getOldest().snapshot().id())
+                && findBase() != null
                 && holdsCustody(state)
                 && holdsCustody(context.getProposed())
                 && channel.findReachablePeer() != null;
@@ -92,7 +90,8 @@ final class DeltaSender {
         DeltaTransfer.Plan plan = transfer.getPlan();
         if (!holdsCustody(state)
                 || plan.epoch() != state.getCustody().current().epoch()
-                || plan.base().layerId() != state.getChain().getOldest().layerId()) {
+                || !plan.base().equals(findBase())
+                || state.getChain().findSnapshot(plan.target().snapshot().id()) == null) {
             closeTransfer();
         }
     }
@@ -110,13 +109,14 @@ final class DeltaSender {
                 != chain.getNewest().layerId()) {
             return;
         }
-        if (staged != null && staged.layerId() != chain.getOldest().layerId()) {
+        Retained base = requireNonNull(findBase());
+        if (staged != null && !staged.equals(base)) {
             startTransfer(staged, report.stagedAddress(), report, peerNode);
         } else if (isSnapshotDue()) {
             preparedSnapshotId = context.generateId();
             context.propose(new GroupCommand.TakeSnapshot(
                     preparedSnapshotId, context.getLoop().getWallClockMillis()));
-        } else if (chain.hasUnacknowledgedSnapshot()) {
+        } else if (!chain.getNewest().equals(base)) {
             startTransfer(chain.getNewest(), 0, report, peerNode);
         }
     }
@@ -147,13 +147,21 @@ final class DeltaSender {
         DeltaTransfer.Plan plan = new DeltaTransfer.Plan(
                 context.getGroupId(),
                 state.getCustody().current().epoch(),
-                state.getChain().getOldest(),
+                requireNonNull(findBase()),
                 target,
                 peerNode,
                 getSpec().priority() + (report.record().atFork() ? RESYNC_RANK : 0));
         transfer = context.getShard()
                 .transfers()
                 .startTransfer(plan, startAddress, context.getLayers(), context::reportCorruption);
+    }
+
+    /** Returns the standby's snapshot, or null if no delta can start from it. */
+    private @Nullable Retained findBase() {
+        PeerRecord peer = context.getCommitted().getCustody().peer();
+        return peer == null
+                ? null
+                : context.getCommitted().getChain().findBase(peer.snapshotIds().getLast());
     }
 
     private GroupSpec getSpec() {

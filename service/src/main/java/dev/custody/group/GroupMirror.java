@@ -16,8 +16,10 @@ import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.Protection;
+import dev.custody.storage.Layers;
 import dev.custody.transport.Network;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,12 @@ final class GroupMirror {
         this.context = context;
         this.link = context.getShard().context().linkNetwork();
         this.channel = new PeerChannel(
-                context.getGroupId(), context.getGroupName(), context.getLoop(), link, this::buildReport);
+                context.getGroupId(),
+                context.getGroupName(),
+                context.getLoop(),
+                link,
+                this::buildReport,
+                this::getPeerLogIndex);
         this.sender = new DeltaSender(context, channel);
         this.receiver = new DeltaReceiver(context, channel);
         this.newestWriteMillis = context.getLoop().getWallClockMillis();
@@ -50,7 +57,7 @@ final class GroupMirror {
     void handleMessage(String peerNode, MirrorMessage message) {
         switch (message) {
             case CustodyQuery query -> {
-                observeReport(peerNode, query.report());
+                observeReport(peerNode, query.report(), false);
                 Runnable answer = () -> channel.sendAnswer(peerNode, query.queryId());
                 if (query.confirmTerm()) {
                     context.getLog().runAfterCommit(() -> context.getLog().confirmTerm(answer));
@@ -59,7 +66,7 @@ final class GroupMirror {
                 }
             }
             case CustodyAnswer answer -> {
-                observeReport(peerNode, answer.report());
+                observeReport(peerNode, answer.report(), channel.provesRollback(answer));
                 channel.handleAnswer(answer);
             }
             case DeltaChunk chunk -> receiver.receiveChunk(peerNode, chunk);
@@ -117,14 +124,15 @@ final class GroupMirror {
     }
 
     /** From the oldest acknowledged write that the standby lacks to the newest one; 0 only if it lacks none. */
-    long computeLagMillis() {
-        return measureFromOldestUnmirroredWrite(newestWriteMillis);
+    @Nullable
+    Double computeLagSeconds() {
+        return isLagKnown() ? measureFromOldestUnmirroredWrite(newestWriteMillis) / 1000.0 : null;
     }
 
     /** From the oldest acknowledged write that the standby lacks to now; 0 only if it lacks none. */
-    long computeAgeMillis() {
-        return measureFromOldestUnmirroredWrite(
-                Math.max(newestWriteMillis, context.getLoop().getWallClockMillis()));
+    @Nullable
+    Double computeAgeSeconds() {
+        return isLagKnown() ? measureAgeMillis() / 1000.0 : null;
     }
 
     Protection computeProtection() {
@@ -142,19 +150,21 @@ final class GroupMirror {
         if (peer == null || !isPeerReachable()) {
             return peer == null && isLinkUp() ? Protection.SEEDING : Protection.PEER_UNREACHABLE;
         }
+        if (custody.atFork() || peer.atFork()) {
+            return Protection.RESYNCING;
+        }
         if (custody.current().isStandby() || layout == null) {
             return Protection.UNKNOWN;
         }
-        if (peer.atFork()) {
-            return Protection.RESYNCING;
-        }
-        if (acknowledged.isInitial()) {
+        if (peer.snapshotIds().getLast().equals(Snapshot.INITIAL.id())) {
             return Protection.SEEDING;
         }
+        if (!peer.snapshotIds().contains(acknowledged.id()) && peer.custody().isStandby()) {
+            return Protection.NO_COMMON_SNAPSHOT;
+        }
         boolean isProtected = peer.custody().isStandby()
-                && peer.snapshotIds().contains(acknowledged.id())
                 && acknowledged.epoch() == custody.current().epoch()
-                && computeAgeMillis() <= layout.spec().rpoMillis();
+                && measureAgeMillis() <= layout.spec().rpoMillis();
         return isProtected ? Protection.PROTECTED : Protection.CATCHING_UP;
     }
 
@@ -169,23 +179,46 @@ final class GroupMirror {
                 isPeerReachable(), custody.state(), custody.epoch(), custody.takeoverId(), protection);
     }
 
+    /** A standby does not know its lag, and write times are not kept from before the oldest retained snapshot. */
+    private boolean isLagKnown() {
+        RegionCustody custody = context.getCommitted().getCustody();
+        PeerRecord peer = custody.peer();
+        UUID oldestId = context.getCommitted().getChain().getOldest().snapshot().id();
+        return !custody.current().isStandby()
+                && (peer == null
+                        || !peer.custody().isStandby()
+                        || peer.snapshotIds().contains(oldestId));
+    }
+
+    private long measureAgeMillis() {
+        return measureFromOldestUnmirroredWrite(
+                Math.max(newestWriteMillis, context.getLoop().getWallClockMillis()));
+    }
+
     private long measureFromOldestUnmirroredWrite(long endMillis) {
         long oldestMillis = context.getCommitted().getChain().findOldestUnmirroredWriteMillis();
         // The extra millisecond covers the truncation of both times.
         return oldestMillis == SnapshotChain.NEVER ? 0 : Math.max(0, endMillis - oldestMillis) + 1;
     }
 
-    private void observeReport(String peerNode, PeerReport report) {
-        PeerRecord record = report.record();
+    /** Returns the highest position in the peer's log that a report has shown. */
+    private long getPeerLogIndex() {
         PeerRecord logged = context.getProposed().getCustody().peer();
-        if ((logged != null && record.logIndex() < logged.logIndex())
-                || (peerReport != null
-                        && record.logIndex() < peerReport.record().logIndex())) {
+        return Math.max(
+                logged == null ? 0 : logged.logIndex(),
+                peerReport == null ? 0 : peerReport.record().logIndex());
+    }
+
+    /** An older report is a delayed one, unless the peer was restored from old media or replaced. */
+    private void observeReport(String peerNode, PeerReport report, boolean isRolledBack) {
+        PeerRecord record = report.record();
+        if (record.logIndex() < getPeerLogIndex() && !isRolledBack) {
+            channel.verifyContact();
             return;
         }
         peerReport = report;
         channel.recordContact(peerNode);
-        if (record.supersedes(logged)) {
+        if (isRolledBack || record.supersedes(context.getProposed().getCustody().peer())) {
             context.propose(new GroupCommand.ObservePeer(record));
         }
     }
@@ -194,15 +227,19 @@ final class GroupMirror {
         GroupState state = context.getCommitted();
         SnapshotChain chain = state.getChain();
         SnapshotChain.Staging staging = chain.getStaging();
-        long unmirroredBlockCount = context.getLayers()
-                .estimateChanges(chain.getOldest().layerId(), chain.getHeadLayerId())
-                .dataBlockCount();
+
         return new PeerReport(
                 state.toPeerRecord(),
                 computeProtection(),
                 staging == null ? null : staging.delta().targetId(),
                 staging == null ? 0 : staging.endAddress(),
                 receiver.hasSpace(),
-                unmirroredBlockCount * BLOCK_BYTES);
+                estimateDataBytes(chain.getOldest().layerId()),
+                estimateDataBytes(Layers.EMPTY));
+    }
+
+    private long estimateDataBytes(long baseLayerId) {
+        long headLayerId = context.getCommitted().getChain().getHeadLayerId();
+        return context.getLayers().estimateChanges(baseLayerId, headLayerId).dataBlockCount() * BLOCK_BYTES;
     }
 }

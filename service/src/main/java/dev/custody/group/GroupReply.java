@@ -22,7 +22,8 @@ public sealed interface GroupReply {
      * A group's committed state in this region.
      *
      * @param spec null until the group has been created here or its first snapshot has arrived
-     * @param lagSeconds like {@code ageSeconds}: 0 only if the standby holds every acknowledged write; null on a standby
+     * @param lagSeconds like {@code ageSeconds}: 0 only if the standby holds every acknowledged write; null on a standby,
+     *     and while the standby holds no snapshot that this region retains
      * @param divergedBytes the blocks written since the fork or, outside a split, since the standby's snapshot; an
      *     upper bound once there are tens of thousands of separate ranges
      * @param peer the last record seen from the peer region

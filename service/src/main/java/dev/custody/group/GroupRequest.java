@@ -31,8 +31,12 @@ public sealed interface GroupRequest<R extends GroupReply> {
     /** Answers after the release and, while the peer is a reachable standby, after it holds the final snapshot. */
     record Release(Attempt attempt) implements GroupRequest<GroupReply.Command> {}
 
-    /** The losing side of a resync. Answers with a refusal, or with {@code DONE} after the seal. */
-    record StandDown(Attempt attempt, @Nullable UUID expectedPeerTakeoverId)
+    /**
+     * The losing side of a resync. Answers with a refusal, or with {@code DONE} after the seal.
+     *
+     * @param reseed uses the empty initial snapshot as the fork, and also applies to a standby
+     */
+    record StandDown(Attempt attempt, @Nullable UUID expectedPeerTakeoverId, boolean reseed)
             implements GroupRequest<GroupReply.Command> {}
 
     /**

@@ -13,6 +13,7 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Backup;
 import dev.custody.model.Cbor;
 import dev.custody.model.GroupSpec;
+import dev.custody.storage.Layers;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -111,6 +112,7 @@ final class GroupState {
             layerIds.add(backup.layerId());
             layerIds.add(backup.forkLayerId());
         }
+        layerIds.remove(Layers.EMPTY);
         return layerIds;
     }
 
@@ -150,7 +152,7 @@ final class GroupState {
                 requests.putEntry(request);
                 custody = custody.beginDemotion(demotion);
             }
-            case GroupCommand.Seal seal -> applySeal(seal);
+            case GroupCommand.Seal seal -> applySeal(seal, editor);
             case GroupCommand.CloseAttempt(RequestTable.Entry request) -> requests.putEntry(request);
             case GroupCommand.ObservePeer(PeerRecord peer) -> applyPeerRecord(peer);
             case GroupCommand.TakeSnapshot(UUID snapshotId, long timeMillis) -> {
@@ -178,10 +180,10 @@ final class GroupState {
         }
     }
 
-    private void applySeal(GroupCommand.Seal seal) {
+    private void applySeal(GroupCommand.Seal seal, LayerEditor editor) {
         Demotion demotion = requireNonNull(custody.demotion(), "seal without a point of no return");
-        Retained fork = requireNonNull(chain.findSnapshot(demotion.forkSnapshotId()), "fork snapshot is not retained");
-        Layout layout = requireNonNull(chain.getLayout(), "a region that holds custody has a spec");
+        Retained fork = requireNonNull(chain.findBase(demotion.forkSnapshotId()), "fork snapshot is not retained");
+        Layout layout = requireNonNull(chain.getLayout(), "a region that stands down has a spec");
         Backup label = new Backup(
                 demotion.backupId(),
                 layout.spec().name(),
@@ -200,7 +202,11 @@ final class GroupState {
                 null);
         backups.put(label.id(), new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId()));
         requests.putEntry(seal.request());
-        chain.resetTo(fork);
+        if (fork.layerId() == Layers.EMPTY) {
+            chain.eraseAll(logIndex, editor);
+        } else {
+            chain.resetTo(fork);
+        }
         custody = custody.follow(demotion.peerEpoch(), true);
     }
 }

@@ -74,8 +74,9 @@ final class LayerComparison {
         long startAddress = extent.startAddress();
         BlockSlice current =
                 layers.readChanges(Layers.EMPTY, layerId, startAddress, extent.endAddress(), STEP_BLOCK_COUNT);
-        BlockSlice fork =
-                layers.readChanges(Layers.EMPTY, forkLayerId, startAddress, current.endAddress(), STEP_BLOCK_COUNT);
+        BlockSlice fork = forkLayerId == Layers.EMPTY
+                ? new BlockSlice(BlockBatch.EMPTY, current.endAddress())
+                : layers.readChanges(Layers.EMPTY, forkLayerId, startAddress, current.endAddress(), STEP_BLOCK_COUNT);
         Map<Long, ByteBuffer> currentBlocks = indexBlocks(current.blocks(), fork.endAddress());
         Map<Long, ByteBuffer> forkBlocks = indexBlocks(fork.blocks(), fork.endAddress());
         differingBlockCount += Stream.concat(currentBlocks.keySet().stream(), forkBlocks.keySet().stream())

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class PeerChannel {
     private final EventLoop loop;
     private final Network link;
     private final Supplier<PeerReport> localReport;
+    private final LongSupplier peerLogIndex;
     private final Map<Long, FreshQuery> freshQueries = new LinkedHashMap<>();
 
     private @Nullable String peerNode;
@@ -39,16 +41,26 @@ public final class PeerChannel {
     /** The routine query that awaits its answer, or 0. */
     private long pendingQueryId;
 
+    /** The peer's log was known to have reached this index before the pending query was first sent. */
+    private long pendingPeerLogIndex;
+
     private long pendingSinceMillis;
     private long nextSendMillis = Long.MIN_VALUE;
     private int sendCount;
 
-    public PeerChannel(UUID groupId, String groupName, EventLoop loop, Network link, Supplier<PeerReport> localReport) {
+    public PeerChannel(
+            UUID groupId,
+            String groupName,
+            EventLoop loop,
+            Network link,
+            Supplier<PeerReport> localReport,
+            LongSupplier peerLogIndex) {
         this.groupId = groupId;
         this.groupName = groupName;
         this.loop = loop;
         this.link = link;
         this.localReport = localReport;
+        this.peerLogIndex = peerLogIndex;
     }
 
     /** Returns the peer's primary, or null while it is unknown or does not answer. */
@@ -62,6 +74,7 @@ public final class PeerChannel {
             pendingSinceMillis = loop.getMonotonicMillis();
         }
         pendingQueryId = generateQueryId();
+        pendingPeerLogIndex = peerLogIndex.getAsLong();
         sendCount = 0;
         sendPendingQueries();
     }
@@ -88,6 +101,13 @@ public final class PeerChannel {
         peerNode = senderName;
         connectionGeneration = link.getConnectionGeneration(senderName);
         inContact = true;
+    }
+
+    /** The peer answers under its lease, so an answer can be older than what preceded its query only by data loss. */
+    public boolean provesRollback(CustodyAnswer answer) {
+        return pendingQueryId != 0
+                && answer.queryId() == pendingQueryId
+                && answer.report().record().logIndex() < pendingPeerLogIndex;
     }
 
     public void handleAnswer(CustodyAnswer answer) {

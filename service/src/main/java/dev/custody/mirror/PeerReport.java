@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param stagedTargetId the snapshot whose delta is staged below {@code stagedAddress}
  * @param hasSpace whether a standby has room for more of a delta
  * @param unmirroredBytes an upper bound on the data that the sender would have to mirror
+ * @param storedBytes the same for a full copy
  */
 public record PeerReport(
         PeerRecord record,
@@ -18,4 +19,5 @@ public record PeerReport(
         @Nullable UUID stagedTargetId,
         long stagedAddress,
         boolean hasSpace,
-        long unmirroredBytes) {}
+        long unmirroredBytes,
+        long storedBytes) {}

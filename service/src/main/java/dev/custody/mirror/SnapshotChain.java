@@ -1,5 +1,8 @@
 package dev.custody.mirror;
 
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Blocks;
+import dev.custody.model.Extent;
 import dev.custody.model.GroupSpec;
 import dev.custody.storage.Layers;
 import java.util.List;
@@ -15,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotChain {
     /** Stands for "no write". */
     public static final long NEVER = Long.MAX_VALUE;
+
+    /** The blocks of an entry that may call {@link #eraseAll}. */
+    public static final BlockBatch ERASURE =
+            BlockBatch.create(List.of(new Extent(0, Blocks.END_ADDRESS, true)), new byte[0]);
 
     /** {@code oldestWriteMillis} is the time of the first write that the snapshot holds and its parent lacks. */
     public record Retained(Snapshot snapshot, long layerId, long oldestWriteMillis) {}
@@ -52,6 +59,14 @@ public final class SnapshotChain {
                 .filter(retained -> retained.snapshot().id().equals(snapshotId))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns the snapshot as the base of a delta or backup. The initial one is always available, being empty. */
+    public @Nullable Retained findBase(UUID snapshotId) {
+        Retained retained = findSnapshot(snapshotId);
+        return retained == null && snapshotId.equals(Snapshot.INITIAL.id())
+                ? new Retained(Snapshot.INITIAL, Layers.EMPTY, NEVER)
+                : retained;
     }
 
     public List<UUID> listSnapshotIds() {
@@ -136,6 +151,13 @@ public final class SnapshotChain {
         oldestHeadWriteMillis = NEVER;
         layout = retained.snapshot().layout();
         staging = null;
+    }
+
+    /** Returns to the initial snapshot when it is no longer retained, by covering the head with {@link #ERASURE}. */
+    public void eraseAll(long logIndex, LayerEditor editor) {
+        editor.createLayer(logIndex, headLayerId);
+        editor.writeBlocks(logIndex);
+        resetTo(new Retained(Snapshot.INITIAL, logIndex, NEVER));
     }
 
     /** Returns whether {@code delta} continues the newest snapshot and is not superseded by the one being staged. */

@@ -5,5 +5,7 @@ public enum JobAction {
     TAKEOVER,
     RELEASE,
     /** Stands the region down. A group is done at the seal; the reverse transfer follows unaided. */
-    RESYNC
+    RESYNC,
+    /** A resync that keeps the region's entire state as the backup, and is followed by a full copy. */
+    RESEED
 }

@@ -370,7 +370,7 @@ components:
       enum: [active, standby, released]
     Protection:
       type: string
-      enum: [protected, seeding, catching_up, resyncing, split, peer_unreachable, paused, unknown]
+      enum: [protected, seeding, catching_up, resyncing, split, peer_unreachable, paused, no_common_snapshot, unknown]
     Outcome:
       type: string
       enum: [queued, running, done, refused, interrupted, cancelled, failed]
@@ -381,7 +381,7 @@ components:
              stand_down_in_progress, invalid_spec_change]
     JobAction:
       type: string
-      enum: [takeover, release, resync]
+      enum: [takeover, release, resync, reseed]
     ApiError:
       type: object
       properties:

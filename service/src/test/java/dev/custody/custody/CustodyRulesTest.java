@@ -32,7 +32,8 @@ class CustodyRulesTest {
         PeerRecord peer = createPeer(peerState, peerEpoch, sharesSnapshot ? FIRST : SECOND);
 
         assertReason(
-                rules.checkStandDownAgainstPeer(createLocal(CustodyState.ACTIVE, 7), List.of(FIRST), peer, null),
+                rules.checkStandDownAgainstPeer(
+                        createLocal(CustodyState.ACTIVE, 7), peer.findFork(List.of(FIRST)), peer, null),
                 expectedReason);
     }
 
@@ -41,14 +42,14 @@ class CustodyRulesTest {
         RegionCustody local = createLocal(CustodyState.ACTIVE, 7);
         PeerRecord peer = createPeer(CustodyState.ACTIVE, 8, FIRST);
 
-        assertReason(rules.checkStandDownLocally(local, 7), null);
-        assertReason(rules.checkStandDownLocally(local, 5), RefusalReason.EPOCH_CHANGED);
+        assertReason(rules.checkStandDownLocally(local, 7, false), null);
+        assertReason(rules.checkStandDownLocally(local, 5, false), RefusalReason.EPOCH_CHANGED);
         assertReason(
                 rules.checkStandDownAgainstPeer(
-                        local, List.of(FIRST), peer, peer.custody().takeoverId()),
+                        local, FIRST, peer, peer.custody().takeoverId()),
                 null);
-        assertReason(rules.checkStandDownAgainstPeer(local, List.of(FIRST), peer, SECOND), RefusalReason.EPOCH_CHANGED);
-        assertReason(rules.checkStandDownLocally(local.follow(8, true), 7), RefusalReason.ALREADY_STANDBY);
+        assertReason(rules.checkStandDownAgainstPeer(local, FIRST, peer, SECOND), RefusalReason.EPOCH_CHANGED);
+        assertReason(rules.checkStandDownLocally(local.follow(8, true), 7, false), RefusalReason.ALREADY_STANDBY);
     }
 
     @ParameterizedTest
@@ -84,7 +85,20 @@ class CustodyRulesTest {
 
         assertReason(rules.checkTakeover(local, 7, true, null, true), RefusalReason.STAND_DOWN_IN_PROGRESS);
         assertReason(rules.checkRelease(local, 7), RefusalReason.STAND_DOWN_IN_PROGRESS);
-        assertReason(rules.checkStandDownLocally(local, 7), RefusalReason.STAND_DOWN_IN_PROGRESS);
+        assertReason(rules.checkStandDownLocally(local, 7, false), RefusalReason.STAND_DOWN_IN_PROGRESS);
+    }
+
+    @Test
+    void reseedsStandbyOnlyFromCustodyThatItCouldFollow() {
+        RegionCustody standby = createLocal(CustodyState.STANDBY, 7);
+
+        assertReason(rules.checkStandDownLocally(standby, 7, true), null);
+        assertReason(
+                rules.checkStandDownAgainstPeer(standby, FIRST, createPeer(CustodyState.ACTIVE, 7, SECOND), null),
+                null);
+        assertReason(
+                rules.checkStandDownAgainstPeer(standby, FIRST, createPeer(CustodyState.ACTIVE, 5, SECOND), null),
+                RefusalReason.NO_NEWER_CUSTODY);
     }
 
     @Test

@@ -34,11 +34,20 @@ final class CustodyChecks {
         Iterator<Backup> backups = local.backups().iterator();
         for (HistoryEvent event : local.history()) {
             if (event.action().equals("stand_down")) {
+                Backup backup = backups.next();
+                // A standby that is reseeded holds no epoch of its own: its backup carries the one that it followed.
+                boolean wasStandby = backup.spannedEpochs().isEmpty();
+                if (wasStandby) {
+                    assertThat(backup.epoch())
+                            .as("epoch of %s", backup)
+                            .isIn(listIssuedEpochs(peer))
+                            .isGreaterThanOrEqualTo(heldEpoch);
+                    heldEpoch = backup.epoch();
+                }
                 assertThat(event.epoch())
                         .as("epoch followed by %s", event)
-                        .isGreaterThan(heldEpoch)
+                        .isGreaterThanOrEqualTo(wasStandby ? heldEpoch : heldEpoch + 1)
                         .isIn(listIssuedEpochs(peer));
-                Backup backup = backups.next();
                 assertThat(List.of(backup.region(), backup.epoch(), backup.requestId()))
                         .isEqualTo(List.of(regionName, heldEpoch, event.requestId()));
             }

@@ -15,6 +15,7 @@ import dev.custody.model.Outcome;
 import dev.custody.simulation.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Submits, retries and cancels the jobs of one region, and checks that their results are true and final. */
@@ -73,7 +74,8 @@ final class Operator {
             GroupProgress progress = getJob(definition).groups().getFirst();
             if (definition.groups().getFirst().name().equals(status.name()) && progress.getOutcome() == Outcome.DONE) {
                 doneRequestIds.add(definition.requestId());
-                if (definition.parameters().action() == JobAction.RESYNC) {
+                if (Set.of(JobAction.RESYNC, JobAction.RESEED)
+                        .contains(definition.parameters().action())) {
                     reportedBackupIds.add(progress.result().backupId());
                 }
             }

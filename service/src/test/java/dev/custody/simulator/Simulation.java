@@ -120,13 +120,14 @@ final class Simulation {
     private void runRandomStep() {
         Site site = chooseSite();
         String groupName = chooseGroup();
-        switch (random.nextInt(14)) {
+        switch (random.nextInt(15)) {
             case 0 -> cutLink();
             case 1, 2 -> healLink();
             case 3, 4, 5 -> submitWhenAnswered(site, groupName, JobAction.TAKEOVER);
             case 6 -> submitWhenAnswered(site, groupName, JobAction.RELEASE);
             case 7, 8 -> submitWhenAnswered(site, groupName, JobAction.RESYNC);
             case 9, 10 -> sites.forEach(each -> submitWhenAnswered(each, groupName, JobAction.RESYNC));
+            case 13 -> submitWhenAnswered(site, groupName, JobAction.RESEED);
             case 11, 12 -> site.operator().retryOrCancelJob();
             default -> site.clients().get(groupName).disconnect();
         }
@@ -169,7 +170,9 @@ final class Simulation {
                 leader.operator().submitJob(JobAction.TAKEOVER, false, leading);
             } else if (following.state() != CustodyState.STANDBY && following.splitBrainRisk()) {
                 getPeer(leader).operator().submitJob(JobAction.RESYNC, false, following);
-            } else if (leading.protection() == Protection.PROTECTED && following.state() == CustodyState.STANDBY) {
+            } else if (leading.protection() == Protection.PROTECTED
+                    && following.state() == CustodyState.STANDBY
+                    && following.protection() == Protection.UNKNOWN) {
                 assertThat(leading.splitBrainRisk() || following.splitBrainRisk())
                         .as("flag of a protected group")
                         .isFalse();

@@ -49,13 +49,19 @@ final class ResyncCommand extends JobSubmitCommand {
             description = "Return when the groups are stood-down or, by default, protected.")
     Milestone milestone = Milestone.PROTECTED;
 
+    @Option(
+            names = "--reseed",
+            description =
+                    "Keep the region's entire state as the backup, and copy the other in full. For regions without a common snapshot, or a standby that failed group verify.")
+    private boolean reseed;
+
     @Override
     int runCommand(ClusterClient cluster) {
         ApiClient region = cluster.getRegion(losingRegion);
-        JobRunner.Order order = createOrder(JobAction.RESYNC, false);
+        JobRunner.Order order = createOrder(reseed ? JobAction.RESEED : JobAction.RESYNC, false);
         ResyncPreview preview = readPreview(cluster, order.groups());
         if (!preview.groups().isEmpty()) {
-            output.printProgress(preview.formatText());
+            output.printProgress(reseed ? preview.formatReseedText() : preview.formatText());
         }
         if (!changeOptions.confirmed && !changeOptions.dryRun) {
             Confirmation.askForConfirmation("Stand down %s?".formatted(losingRegion));

@@ -7,6 +7,7 @@ import dev.custody.api.model.GroupSelection;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MergedGroup;
+import dev.custody.cli.client.NameLists;
 import dev.custody.model.CustodyState;
 import java.util.Comparator;
 import java.util.List;
@@ -59,6 +60,16 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
                         formatBytes(sumDivergedBytes(losingRegion)),
                         survivingRegion,
                         formatBytes(sumDivergedBytes(survivingRegion)));
+    }
+
+    String formatReseedText() {
+        return """
+  Reseeding %1$s for %2$s (%3$s) stops its servers and keeps all its data as backups, so no write is lost. \
+  %4$s then sends every allocated block. Until that copy is complete, %1$s cannot take over.""".formatted(
+                losingRegion,
+                formatCount(groups.size(), "group"),
+                NameLists.abbreviate(groups.stream().map(MergedGroup::name).toList()),
+                survivingRegion);
     }
 
     private List<List<String>> listCustody() {

@@ -59,7 +59,8 @@ public record Job(JobDefinition definition, int eventCount, int attempt, List<Gr
             case TAKEOVER ->
                 new GroupRequest.TakeOver(current, definition.parameters().force());
             case RELEASE -> new GroupRequest.Release(current);
-            case RESYNC -> new GroupRequest.StandDown(current, group.result().peerTakeoverId());
+            case RESYNC -> new GroupRequest.StandDown(current, group.result().peerTakeoverId(), false);
+            case RESEED -> new GroupRequest.StandDown(current, group.result().peerTakeoverId(), true);
         };
     }
 
