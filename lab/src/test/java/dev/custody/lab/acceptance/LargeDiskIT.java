@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.nbd.NbdClient;
+import dev.custody.storage.StorageOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +36,10 @@ class LargeDiskIT {
     private static final int CHANGE_BYTES = 40 * KIB;
     private static final long DIVERGED_BYTES = 10 * MIB;
 
+    /** Longer than any change waits for its checkpoint. */
+    private static final Duration IDLE_DURATION =
+            StorageOptions.DEFAULT.checkpointInterval().plusSeconds(3);
+
     @RegisterExtension
     final TestCluster cluster = new TestCluster();
 
@@ -52,6 +57,7 @@ class LargeDiskIT {
             disk.write(DISK_BYTES - MIB, createPayload(1, MIB));
         }
         operator.waitFor("mirrored");
+        waitUntilReadsStop();
 
         long bytesPerNode =
                 (measureAllocatedBytes() - initialBytes) / listNodes().size();
@@ -77,18 +83,22 @@ class LargeDiskIT {
         long initialReadBytes = measureReadBytes();
         JsonNode initialLink = cluster.runCustodyJson("local", "link", "stats");
         String backupId = operator.resyncGroup(NORTH);
+        long resyncReadBytes = measureReadBytes() - initialReadBytes;
         Operator.awaitCondition("the backup has been compared with the fork")
                 .until(() -> operator.listBackups().at("/0/differing_bytes").asLong() == DIVERGED_BYTES);
         waitUntilReadsStop();
-        long readBytes = measureReadBytes() - initialReadBytes;
+        long totalReadBytes = measureReadBytes() - initialReadBytes;
         JsonNode link = cluster.runCustodyJson("local", "link", "stats");
         long sentBytes = subtractField(link, initialLink, "south_to_north_bytes");
         long returnedBytes = subtractField(link, initialLink, "north_to_south_bytes");
 
         System.out.printf(
-                "resync of 10 MiB: all 6 nodes read %d KiB; link: %d KiB from the survivor, %d KiB to it%n",
-                readBytes / KIB, sentBytes / KIB, returnedBytes / KIB);
-        assertThat(readBytes).isBetween(DIVERGED_BYTES, 100L * MIB);
+                "resync of 10 MiB: the 6 nodes read %d KiB until protected, and %d KiB with all background work%n",
+                resyncReadBytes / KIB, totalReadBytes / KIB);
+        System.out.printf(
+                "resync of 10 MiB: the survivor sent %d KiB and received %d KiB%n",
+                sentBytes / KIB, returnedBytes / KIB);
+        assertThat(totalReadBytes).isBetween(DIVERGED_BYTES, 100L * MIB);
         assertThat(sentBytes).isBetween(DIVERGED_BYTES, DIVERGED_BYTES + MIB);
         assertThat(returnedBytes).isLessThan(MIB);
         assertContent(NORTH, "backup:" + backupId + "/disk", NORTH);
@@ -132,11 +142,12 @@ class LargeDiskIT {
         return createPayload((long) region.hashCode() * CHUNK_COUNT + chunkIndex, CHANGE_BYTES);
     }
 
-    /** Separates the background work that earlier writes caused from the work that follows. */
+    /** Returns once every change has been checkpointed and folded, so that no read is charged to the wrong phase. */
     private void waitUntilReadsStop() throws IOException {
         var previousBytes = new AtomicLong(measureReadBytes());
-        Operator.awaitCondition("the nodes read less than 1 MiB in 2 s")
-                .pollInterval(Duration.ofSeconds(2))
+        Operator.awaitCondition("the nodes stop reading")
+                .pollInterval(Duration.ofSeconds(1))
+                .during(IDLE_DURATION)
                 .until(() -> {
                     long currentBytes = measureReadBytes();
                     return currentBytes - previousBytes.getAndSet(currentBytes) < MIB;
