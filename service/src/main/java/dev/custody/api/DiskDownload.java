@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.api.model.ApiError;
@@ -14,15 +15,21 @@ import dev.custody.model.Extent;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
-/** Streams the allocated ranges of one disk. The next batch is read while the current one is sent. */
+/** Streams the allocated ranges of one disk. The next batches are read while the current one is sent. */
 final class DiskDownload {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(25);
+    private static final int READ_AHEAD_COUNT = 4;
 
     private final GroupCalls calls;
     private final String groupName;
     private final Attachment attachment;
+    private final Map<Long, CompletableFuture<GroupReply.AllocatedData>> reads = new HashMap<>();
 
     DiskDownload(GroupCalls calls, String groupName, Attachment attachment) {
         this.calls = calls;
@@ -33,14 +40,16 @@ final class DiskDownload {
     void writeContent(long startOffset, OutputStream output) throws IOException {
         SparseStreamWriter writer = new SparseStreamWriter(output, attachment.sizeBytes());
         try {
-            CompletableFuture<GroupReply.AllocatedData> read = startOffset < attachment.sizeBytes()
-                    ? startRead(startOffset - startOffset % Blocks.BLOCK_BYTES)
-                    : null;
-            while (read != null) {
-                GroupReply.AllocatedData batch = GroupCalls.awaitReply(groupName, read);
+            long offset = startOffset == attachment.sizeBytes()
+                    ? startOffset
+                    : startOffset - startOffset % Blocks.BLOCK_BYTES;
+            startRead(offset);
+            while (offset < attachment.sizeBytes()) {
+                GroupReply.AllocatedData batch = GroupCalls.awaitReply(groupName, requireNonNull(reads.remove(offset)));
                 checkBatch(batch);
-                read = batch.endOffset() < attachment.sizeBytes() ? startRead(batch.endOffset()) : null;
+                readAhead(offset, batch);
                 writeBlocks(batch.blocks(), startOffset, writer);
+                offset = batch.endOffset();
             }
             writer.writeEnd();
         } catch (ApiException exception) {
@@ -49,8 +58,23 @@ final class DiskDownload {
         }
     }
 
-    private CompletableFuture<GroupReply.AllocatedData> startRead(long offset) {
-        return calls.startCall(groupName, new GroupRequest.ReadAllocated(attachment, offset), READ_TIMEOUT);
+    /** A batch without holes predicts where the next ones start. The reads of a wrong prediction are discarded. */
+    private void readAhead(long offset, GroupReply.AllocatedData batch) {
+        long batchBytes = batch.endOffset() - offset;
+        boolean dense = (long) batch.blocks().getDataBlockCount() * Blocks.BLOCK_BYTES == batchBytes;
+        List<Long> nextOffsets = LongStream.range(0, dense ? READ_AHEAD_COUNT : 1)
+                .mapToObj(batchIndex -> batch.endOffset() + batchIndex * batchBytes)
+                .toList();
+        reads.keySet().retainAll(nextOffsets);
+        nextOffsets.forEach(this::startRead);
+    }
+
+    private void startRead(long offset) {
+        if (offset < attachment.sizeBytes() && !reads.containsKey(offset)) {
+            reads.put(
+                    offset,
+                    calls.startCall(groupName, new GroupRequest.ReadAllocated(attachment, offset), READ_TIMEOUT));
+        }
     }
 
     private void checkBatch(GroupReply.AllocatedData batch) {

@@ -1,8 +1,12 @@
 package dev.custody.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -18,6 +22,9 @@ record Route(HandlerType method, String path, Set<String> queryParameters, Handl
     }
 
     void handleRequest(Context context) throws Exception {
+        // Javalin drops a parameter that it cannot decode, which would turn dry_run=%zz into a real run.
+        ApiException.validateInput(
+                () -> URLDecoder.decode(requireNonNullElse(context.queryString(), ""), StandardCharsets.UTF_8));
         for (String name : context.queryParamMap().keySet()) {
             if (!queryParameters.contains(name)) {
                 throw ApiException.createInvalidRequest("query parameter \"%s\" is unknown; %s accepts %s"

@@ -9,7 +9,10 @@ import dev.custody.api.model.Readiness;
 import dev.custody.api.model.RegionView;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -104,6 +107,17 @@ class ApiServerTest {
             """)
     void explainsBadInput(String method, String path, String body, ApiError.Code expectedCode, String expectedMessage) {
         assertThat(api.expectError(method, path, body, expectedCode)).contains(expectedMessage);
+    }
+
+    /** It needs a socket because {@link java.net.URI} refuses the malformed escape. */
+    @Test
+    void refusesUndecodableQuery() throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), api.server.getPort())) {
+            String request = "GET /v1/jobs?limit=%zz HTTP/1.0\r\nAuthorization: " + api.authorization + "\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+
+            assertThat(socket.getInputStream()).asString(StandardCharsets.UTF_8).contains("invalid_request");
+        }
     }
 
     @Test

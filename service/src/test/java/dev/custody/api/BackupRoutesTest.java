@@ -91,6 +91,13 @@ class BackupRoutesTest {
     }
 
     @Test
+    void downloadsExactContentWhenReadAheadMispredicts() throws IOException {
+        group.readAllocated = offset -> readBlocks(offset, offset == 0 ? BLOCK_BYTES : 6 * BLOCK_BYTES);
+
+        assertThat(downloadDisk(0)).isEqualTo(Arrays.copyOf(blocks, SIZE_BYTES));
+    }
+
+    @Test
     void endsStreamWithErrorAtCorruptBlock() {
         group.readAllocated = offset -> {
             GroupReply.AllocatedData reply = readBlocks(offset);
@@ -106,7 +113,10 @@ class BackupRoutesTest {
     }
 
     private GroupReply.AllocatedData readBlocks(long offset) {
-        int endOffset = offset < 3 * BLOCK_BYTES ? 3 * BLOCK_BYTES : 6 * BLOCK_BYTES;
+        return readBlocks(offset, offset < 3 * BLOCK_BYTES ? 3 * BLOCK_BYTES : 6 * BLOCK_BYTES);
+    }
+
+    private GroupReply.AllocatedData readBlocks(long offset, int endOffset) {
         List<Extent> extents = new ArrayList<>();
         ByteArrayOutputStream data = new ByteArrayOutputStream();
         for (int position = (int) offset; position < endOffset; position += BLOCK_BYTES) {

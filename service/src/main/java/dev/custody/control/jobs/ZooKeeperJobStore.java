@@ -213,7 +213,10 @@ public final class ZooKeeperJobStore implements JobStore {
                 Thread.currentThread().interrupt();
             }
             throw new RegionException(
-                    RegionException.Kind.UNAVAILABLE, "the region's job store is unavailable: " + exception, exception);
+                    RegionException.Kind.UNAVAILABLE,
+                    "the region's job store is unavailable (%s); check that a majority of its ZooKeeper members is running"
+                            .formatted(exception.getMessage()),
+                    exception);
         }
     }
 
