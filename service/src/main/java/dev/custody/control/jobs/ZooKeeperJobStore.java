@@ -20,6 +20,7 @@ import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.curator.framework.api.transaction.TransactionOp;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,12 +49,15 @@ public final class ZooKeeperJobStore implements JobStore {
     /** The encoded definition is {@code firstPart} followed by the data of {@code partPaths}. */
     private record DefinitionHeader(byte[] firstPart, List<String> partPaths) {}
 
+    /** {@code lastZxid} is the transaction that created {@code lastPath}, the last znode that {@code job} reflects. */
+    private record CachedJob(Job job, String lastPath, long lastZxid) {}
+
     private final CuratorFramework curator;
 
     /** A cached job is a prefix of its log, so only the later events need reading. */
-    private final Cache<String, Job> cache = Caffeine.newBuilder()
+    private final Cache<String, CachedJob> cache = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_GROUP_COUNT)
-            .weigher((String _, Job job) -> job.groups().size())
+            .weigher((String _, CachedJob cached) -> cached.job().groups().size())
             .expireAfterAccess(Duration.ofMinutes(1))
             .build();
 
@@ -140,19 +144,37 @@ public final class ZooKeeperJobStore implements JobStore {
     }
 
     private Optional<Job> readJob(String requestId) throws Exception {
-        Job job = cache.getIfPresent(requestId);
-        if (job == null) {
-            byte[] header = findData(getRecordPath(requestId));
+        CachedJob current = findValidCacheEntry(requestId);
+        Stat stat = new Stat();
+        if (current == null) {
+            String path = getRecordPath(requestId);
+            byte[] header = findData(path, stat);
             if (header == null) {
                 return Optional.empty();
             }
-            job = Job.createInitial(readDefinition(JobCodec.decode(header, DefinitionHeader.class)));
+            JobDefinition definition = readDefinition(JobCodec.decode(header, DefinitionHeader.class));
+            current = new CachedJob(Job.createInitial(definition), path, stat.getCzxid());
         }
-        for (byte[] event = findData(getNextEventPath(job)); event != null; event = findData(getNextEventPath(job))) {
-            job = job.applyEvent(JobCodec.decode(event, JobEvent.class));
+        while (true) {
+            String path = getNextEventPath(current.job());
+            byte[] event = findData(path, stat);
+            if (event == null) {
+                cache.put(requestId, current);
+                return Optional.of(current.job());
+            }
+            current = new CachedJob(
+                    current.job().applyEvent(JobCodec.decode(event, JobEvent.class)), path, stat.getCzxid());
         }
-        cache.put(requestId, job);
-        return Optional.of(job);
+    }
+
+    /** Recovering a region without some of its ZooKeeper members can roll a log back. */
+    private @Nullable CachedJob findValidCacheEntry(String requestId) throws Exception {
+        CachedJob cached = cache.getIfPresent(requestId);
+        if (cached == null) {
+            return null;
+        }
+        Stat stat = curator.checkExists().forPath(cached.lastPath());
+        return stat != null && stat.getCzxid() == cached.lastZxid() ? cached : null;
     }
 
     /** Writes the parts that do not fit into the header, and returns the header, whose creation commits the job. */
@@ -196,9 +218,9 @@ public final class ZooKeeperJobStore implements JobStore {
         });
     }
 
-    private byte @Nullable [] findData(String path) throws Exception {
+    private byte @Nullable [] findData(String path, Stat stat) throws Exception {
         try {
-            return curator.getData().forPath(path);
+            return curator.getData().storingStatIn(stat).forPath(path);
         } catch (KeeperException.NoNodeException exception) {
             return null;
         }

@@ -103,9 +103,8 @@ class GroupFileValidatorTest {
     }
 
     private static List<GroupFileValidator.ValidGroup> validateGroups(String groups) throws IOException {
-        GroupFile file = Json.applyConventions(YAMLMapper.builder())
-                .build()
-                .readValue("groups: [" + groups + "]", GroupFile.class);
+        GroupFile file =
+                Json.MAPPER.treeToValue(new YAMLMapper().readTree("groups: [" + groups + "]"), GroupFile.class);
         return new GroupFileValidator(List.of("north", "south")).validateFile(file);
     }
 }

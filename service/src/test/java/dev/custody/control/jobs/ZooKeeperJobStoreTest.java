@@ -98,6 +98,20 @@ class ZooKeeperJobStoreTest {
         assertThat(store.findJob("job").groups().getFirst().getOutcome()).isEqualTo(Outcome.CANCELLED);
     }
 
+    @Test
+    void discardsCachedEventsAfterRollback() throws Exception {
+        store.createJob(createDefinition("job", 1));
+        Job initial = store.findJob("job");
+        JobEvent interruption = createInterruption(store.claimGeneration());
+        store.appendEvent(initial, interruption);
+        assertThat(store.findJob("job")).isEqualTo(initial.applyEvent(interruption));
+
+        curator.delete().forPath("/jobs/records/job/0");
+        curator.create().forPath("/jobs/records/job/0", JobCodec.encode(new JobEvent.Cancel()));
+
+        assertThat(store.findJob("job")).isEqualTo(initial.applyEvent(new JobEvent.Cancel()));
+    }
+
     private static JobEvent createInterruption(int generation) {
         CommandResult result = new CommandResult(Outcome.INTERRUPTED, null, "aborted", 3, new UUID(1, 2), null);
         return new JobEvent.Progress(
