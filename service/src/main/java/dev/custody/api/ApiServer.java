@@ -54,6 +54,7 @@ public final class ApiServer implements AutoCloseable {
         routes.add(new Route(HandlerType.GET, "/v1/openapi.yaml", Set.of(), ApiServer::serveOpenApi));
         routes.addAll(new RegionRoutes(settings.nodeName(), region, finder).listRoutes());
         routes.addAll(new GroupRoutes(region, finder, calls).listRoutes());
+        routes.addAll(new VerifyRoutes(finder, calls).listRoutes());
         routes.addAll(new JobRoutes(region, finder, calls, jobStore).listRoutes());
         routes.addAll(new BackupRoutes(region, finder, calls).listRoutes());
         routes.addAll(new MaintenanceRoutes(region, maintenance).listRoutes());

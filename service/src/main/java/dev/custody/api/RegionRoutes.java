@@ -54,8 +54,11 @@ final class RegionRoutes {
         checkPairRequest(peer);
         // Both regions derive the parity from the two names, so they cannot choose the same one.
         boolean issuesOddEpochs = region.getName().compareTo(peer.name()) < 0;
-        return describeRegion(region.pairWith(
-                new RegionIdentity(peer.name(), peer.regionId(), peer.linkAddresses()), issuesOddEpochs));
+        RegionIdentity identity = new RegionIdentity(peer.name(), peer.regionId(), peer.linkAddresses());
+        return describeRegion(
+                peer.replace()
+                        ? region.replacePeer(identity, issuesOddEpochs)
+                        : region.pairWith(identity, issuesOddEpochs));
     }
 
     private static void checkPairRequest(PairRequest peer) {

@@ -27,12 +27,12 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
         return state;
     }
 
-    RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs) {
+    RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs, boolean replace) {
         checkIdentity(peer);
         while (true) {
             Stat stat = new Stat();
             RegionState state = readState(stat);
-            checkPairable(state, peer, issuesOddEpochs);
+            checkPairable(state, peer, issuesOddEpochs, replace);
             RegionState paired =
                     new RegionState(state.formatVersion(), state.name(), state.id(), peer, issuesOddEpochs);
             if (StoreClient.tryWrite(
@@ -65,7 +65,8 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
         }
     }
 
-    private static void checkPairable(RegionState state, RegionIdentity peer, boolean issuesOddEpochs) {
+    private static void checkPairable(
+            RegionState state, RegionIdentity peer, boolean issuesOddEpochs, boolean replace) {
         if (peer.name().equals(state.name()) || peer.id().equals(state.id())) {
             throw RegionException.createRefusal(
                     "region %s cannot be paired with itself or with a region of the same name".formatted(state.name()));
@@ -74,9 +75,11 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
         if (storedPeer == null) {
             return;
         }
-        if (!storedPeer.id().equals(peer.id()) || !storedPeer.name().equals(peer.name())) {
-            throw RegionException.createRefusal("region %s is already paired with %s (id=%s), not with %s (id=%s)"
-                    .formatted(state.name(), storedPeer.name(), storedPeer.id(), peer.name(), peer.id()));
+        if ((!replace && !storedPeer.id().equals(peer.id()))
+                || !storedPeer.name().equals(peer.name())) {
+            throw RegionException.createRefusal(
+                    "region %s is already paired with %s (id=%s), not with %s (id=%s); an empty region of the same name can be adopted with custody region pair --replace"
+                            .formatted(state.name(), storedPeer.name(), storedPeer.id(), peer.name(), peer.id()));
         }
         if (state.issuesOddEpochs() != issuesOddEpochs) {
             throw RegionException.createRefusal("region %s is already paired with issues_odd_epochs=%s, which is final"

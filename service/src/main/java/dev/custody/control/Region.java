@@ -57,6 +57,9 @@ public interface Region {
      */
     RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs);
 
+    /** Like {@link #pairWith}, but accepts another region that has the stored peer's name. The old one is then refused. */
+    RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs);
+
     /** Returns the started ZooKeeper client. Its operations fail after a few retries while there is no quorum. */
     CuratorFramework getCurator();
 

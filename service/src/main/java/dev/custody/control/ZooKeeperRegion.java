@@ -176,7 +176,12 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
 
     @Override
     public RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs) {
-        return pairing.pairWith(peer, issuesOddEpochs);
+        return pairing.pairWith(peer, issuesOddEpochs, false);
+    }
+
+    @Override
+    public RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs) {
+        return pairing.pairWith(peer, issuesOddEpochs, true);
     }
 
     @Override

@@ -4,6 +4,8 @@ package dev.custody.group;
 public enum DiskError {
     UNKNOWN_DISK,
     UNKNOWN_BACKUP,
+    /** The snapshot is not pinned, or no longer. */
+    UNKNOWN_SNAPSHOT,
     /** The region is not active, or has not been continuously active since the attachment's epoch. */
     NOT_ACTIVE,
     /** Another writer session has replaced this one. */

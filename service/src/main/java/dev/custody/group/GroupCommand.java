@@ -45,5 +45,9 @@ sealed interface GroupCommand {
     record StageChunk(
             Delta delta, long endAddress, @Nullable Snapshot completed) implements GroupCommand {}
 
+    record PinSnapshot(UUID snapshotId) implements GroupCommand {}
+
+    record UnpinSnapshot(UUID snapshotId) implements GroupCommand {}
+
     record RecordComparison(String backupId, long divergedBytes, long differingBytes) implements GroupCommand {}
 }

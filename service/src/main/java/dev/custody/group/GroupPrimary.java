@@ -5,7 +5,6 @@ import dev.custody.group.GroupMessage.Call;
 import dev.custody.mirror.Layout;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicatedLog;
-import dev.custody.transport.Network;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,8 +21,9 @@ final class GroupPrimary {
     private final CustodyCommands commands;
     private final SpecChanges specs;
     private final Divergence divergence;
+    private final SnapshotDigests digests;
 
-    /** Calls that take long, so that a resent copy joins the original instead of starting again. */
+    /** The unanswered calls. A resent copy joins the original, so a stall does not queue its payload again. */
     private final Set<CallKey> runningCalls = new HashSet<>();
 
     GroupPrimary(PrimaryContext context) {
@@ -35,6 +35,7 @@ final class GroupPrimary {
         this.commands = new CustodyCommands(context, mirror, servers);
         this.specs = new SpecChanges(context);
         this.divergence = new Divergence(context);
+        this.digests = new SnapshotDigests(context);
     }
 
     GroupMirror getMirror() {
@@ -46,13 +47,20 @@ final class GroupPrimary {
     }
 
     void handleCall(NodeId caller, Call call) {
-        Network network = context.getShard().context().regionNetwork();
-        Runnable retryLater = () -> network.send(caller.name(), new GroupMessage.RetryLater(call.callId()));
+        CallKey key = new CallKey(caller, call.callId());
+        if (!runningCalls.add(key)) {
+            return;
+        }
+        Consumer<GroupMessage> finish = message -> {
+            runningCalls.remove(key);
+            context.getShard().context().regionNetwork().send(caller.name(), message);
+        };
+        Runnable retryLater = () -> finish.accept(new GroupMessage.RetryLater(call.callId()));
         Consumer<GroupReply> respond = reply -> {
-            if (reply.error() == DiskError.CORRUPT_DATA && context.isHandingOver()) {
+            if (reply.error() == DiskError.CORRUPT_DATA && context.isRepairExpected()) {
                 retryLater.run();
             } else {
-                network.send(caller.name(), new GroupMessage.Response(call.callId(), reply));
+                finish.accept(new GroupMessage.Response(call.callId(), reply));
             }
         };
         ReplicatedLog log = context.getLog();
@@ -67,13 +75,12 @@ final class GroupPrimary {
             case GroupRequest.GetStatus _ -> log.runUnderLease(() -> respond.accept(buildStatus()));
             case GroupRequest.ApplySpec apply -> specs.applySpec(apply, respond);
             case GroupRequest.AbortAttempt abort -> commands.abortAttempt(abort, respond);
-            case GroupRequest.DiffWithFork _ -> runOnce(caller, call, respond, divergence::diffWithFork);
-            case GroupRequest.TakeOver takeOver ->
-                runOnce(caller, call, respond, once -> commands.takeOver(takeOver, once));
-            case GroupRequest.Release release ->
-                runOnce(caller, call, respond, once -> commands.release(release, once));
-            case GroupRequest.StandDown standDown ->
-                runOnce(caller, call, respond, once -> commands.standDown(standDown, once));
+            case GroupRequest.DiffWithFork _ -> divergence.diffWithFork(respond);
+            case GroupRequest.PinSnapshot pin -> digests.pinSnapshot(pin, respond);
+            case GroupRequest.DigestRange range -> digests.digestRange(range, respond);
+            case GroupRequest.TakeOver takeOver -> commands.takeOver(takeOver, respond);
+            case GroupRequest.Release release -> commands.release(release, respond);
+            case GroupRequest.StandDown standDown -> commands.standDown(standDown, respond);
         }
     }
 
@@ -98,23 +105,13 @@ final class GroupPrimary {
         servers.advance(nowMillis, mirror.isPeerReachable());
         commands.advance();
         divergence.compareNewBackups();
+        digests.releaseIdlePins(nowMillis);
     }
 
     void stop() {
         context.stop();
         mirror.stop();
         servers.stop();
-    }
-
-    private void runOnce(
-            NodeId caller, Call call, Consumer<GroupReply> respond, Consumer<Consumer<GroupReply>> operation) {
-        CallKey key = new CallKey(caller, call.callId());
-        if (runningCalls.add(key)) {
-            operation.accept(reply -> {
-                runningCalls.remove(key);
-                respond.accept(reply);
-            });
-        }
     }
 
     private GroupReply.Status buildStatus() {

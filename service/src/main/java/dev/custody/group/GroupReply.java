@@ -5,6 +5,7 @@ import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
+import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Protection;
 import java.util.List;
@@ -59,6 +60,11 @@ public sealed interface GroupReply {
     record Diff(@Nullable DiskError error, @Nullable UUID forkSnapshot, List<DiskDiff> disks) implements GroupReply {}
 
     record DiskDiff(String diskName, long divergedBytes, long differingBytes) {}
+
+    /** {@code snapshotId} is null if the snapshot is not retained. */
+    record Pinned(@Nullable UUID snapshotId, List<DiskSpec> disks) implements GroupReply {}
+
+    record Digest(@Nullable DiskError error, byte[] sha256, long endOffset, long dataBytes) implements GroupReply {}
 
     record Command(CommandResult result) implements GroupReply {}
 

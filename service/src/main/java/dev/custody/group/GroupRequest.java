@@ -13,6 +13,13 @@ public sealed interface GroupRequest<R extends GroupReply> {
     /** Compares the ranges written since the fork with the fork's content. Takes time in proportion to them. */
     record DiffWithFork() implements GroupRequest<GroupReply.Diff> {}
 
+    /** Keeps a snapshot readable until it has been unused for a minute. Null stands for the oldest one retained. */
+    record PinSnapshot(@Nullable UUID snapshotId) implements GroupRequest<GroupReply.Pinned> {}
+
+    /** Digests a prefix, of about 32 MiB of data at most, of a range in a pinned snapshot. */
+    record DigestRange(UUID snapshotId, String diskName, long offset, long endOffset)
+            implements GroupRequest<GroupReply.Digest> {}
+
     /** Makes a new group active in this region, or changes the spec of an active one. */
     record ApplySpec(GroupSpec spec, boolean dryRun) implements GroupRequest<GroupReply.Command> {}
 

@@ -46,6 +46,7 @@ final class GroupState {
     private final RequestTable requests = new RequestTable();
     private final Map<Integer, Writer> writers = new TreeMap<>();
     private final Map<String, StoredBackup> backups = new LinkedHashMap<>();
+    private final Map<UUID, Retained> pinnedSnapshots = new LinkedHashMap<>();
 
     static GroupState decode(byte[] bytes) {
         GroupState state = bytes.length == 0 ? new GroupState() : CODEC.decode(bytes, GroupState.class);
@@ -89,6 +90,15 @@ final class GroupState {
         return backups.get(backupId);
     }
 
+    @Nullable
+    Retained findPinnedSnapshot(UUID snapshotId) {
+        return pinnedSnapshots.get(snapshotId);
+    }
+
+    List<UUID> listPinnedSnapshotIds() {
+        return List.copyOf(pinnedSnapshots.keySet());
+    }
+
     List<HistoryEvent> listHistory() {
         return Stream.concat(Stream.ofNullable(creation), requests.listCustodyChanges().stream())
                 .toList();
@@ -112,6 +122,7 @@ final class GroupState {
             layerIds.add(backup.layerId());
             layerIds.add(backup.forkLayerId());
         }
+        pinnedSnapshots.values().forEach(pinned -> layerIds.add(pinned.layerId()));
         layerIds.remove(Layers.EMPTY);
         return layerIds;
     }
@@ -165,6 +176,9 @@ final class GroupState {
                     custody = custody.follow(chunk.delta().epoch(), false);
                 }
             }
+            case GroupCommand.PinSnapshot(UUID snapshotId) ->
+                pinnedSnapshots.put(snapshotId, requireNonNull(chain.findSnapshot(snapshotId)));
+            case GroupCommand.UnpinSnapshot(UUID snapshotId) -> pinnedSnapshots.remove(snapshotId);
             case GroupCommand.RecordComparison(String backupId, long divergedBytes, long differingBytes) ->
                 backups.computeIfPresent(backupId, (_, backup) -> backup.withSizes(divergedBytes, differingBytes));
         }

@@ -27,7 +27,7 @@ final class PrimaryContext {
     private final Layers layers;
     private final ShardServices shard;
     private boolean stopped;
-    private boolean isHandingOver;
+    private boolean isRepairExpected;
 
     PrimaryContext(Placement placement, ReplicatedLog log, GroupState committed, Layers layers, ShardServices shard) {
         this.placement = placement;
@@ -115,12 +115,12 @@ final class PrimaryContext {
     }
 
     void reportCorruption(CorruptDataException exception) {
-        isHandingOver = log.reportDamage(exception);
+        isRepairExpected = log.reportDamage(exception);
     }
 
-    /** Returns whether this replica is damaged and an undamaged one is about to become the primary. */
-    boolean isHandingOver() {
-        return isHandingOver;
+    /** Returns whether the damage last reported can be repaired, so that a resent request may succeed. */
+    boolean isRepairExpected() {
+        return isRepairExpected;
     }
 
     void stop() {

@@ -218,6 +218,34 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/GroupDiff'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{name}/pins:
+    post:
+      operationId: pinSnapshot
+      summary: Keep a snapshot readable until it has been unused for a minute
+      parameters:
+        - $ref: '#/components/parameters/GroupName'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PinRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/PinnedSnapshot'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{name}/digest:
+    post:
+      operationId: digestRange
+      summary: Digest a range of a disk in a pinned snapshot
+      parameters:
+        - $ref: '#/components/parameters/GroupName'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/DigestRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RangeDigest'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/jobs:
     post:
       operationId: submitJob
@@ -692,6 +720,45 @@ components:
         name: {$ref: '#/components/schemas/Name'}
         region_id: {type: string, format: uuid}
         link_addresses: {type: object, additionalProperties: {type: string}}
+        replace:
+          description: Adopt a new region of the same name in place of the stored peer
+          type: boolean
+    PinRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        snapshot:
+          description: Null for the standby's snapshot, as far as this region knows it
+          type: [string, 'null']
+          format: uuid
+    PinnedSnapshot:
+      type: object
+      properties:
+        snapshot:
+          description: Null if the snapshot is not retained
+          type: [string, 'null']
+          format: uuid
+        disks: {type: array, items: {$ref: '#/components/schemas/DiskSpec'}}
+    DigestRequest:
+      type: object
+      additionalProperties: false
+      required: [snapshot, disk, offset, end_offset]
+      properties:
+        snapshot: {type: string, format: uuid}
+        disk: {$ref: '#/components/schemas/Name'}
+        offset: {type: integer, format: int64, multipleOf: 4096}
+        end_offset: {type: integer, format: int64}
+    RangeDigest:
+      type: object
+      properties:
+        sha256:
+          description: Null if a block of the range is damaged on every replica
+          type: [string, 'null']
+        end_offset:
+          description: The end of what was digested, which stops short after about 32 MiB of data
+          type: integer
+          format: int64
+        data_bytes: {type: integer, format: int64}
     Readiness:
       type: object
       properties:

@@ -208,6 +208,11 @@ final class FakeRegion implements Region, GroupClient {
     }
 
     @Override
+    public RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs) {
+        return pairWith(peer, issuesOddEpochs);
+    }
+
+    @Override
     public RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs) {
         if (pair != null && !pair.peerRegion().equals(peer.name())) {
             throw RegionException.createRefusal("already paired");

@@ -4,6 +4,7 @@ import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
+import dev.custody.api.model.DigestRequest;
 import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupDiff;
 import dev.custody.api.model.GroupFile;
@@ -15,6 +16,9 @@ import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.NodeList;
 import dev.custody.api.model.PairRequest;
+import dev.custody.api.model.PinRequest;
+import dev.custody.api.model.PinnedSnapshot;
+import dev.custody.api.model.RangeDigest;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.api.model.RegionView;
 import dev.custody.model.Names;
@@ -24,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +104,14 @@ public final class ApiClient {
     /** Omits the groups that this region does not know. */
     public BackupList queryBackups(GroupSelection selection) {
         return sendRequest("/v1/backups/query?ignore_missing=true", selection, BackupList.class);
+    }
+
+    public PinnedSnapshot pinSnapshot(String groupName, @Nullable UUID snapshot) {
+        return sendRequest(formatGroupPath(groupName) + "/pins", new PinRequest(snapshot), PinnedSnapshot.class);
+    }
+
+    public RangeDigest digestRange(String groupName, DigestRequest request) {
+        return sendRequest(formatGroupPath(groupName) + "/digest", request, RangeDigest.class);
     }
 
     public Optional<BackupView> findBackup(String backupId) {

@@ -11,6 +11,7 @@ import dev.custody.api.model.RegionView;
 import dev.custody.config.YamlFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -161,7 +162,10 @@ public final class ClusterClient {
 
     /** Introduces each region to the other. Repeating it, also after a failure halfway, is harmless. */
     public List<RegionView> pairRegions() {
-        List<RegionView> views = describeRegions();
+        // A region that is already paired goes first: if it refuses, the other stays unpaired.
+        List<RegionView> views = describeRegions().stream()
+                .sorted(Comparator.comparing(view -> view.peerRegion() == null))
+                .toList();
         RegionView first = views.getFirst();
         RegionView second = views.getLast();
         return List.of(

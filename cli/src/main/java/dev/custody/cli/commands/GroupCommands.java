@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             GroupShowCommand.class,
             GroupHistoryCommand.class,
             GroupDiffCommand.class,
+            GroupVerifyCommand.class,
             GroupWaitCommand.class,
             GroupRecoverCommand.class
         })

@@ -4,18 +4,34 @@ import dev.custody.api.model.RegionView;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.RegionReplacement;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "pair", description = "Pair the regions of the client configuration. Safe to repeat.")
 final class RegionPairCommand extends ClusterCommand {
     @Mixin
     private ChangeOptions changeOptions;
 
+    @Option(names = "--replace", description = "Adopt an empty region in place of a lost one of the same name.")
+    private boolean replace;
+
     @Override
     int runCommand(ClusterClient cluster) {
+        RegionReplacement replacement = replace ? RegionReplacement.planReplacement(cluster) : null;
+        if (replacement != null) {
+            output.printWarning(replacement.describeRisk());
+            if (!changeOptions.dryRun) {
+                if (!changeOptions.confirmed) {
+                    Confirmation.askForConfirmation(
+                            "Replace region " + replacement.replacement().name() + "?");
+                }
+                replacement.replacePeer(cluster);
+            }
+        }
         if (changeOptions.dryRun) {
             output.printProgress("dry run: showing the current pairing");
         }

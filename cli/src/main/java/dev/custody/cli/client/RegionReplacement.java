@@ -1,0 +1,66 @@
+package dev.custody.cli.client;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.GroupView;
+import dev.custody.api.model.PairRequest;
+import dev.custody.api.model.RegionView;
+import dev.custody.model.CustodyState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The adoption of an empty region in place of a lost one.
+ *
+ * @param inactiveGroups those for which the survivor does not hold custody, or did not answer
+ */
+public record RegionReplacement(RegionView survivor, RegionView replacement, List<String> inactiveGroups) {
+    /** Returns null unless exactly one region is paired. A region that was never paired cannot hold a group. */
+    public static @Nullable RegionReplacement planReplacement(ClusterClient cluster) {
+        List<RegionView> views = cluster.describeRegions();
+        boolean firstIsPaired = views.getFirst().peerRegion() != null;
+        if (firstIsPaired == (views.getLast().peerRegion() != null)) {
+            return null;
+        }
+        RegionView survivor = firstIsPaired ? views.getFirst() : views.getLast();
+        List<GroupView> groups = cluster.getRegion(survivor.name())
+                .queryGroups(GroupSelection.ALL)
+                .groups();
+        if (groups.stream().anyMatch(RegionReplacement::reachesPeer)) {
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "the present peer of region %s still answers; stop its nodes before replacing it"
+                            .formatted(survivor.name()));
+        }
+        List<String> inactiveGroups = groups.stream()
+                .filter(group -> group.status() == null || group.status().state() == CustodyState.STANDBY)
+                .map(GroupView::name)
+                .toList();
+        return new RegionReplacement(survivor, firstIsPaired ? views.getLast() : views.getFirst(), inactiveGroups);
+    }
+
+    /** Says what could be lost. */
+    public String describeRisk() {
+        String risk =
+                "%s will never again accept the previous region %s: whatever exists only there, backups included, is given up."
+                        .formatted(survivor.name(), replacement.name());
+        if (inactiveGroups.isEmpty()) {
+            return risk;
+        }
+        return risk
+                + " %s is standby for %s, and lacks the writes made after their last snapshots. They are mirrored again after: custody takeover GROUPS --region %s"
+                        .formatted(survivor.name(), NameLists.abbreviate(inactiveGroups), survivor.name());
+    }
+
+    /** The survivor goes first, so that a repeat after a failure halfway still finds one unpaired region. */
+    public void replacePeer(ClusterClient cluster) {
+        cluster.getRegion(survivor.name())
+                .pairRegion(
+                        new PairRequest(replacement.name(), replacement.regionId(), replacement.linkAddresses(), true));
+    }
+
+    private static boolean reachesPeer(GroupView group) {
+        GroupView.Peer peer = group.status() == null ? null : group.status().peer();
+        return peer != null && peer.reachable();
+    }
+}

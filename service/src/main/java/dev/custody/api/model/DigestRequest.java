@@ -1,0 +1,9 @@
+package dev.custody.api.model;
+
+import java.util.UUID;
+
+/**
+ * The body of {@code POST /v1/groups/{name}/digest}: a byte range of a disk in a pinned snapshot. {@code offset} is a
+ * multiple of 4096. The response is a {@link RangeDigest}.
+ */
+public record DigestRequest(UUID snapshot, String disk, long offset, long endOffset) {}
