@@ -29,7 +29,7 @@ final class Incident {
     private static final List<String> GROUP_NAMES = List.of("air-freight", "road-freight", "sea-freight");
     private static final String SERVER_NAME = "entry";
     private static final String DISK_NAME = "orders";
-    private static final int ORDER_COUNT_PER_STEP = 150;
+    private static final int ORDER_COUNT_PER_STEP = 80;
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 

@@ -24,6 +24,9 @@ public final class JavaCommands {
     /** A JVM sizes its collector and compiler thread pools as if it had the machine to itself. */
     private static final int MAX_NODE_PROCESSOR_COUNT = 8;
 
+    /** On fewer processors, six JVMs' optimizing compilers take more time than they save: journal/demo.md. */
+    private static final int MIN_OPTIMIZING_PROCESSOR_COUNT = 4;
+
     private JavaCommands() {}
 
     /** Returns the command that runs {@code custody} with {@code arguments}, for work that needs little memory. */
@@ -35,13 +38,16 @@ public final class JavaCommands {
 
     static List<String> buildNodeCommand(Path configurationFile) {
         int processorCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_NODE_PROCESSOR_COUNT);
-        List<String> options = List.of(
+        List<String> options = new ArrayList<>(List.of(
                 "-Xms256m",
                 "-Xmx2g",
                 "-XX:+UseG1GC",
                 // With the default of 1 MiB, every large block batch would be a humongous allocation.
                 "-XX:G1HeapRegionSize=8m",
-                "-XX:ActiveProcessorCount=" + processorCount);
+                "-XX:ActiveProcessorCount=" + processorCount));
+        if (processorCount < MIN_OPTIMIZING_PROCESSOR_COUNT) {
+            options.add("-XX:TieredStopAtLevel=1");
+        }
         return buildCommand(options, Main.class, "node", "run", "--config", configurationFile.toString());
     }
 

@@ -21,7 +21,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * looking for the server while that is not running.
  */
 public final class OrderClient implements AutoCloseable {
-    private static final Duration ORDER_INTERVAL = Duration.ofMillis(20);
+    private static final Duration ORDER_INTERVAL = Duration.ofMillis(40);
     private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(300);
 
     private final String region;
