@@ -85,6 +85,9 @@ final class Checkpointer {
         }
         long nowMillis = context.loop().getMonotonicMillis();
         boolean isIdle = writeAheadLog.getEndOffset() == previousTickOffset;
+        if (isIdle || availableBytes == 0) {
+            writeAheadLog.discardSpareSegments();
+        }
         writeAheadLog.appendSyncMarkerIfIdle();
         previousTickOffset = writeAheadLog.getEndOffset();
         if (dirtyGroups.isEmpty() && countLogBytes() == 0) {

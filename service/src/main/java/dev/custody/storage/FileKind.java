@@ -10,8 +10,8 @@ enum FileKind {
     SEGMENT("log", "CULG"),
     ARCHIVE("archive", "CUAR"),
     RUN("run", "CURN"),
-    BASE_DATA("base", "CUBD"),
-    BASE_CHECKSUMS("checksums", "CUBC");
+    BASE_DATA("base", ""),
+    BASE_CHECKSUMS("checksums", "");
 
     static final int FORMAT_VERSION = 1;
     static final int HEADER_BYTES = 8;

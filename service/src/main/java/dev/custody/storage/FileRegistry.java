@@ -44,8 +44,7 @@ final class FileRegistry {
 
     /** Deletes the files among {@code names} that nothing holds. */
     void discardFiles(Collection<String> names) {
-        List<String> garbage =
-                names.stream().filter(name -> !holdCounts.containsKey(name)).toList();
+        List<String> garbage = names.stream().filter(name -> !isHeld(name)).toList();
         if (!garbage.isEmpty()) {
             loop.runInBackground(
                     () -> {
@@ -73,12 +72,17 @@ final class FileRegistry {
         }
 
         void releaseFiles(Predicate<String> isReleased) {
+            discardFiles(takeFiles(isReleased));
+        }
+
+        /** Releases files without deleting them, and returns those that nothing holds now, which the caller owns. */
+        List<String> takeFiles(Predicate<String> isReleased) {
             List<String> releasedNames = names.stream().filter(isReleased).toList();
             for (String name : releasedNames) {
                 names.remove(name);
                 holdCounts.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1);
             }
-            discardFiles(releasedNames);
+            return releasedNames.stream().filter(name -> !isHeld(name)).toList();
         }
 
         void releaseAll() {

@@ -1,5 +1,7 @@
 package dev.custody.storage;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -105,10 +107,21 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     @Override
     public void punchHole(String name, long position, long length) {
-        access("punch a hole in", name, path -> {
-            LinuxFileCalls.punchHole(path, position, length);
-            return path;
-        });
+        if (!access("punch a hole in", name, path -> LinuxFileCalls.punchHole(path, position, length))) {
+            overwriteWithZeroes(name, position, length);
+        }
+    }
+
+    /** Has the effect of {@link #punchHole}, except that it frees no space. */
+    void overwriteWithZeroes(String name, long position, long length) {
+        long endPosition = Math.min(position + length, getFileSize(name));
+        long dataPosition = findData(name, position);
+        while (dataPosition < endPosition) {
+            // A write across a block boundary would allocate the next block, which the next seek would then find.
+            int byteCount = (int) Math.min(endPosition - dataPosition, BLOCK_BYTES - dataPosition % BLOCK_BYTES);
+            write(name, dataPosition, ByteBuffer.allocate(byteCount));
+            dataPosition = findData(name, dataPosition + byteCount);
+        }
     }
 
     @Override

@@ -24,6 +24,7 @@ final class LinuxFileCalls {
     private static final int ENOENT = 2;
     private static final int EINTR = 4;
     private static final int ENXIO = 6;
+    private static final int EOPNOTSUPP = 95;
 
     private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
     private static final long ERRNO_OFFSET = CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
@@ -36,11 +37,12 @@ final class LinuxFileCalls {
 
     private LinuxFileCalls() {}
 
-    static void punchHole(Path path, long position, long length) throws IOException {
+    /** Returns false if the file system does not support it. */
+    static boolean punchHole(Path path, long position, long length) throws IOException {
         int mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
         long result = callOnFile(path, O_WRONLY, (state, descriptor) ->
                 (int) FALLOCATE.invokeExact(state, descriptor, mode, position, length));
-        checkResult("fallocate", result);
+        return result != -EOPNOTSUPP && checkResult("fallocate", result) == 0;
     }
 
     static long findData(Path path, long position) throws IOException {

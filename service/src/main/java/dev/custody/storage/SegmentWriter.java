@@ -2,12 +2,19 @@ package dev.custody.storage;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 
 /** Writes and syncs batches of log records. One background job at a time uses it. */
 final class SegmentWriter {
     private static final int BUFFER_BYTES = 256 << 10;
 
     record PlacedRecord(LogRecord record, long segmentNumber, int position) {}
+
+    /** Obsolete segments. Overwriting one needs no block allocation, which makes each sync cheaper. */
+    private final Queue<String> spareSegments = new ConcurrentLinkedQueue<>();
 
     private final Volume volume;
     private final long salt;
@@ -41,14 +48,31 @@ final class SegmentWriter {
                 new PlacedRecord(LogRecord.createMarker(LogRecord.Type.END_OF_SEGMENT), segmentNumber, position)));
     }
 
+    /** Offers obsolete segments for reuse, and returns the earlier ones that were not used. Safe during a job. */
+    List<String> replaceSpareSegments(List<String> names) {
+        List<String> unusedNames =
+                Stream.generate(spareSegments::poll).takeWhile(Objects::nonNull).toList();
+        spareSegments.addAll(names);
+        return unusedNames;
+    }
+
     private void writeToSegment(List<PlacedRecord> records) {
         boolean isNewSegment = records.getFirst().position() == FileKind.HEADER_BYTES;
         if (isNewSegment) {
-            volume.createFile(FileKind.SEGMENT.formatName(records.getFirst().segmentNumber()));
+            createSegment(FileKind.SEGMENT.formatName(records.getFirst().segmentNumber()));
         }
         writeAndSync(records);
         if (isNewSegment) {
             volume.syncDirectory();
+        }
+    }
+
+    private void createSegment(String name) {
+        String spareName = spareSegments.poll();
+        if (spareName == null) {
+            volume.createFile(name);
+        } else {
+            volume.renameFile(spareName, name);
         }
     }
 

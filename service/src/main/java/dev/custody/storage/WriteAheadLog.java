@@ -85,7 +85,12 @@ final class WriteAheadLog {
     }
 
     void releaseSegmentsBefore(long firstSegmentNumber) {
-        segments.releaseFiles(name -> FileKind.parseNumber(name) < firstSegmentNumber);
+        List<String> obsoleteNames = segments.takeFiles(name -> FileKind.parseNumber(name) < firstSegmentNumber);
+        context.files().discardFiles(writer.replaceSpareSegments(obsoleteNames));
+    }
+
+    void discardSpareSegments() {
+        context.files().discardFiles(writer.replaceSpareSegments(List.of()));
     }
 
     /** Returns the weighted bytes recovered and appended since the store was opened. */

@@ -90,6 +90,19 @@ class FileVolumeTest {
     }
 
     @Test
+    void zeroesRangeWithoutPunchingHoles() throws Exception {
+        volume.createFile("sparse");
+        volume.write("sparse", 0, ByteBuffer.wrap(new byte[] {1, 2}));
+        volume.write("sparse", 1L << 26, ByteBuffer.wrap(new byte[] {3, 4}));
+
+        volume.overwriteWithZeroes("sparse", 1, 1L << 26);
+
+        assertThat(volume.readBytes("sparse", 0, 2)).isEqualTo(ByteBuffer.wrap(new byte[] {1, 0}));
+        assertThat(volume.readBytes("sparse", 1L << 26, 2)).isEqualTo(ByteBuffer.wrap(new byte[] {0, 4}));
+        assertThat(measureAllocatedKib()).isLessThan(128);
+    }
+
+    @Test
     void reportsMissingFileAsDamage() {
         assertThatThrownBy(() -> volume.readBytes("absent", 0, 1)).isInstanceOf(CorruptDataException.class);
         assertThatThrownBy(() -> volume.findData("absent", 0)).isInstanceOf(CorruptDataException.class);

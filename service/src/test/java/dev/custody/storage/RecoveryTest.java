@@ -9,6 +9,7 @@ import dev.custody.model.Blocks;
 import dev.custody.simulation.InMemoryVolume;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,25 @@ class RecoveryTest {
         fixture.finishBackgroundWork();
 
         assertThat(synced).isFalse();
+    }
+
+    @Test
+    void survivesPowerLossWhileRecoveringUnsyncedRecords() {
+        for (int seed = 0; seed < 100; seed++) {
+            InMemoryVolume failingVolume = new InMemoryVolume();
+            StoreFixture failing = new StoreFixture(failingVolume, StorageOptions.SMALL);
+            failing.appendWrite(BLOCKS);
+            failingVolume.failAfter(1);
+            assertThatThrownBy(() -> failing.appendWrite(BLOCKS)).isInstanceOf(InMemoryVolume.InjectedFailure.class);
+            failingVolume.failAfter(seed % 5);
+            assertThatThrownBy(failing::restart).isInstanceOf(InMemoryVolume.InjectedFailure.class);
+
+            failingVolume.crash(new SplittableRandom(seed));
+            failing.restart();
+            failing.applyAll();
+
+            assertThat(failing.readVersions(StoreFixture.ROOT)).isEqualTo(Map.of(0L, 1L));
+        }
     }
 
     @Test
