@@ -1,5 +1,6 @@
 package dev.custody.simulator;
 
+import dev.custody.control.jobs.InMemoryJobStore;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;

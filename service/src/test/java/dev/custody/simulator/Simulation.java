@@ -65,7 +65,8 @@ final class Simulation {
         }
         Duration maxFaultInterval = Duration.ofSeconds(4 + random.nextInt(30));
         sites.forEach(site -> site.faults().start(maxFaultInterval));
-        runIncident(chooseGroup());
+        String splitGroupName = chooseGroup();
+        runIncident(splitGroupName);
         for (int remaining = 5 + random.nextInt(30); remaining > 0; remaining--) {
             runRandomStep();
             runUpTo(random.nextBoolean() ? 200 : 3_000);
@@ -73,6 +74,9 @@ final class Simulation {
         stopFaults();
         GROUP_NAMES.forEach(this::resolveGroup);
         checkFinalState();
+        assertThat(sites.stream().flatMap(site -> site.awaitStatus(splitGroupName).backups().stream()))
+                .as("backups left by the resync of the split")
+                .isNotEmpty();
     }
 
     private void createGroup(String groupName) {
