@@ -31,7 +31,7 @@ final class CheckedStateMachine implements StateMachine {
 
     @Override
     public void apply(LogEntry entry) {
-        history.recordApplied(valueCount++, ByteBuffer.wrap(entry.command()).getLong());
+        history.recordApplied(valueCount++, ByteBuffer.wrap(entry.command()).getLong(), entry.index());
         layers.writeBlocks(Layers.INITIAL_LAYER_ID, entry);
     }
 

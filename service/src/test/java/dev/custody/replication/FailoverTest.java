@@ -4,11 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.custody.model.NodeId;
-import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest extends GroupFixture {
     @Test
@@ -93,15 +93,15 @@ class FailoverTest extends GroupFixture {
         assertEquals(List.of("n2", "n3"), listInSyncNames());
     }
 
-    @Test
-    void successorWaitsOutTheLeaseOfAPrimaryThatMissedTheHandover() {
-        region.getCatalog().setConnected("n1", false);
-        List<NodeId> members = getPlacement().inSync().subList(1, 3);
-        region.getCatalog().compareAndSet(Placements.replaceTerm(getPlacement(), 2, members.getFirst(), members));
-        region.getFabric()
-                .setDropFilter(message -> message instanceof ReplicationBatch batch
-                        && batch.receiverBootId()
-                                == region.getNode("n1").getNodeId().bootId());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void successorWaitsOutTheLeaseOfAPrimaryThatMissedTheFailover(boolean grantorsRestart) {
+        region.hideTermsFrom(region.getNode("n1"));
+        region.forceFailover(groupId, getPlacement().inSync().subList(1, 3));
+        if (grantorsRestart) {
+            cutPower("n2", "n3");
+            startNodes("n2", "n3");
+        }
 
         region.waitUntil("n2 has committed writes", () -> {
             region.submitWrite(groupId, 0);

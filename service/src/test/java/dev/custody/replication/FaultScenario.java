@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.simulation.Scheduler;
@@ -78,6 +79,7 @@ final class FaultScenario {
             return;
         }
         UUID groupId = drawElement(region.listGroupIds());
+        region.listGroupIds().forEach(region::checkInSyncMembers);
         for (int count = random.nextInt(3); count > 0; count--) {
             region.submitWrite(groupId, 0);
         }
@@ -94,7 +96,7 @@ final class FaultScenario {
 
     private void injectFault() {
         ReplicaNode node = drawElement(region.listNodes());
-        switch (random.nextInt(18)) {
+        switch (random.nextInt(20)) {
             case 0 -> stopNode(node, node::kill);
             case 1 -> stopNode(node, node::cutPower);
             case 2 -> region.listNodes().forEach(each -> stopNode(each, each::cutPower));
@@ -113,7 +115,27 @@ final class FaultScenario {
                 region.getCatalog().setConnected(node.getName(), false);
             }
             case 15 -> repairRegion();
+            case 16, 17 -> forceFailover(drawElement(region.listGroupIds()));
             default -> failDisk(failedDiskNode == null ? node : failedDiskNode);
+        }
+    }
+
+    private void forceFailover(UUID groupId) {
+        List<NodeId> members =
+                new ArrayList<>(region.listRunningMembers(region.getCatalog().getPlacement(groupId)));
+        if (members.size() < 3) {
+            return;
+        }
+        Collections.shuffle(members, random);
+        region.forceFailover(groupId, members.subList(0, 2));
+        if (random.nextBoolean()) {
+            region.hideTermsFrom(region.getNode(members.getLast().name()));
+        }
+        if (random.nextInt(4) == 0) {
+            for (NodeId member : members.subList(0, 2)) {
+                region.getNode(member.name()).cutPower();
+                region.getNode(member.name()).start();
+            }
         }
     }
 
@@ -159,6 +181,7 @@ final class FaultScenario {
 
     private void healNetwork() {
         region.getFabric().healPartitions();
+        region.getFabric().setDropFilter(_ -> false);
         region.getFabric().setFaultProbabilities(0, 0, 0);
         region.listNodeNames().forEach(name -> region.getCatalog().setConnected(name, true));
     }

@@ -11,9 +11,11 @@ final class History {
     private final List<Long> values = new ArrayList<>();
     private int acknowledgedCount;
     private int readCount;
+    private long commitIndex;
 
     /** The first replica to apply a position defines its value, because a replica applies only committed entries. */
-    void recordApplied(int position, long value) {
+    void recordApplied(int position, long value, long logIndex) {
+        commitIndex = Math.max(commitIndex, logIndex);
         if (position == values.size()) {
             values.add(value);
         }
@@ -36,7 +38,13 @@ final class History {
     /** Forgets the values from {@code valueCount} on, whose loss an operator has accepted. */
     void discardFrom(int valueCount) {
         values.subList(valueCount, values.size()).clear();
+        commitIndex = 0;
         acknowledgedCount = Math.min(acknowledgedCount, valueCount);
+    }
+
+    /** Returns the highest log index that any replica has applied. */
+    long getCommitIndex() {
+        return commitIndex;
     }
 
     List<Long> listValues() {

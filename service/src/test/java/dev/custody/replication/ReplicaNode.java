@@ -19,7 +19,7 @@ final class ReplicaNode {
     private final Map<UUID, CheckedStateMachine> stateMachines = new HashMap<>();
     private InMemoryVolume volume = new InMemoryVolume();
     private SimulatedEventLoop loop;
-    private ShardStore store;
+    private SyncTrackingStore store;
     private NodeId nodeId;
 
     ReplicaNode(ReplicaRegion region, String name, StorageOptions options) {
@@ -31,7 +31,7 @@ final class ReplicaNode {
     void start() {
         loop = new SimulatedEventLoop(region.getScheduler());
         nodeId = new NodeId(name, loop.getRandom().nextLong() | 1);
-        store = openStore();
+        store = new SyncTrackingStore(openStore());
         var manager = new ReplicaManager(
                 loop,
                 region.getFabric().attachNode(nodeId, loop, region.listNodeNames()),
@@ -79,6 +79,14 @@ final class ReplicaNode {
 
     boolean storesGroup(UUID groupId) {
         return store.listGroups().contains(groupId);
+    }
+
+    boolean holdsDurably(UUID groupId, long index) {
+        return storesGroup(groupId)
+                && Math.min(
+                                store.getSyncedIndex(groupId),
+                                store.openGroup(groupId).getLog().getLastIndex())
+                        >= index;
     }
 
     /** Returns null if this boot has not opened the group. */

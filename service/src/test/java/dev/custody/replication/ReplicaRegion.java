@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import dev.custody.simulation.CatalogStore;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.simulation.NetworkFabric;
@@ -157,6 +158,38 @@ final class ReplicaRegion {
                                 && stateMachine.getValueCount()
                                         == getHistory(groupId).listValues().size()
                                 && stateMachine.verifyBlocks());
+    }
+
+    /** Checks the central invariant: each running boot that the stored placement names holds all committed entries. */
+    void checkInSyncMembers(UUID groupId) {
+        Placement placement = catalog.getPlacement(groupId);
+        long commitIndex = getHistory(groupId).getCommitIndex();
+        for (NodeId member : listRunningMembers(placement)) {
+            assertTrue(
+                    commitIndex == 0 || nodes.get(member.name()).holdsDurably(groupId, commitIndex),
+                    () -> "member=%s lacks commitIndex=%d in %s".formatted(member, commitIndex, placement));
+        }
+    }
+
+    /** Lists the in-sync boots that have not ended, paused ones included. */
+    List<NodeId> listRunningMembers(Placement placement) {
+        return placement.inSync().stream()
+                .filter(member -> nodes.get(member.name()).getNodeId().equals(member)
+                        && !nodes.get(member.name()).getLoop().isKilled())
+                .toList();
+    }
+
+    /** Moves the role to {@code members}, the first of which becomes primary, as a wrong suspicion would. */
+    void forceFailover(UUID groupId, List<NodeId> members) {
+        Placement placement = catalog.getPlacement(groupId);
+        catalog.compareAndSet(Placements.replaceTerm(placement, placement.term() + 1, members.getFirst(), members));
+    }
+
+    /** Keeps a node from learning of new terms, while its heartbeats and lease requests are still answered. */
+    void hideTermsFrom(ReplicaNode node) {
+        long bootId = node.getNodeId().bootId();
+        catalog.setConnected(node.getName(), false);
+        fabric.setDropFilter(message -> message instanceof ReplicationBatch batch && batch.receiverBootId() == bootId);
     }
 
     void waitForConvergence() {

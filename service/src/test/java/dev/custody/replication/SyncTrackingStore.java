@@ -1,0 +1,73 @@
+package dev.custody.replication;
+
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.GroupStore;
+import dev.custody.storage.ReplicaHeader;
+import dev.custody.storage.ReplicaImport;
+import dev.custody.storage.ShardStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+
+/** Delegates to a store, and records how much of each log a completed sync has covered. */
+final class SyncTrackingStore implements ShardStore {
+    private final ShardStore delegate;
+    private final Map<UUID, Long> syncedIndexes = new HashMap<>();
+
+    SyncTrackingStore(ShardStore delegate) {
+        this.delegate = delegate;
+    }
+
+    long getSyncedIndex(UUID groupId) {
+        return syncedIndexes.getOrDefault(groupId, 0L);
+    }
+
+    @Override
+    public void sync(Runnable callback) {
+        Map<UUID, Long> lastIndexes = new HashMap<>();
+        for (UUID groupId : listGroups()) {
+            lastIndexes.put(groupId, openGroup(groupId).getLog().getLastIndex());
+        }
+        delegate.sync(() -> {
+            syncedIndexes.putAll(lastIndexes);
+            callback.run();
+        });
+    }
+
+    @Override
+    public List<UUID> listGroups() {
+        return delegate.listGroups();
+    }
+
+    @Override
+    public GroupStore openGroup(UUID groupId) {
+        return delegate.openGroup(groupId);
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return delegate.isBacklogged();
+    }
+
+    @Override
+    public long getAvailableBytes() {
+        return delegate.getAvailableBytes();
+    }
+
+    @Override
+    public void deleteGroup(UUID groupId) {
+        delegate.deleteGroup(groupId);
+    }
+
+    @Override
+    public ReplicaImport startImport(UUID groupId, ReplicaHeader header) {
+        return delegate.startImport(groupId, header);
+    }
+
+    @Override
+    public void setDamageListener(BiConsumer<UUID, CorruptDataException> listener) {
+        delegate.setDamageListener(listener);
+    }
+}
