@@ -67,11 +67,16 @@ final class CopySender {
         return failed && context.getTickCount() - lastSendTick >= FAILURE_RETRY_TICKS;
     }
 
-    void close() {
+    /** Sends nothing more and lets another copy start. The log after the image stays retained until {@link #close}. */
+    void stopSending() {
         unconfirmedChunks.clear();
         if (permit != null) {
             permit.release();
         }
+    }
+
+    void close() {
+        stopSending();
         if (export != null) {
             export.close();
         }

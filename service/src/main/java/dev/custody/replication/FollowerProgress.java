@@ -19,6 +19,9 @@ final class FollowerProgress {
     private long sessionId;
     private @Nullable LogSender logSender;
     private @Nullable CopySender copySender;
+    /** The previous session's copy, which retains the entries after its image until they have all been sent. */
+    private @Nullable CopySender finishedCopy;
+
     private boolean replied;
     private boolean damaged;
     private boolean beyondLogRepair;
@@ -101,6 +104,9 @@ final class FollowerProgress {
     }
 
     void reconcileState() {
+        if (isNearlyCaughtUp()) {
+            releaseFinishedCopy();
+        }
         if (copySender != null) {
             if (copySender.isRetryDue()) {
                 startLogSession(log.getLastIndex());
@@ -118,12 +124,25 @@ final class FollowerProgress {
     }
 
     void close() {
+        endSession();
+        releaseFinishedCopy();
+    }
+
+    private void releaseFinishedCopy() {
+        if (finishedCopy != null) {
+            finishedCopy.close();
+            finishedCopy = null;
+        }
+    }
+
+    private void endSession() {
         if (logSender != null) {
             logSender.close();
             logSender = null;
         }
         if (copySender != null) {
-            copySender.close();
+            copySender.stopSending();
+            finishedCopy = copySender;
             copySender = null;
         }
     }
@@ -143,7 +162,7 @@ final class FollowerProgress {
     }
 
     private void startLogSession(long previousIndex) {
-        close();
+        endSession();
         sessionId = primary.createSessionId();
         logSender = new LogSender(context, primary, node, sessionId, previousIndex);
     }

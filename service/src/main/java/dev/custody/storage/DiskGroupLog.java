@@ -172,11 +172,10 @@ final class DiskGroupLog implements GroupLog {
      */
     Capture captureLog(long exportedIndex, boolean isVolumeFull) {
         long appliedIndex = group.getAppliedIndex();
-        long unneededIndex = Math.max(
-                Math.min(retainedIndex - 1, exportedIndex),
-                isVolumeFull
-                        ? appliedIndex
-                        : locations.findExcessIndex(context.options().maxArchiveBytes()));
+        long excessIndex = locations.findExcessIndex(context.options().maxArchiveBytes());
+        // An export is exempt from the size limit: without the entries after it, a long copy would have to start again.
+        long unneededIndex =
+                isVolumeFull ? appliedIndex : Math.min(Math.max(retainedIndex - 1, excessIndex), exportedIndex);
         locations.discardThrough(Math.min(unneededIndex, appliedIndex));
         int movedCount = locations
                 .listTailLocations(0, Math.max(appliedIndex, lastCapturedIndex))

@@ -2,7 +2,7 @@ package dev.custody.storage;
 
 /**
  * A consistent image of a replica that stays readable while the group keeps running. Until it is closed, the log after
- * the header's applied index is kept as by {@link GroupLog#retainFrom}, and the group's space is not reclaimed.
+ * the header's applied index is kept unless the volume is full, and the group's space is not reclaimed.
  */
 public interface ReplicaExport {
     ReplicaHeader getHeader();

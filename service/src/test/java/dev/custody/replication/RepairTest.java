@@ -9,6 +9,7 @@ import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.CorruptDataException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,24 @@ class RepairTest extends GroupFixture {
         region.waitForConvergence();
 
         assertFalse(recorder.listMessages(CopyChunk.class).isEmpty());
+    }
+
+    @Test
+    void slowRebuildNeedsOneCopyEvenIfWritesExceedTheRetentionLimit() {
+        region.commitWrites(groupId, 100);
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+        startNodes("n3");
+        region.getNode("n3").getLoop().setMaxBackgroundDelay(Duration.ofSeconds(3));
+        var recorder = new MessageRecorder(region.getFabric());
+
+        runLoadUntilFullyReplicated();
+
+        assertEquals(
+                1,
+                recorder.listMessages(CopyChunk.class).stream()
+                        .map(CopyChunk::sessionId)
+                        .distinct()
+                        .count());
     }
 
     @Test
