@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,8 @@ public final class ApiClient {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofHours(1);
 
     private static final Duration STREAM_READ_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(250);
     private static final Pattern VALID_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
 
     private final String regionName;
@@ -123,11 +126,11 @@ public final class ApiClient {
     }
 
     public JobList listJobs(int limit) {
-        return sendRequest("/v1/jobs?limit=" + limit, null, JobList.class);
+        return retryDuringElection(() -> sendRequest("/v1/jobs?limit=" + limit, null, JobList.class));
     }
 
     public Optional<JobView> findJob(String requestId) {
-        return findResource(formatJobPath(requestId), JobView.class);
+        return retryDuringElection(() -> findResource(formatJobPath(requestId), JobView.class));
     }
 
     /** Returns the job once it is finished, or after {@code maxWait}. */
@@ -137,7 +140,7 @@ public final class ApiClient {
     }
 
     public JobView cancelJob(String requestId) {
-        return sendRequest(formatJobPath(requestId) + "/cancel", Map.of(), JobView.class);
+        return retryDuringElection(() -> sendRequest(formatJobPath(requestId) + "/cancel", Map.of(), JobView.class));
     }
 
     /** Opens the sparse stream of a backup's disk, from {@code offset} on. */
@@ -150,6 +153,21 @@ public final class ApiClient {
     /** Call it when a stream has failed, so that the next request does not return to a frozen node. */
     void deselectEndpoint() {
         endpoints.deselectEndpoint();
+    }
+
+    /** Jobs live in ZooKeeper, which is unavailable on every node for a few seconds after its leader fails. */
+    private <T> T retryDuringElection(Supplier<T> request) {
+        Deadline deadline = new Deadline(ELECTION_TIMEOUT);
+        while (true) {
+            try {
+                return request.get();
+            } catch (ApiException exception) {
+                if (!exception.isUnavailable() || deadline.hasExpired() || !endpoints.hasLiveNode()) {
+                    throw exception;
+                }
+            }
+            deadline.sleepFor(ELECTION_POLL_INTERVAL);
+        }
     }
 
     private <T> Optional<T> findResource(String path, Class<T> responseType) {

@@ -95,6 +95,11 @@ final class EndpointPool {
                 ApiError.Code.UNAVAILABLE, "region %s did not answer (%s)".formatted(regionName, lastFailure));
     }
 
+    /** Returns whether the process of any node responds, ready or not. */
+    boolean hasLiveNode() {
+        return selectEndpoint(endpoints) != null;
+    }
+
     /** Makes the next request probe the nodes again. */
     void deselectEndpoint() {
         currentEndpoint = null;

@@ -64,10 +64,8 @@ final class GroupApplyCommand extends ClusterCommand {
                         result.change() == ApplyResult.Change.CREATED || result.change() == ApplyResult.Change.UPDATED)
                 .toList();
         Table table = new Table("GROUP", "REGION", "CHANGE");
-        changes.stream()
-                .limit(OutcomeReport.MAX_ROW_COUNT)
-                .forEach(result -> table.addRow(result.group(), result.region(), formatEnum(result.change())));
-        return changes.isEmpty() ? "" : table.formatRows() + OutcomeReport.formatOmittedRows(changes.size());
+        changes.forEach(result -> table.addRow(result.group(), result.region(), formatEnum(result.change())));
+        return changes.isEmpty() ? "" : table.formatFirstRows();
     }
 
     private String formatSummary(List<GroupApplier.Result> results) {

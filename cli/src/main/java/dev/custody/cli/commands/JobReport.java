@@ -53,13 +53,11 @@ record JobReport(JobView job) {
             return "";
         }
         Table table = new Table("GROUP", "EPOCH", "RESULT");
-        results.stream()
-                .limit(OutcomeReport.MAX_ROW_COUNT)
-                .forEach(result -> table.addRow(
-                        result.group(),
-                        result.epoch(),
-                        result.backupId() == null ? result.message() : "stood down, backup " + result.backupId()));
-        return table.formatRows() + OutcomeReport.formatOmittedRows(results.size());
+        results.forEach(result -> table.addRow(
+                result.group(),
+                result.epoch(),
+                result.backupId() == null ? result.message() : "stood down, backup " + result.backupId()));
+        return table.formatFirstRows();
     }
 
     private String formatNextStep() {

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 record OutcomeReport(List<Entry> entries) {
     record Entry(String group, Outcome outcome, @Nullable RefusalReason reason, String message) {}
 
-    /** Tables of results show this many rows; the JSON output has all. */
-    static final int MAX_ROW_COUNT = 20;
-
     int computeExitCode() {
         if (hasOutcome(Outcome.REFUSED)) {
             return ExitCode.REFUSED;
@@ -54,13 +51,6 @@ record OutcomeReport(List<Entry> entries) {
             }
         });
         return text.toString();
-    }
-
-    /** Returns a line that says how many rows a table of {@code rowCount} leaves out, or nothing. */
-    static String formatOmittedRows(int rowCount) {
-        return rowCount > MAX_ROW_COUNT
-                ? "... and %d more (--json lists all)%n".formatted(rowCount - MAX_ROW_COUNT)
-                : "";
     }
 
     private boolean hasOutcome(Outcome outcome) {

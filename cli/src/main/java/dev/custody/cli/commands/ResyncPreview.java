@@ -39,7 +39,7 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
                 .toList();
         Table table = new Table(
                 "GROUP", "STAND DOWN " + losingRegion, "TO BACKUP", "KEEP " + survivingRegion, "TO SEND", "FORK");
-        for (MergedGroup group : largestFirst.subList(0, Math.min(groups.size(), OutcomeReport.MAX_ROW_COUNT))) {
+        for (MergedGroup group : largestFirst) {
             MergedGroup.Side loser = group.regions().get(losingRegion);
             table.addRow(
                     group.name(),
@@ -49,17 +49,14 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
                     formatBytes(getDivergedBytes(group, survivingRegion)),
                     loser == null ? null : loser.forkSnapshot());
         }
-        return "%sStanding down %s for %s stops its servers and keeps %s of diverged data as backups. %s then sends %s."
-                .formatted(
-                        table.formatRows()
-                                + (groups.size() > OutcomeReport.MAX_ROW_COUNT
-                                        ? "... and %d smaller%n".formatted(groups.size() - OutcomeReport.MAX_ROW_COUNT)
-                                        : ""),
-                        losingRegion,
-                        formatCount(groups.size(), "group"),
-                        formatBytes(sumDivergedBytes(losingRegion)),
-                        survivingRegion,
-                        formatBytes(sumDivergedBytes(survivingRegion)));
+        return table.formatFirstRows()
+                + "If accepted, %s stops the servers of %s and keeps %s as backups, and %s sends %s."
+                        .formatted(
+                                losingRegion,
+                                formatCount(groups.size(), "group"),
+                                formatBytes(sumDivergedBytes(losingRegion)),
+                                survivingRegion,
+                                formatBytes(sumDivergedBytes(survivingRegion)));
     }
 
     String formatReseedText() {

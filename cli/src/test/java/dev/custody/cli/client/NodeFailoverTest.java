@@ -14,6 +14,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,6 +70,20 @@ class NodeFailoverTest {
         submitJob();
 
         assertThat(listSubmittedAttempts(firstNode)).containsExactly(2);
+    }
+
+    @Test
+    void waitsForElectionBeforeLookingUpJob() {
+        AtomicInteger failuresLeft = new AtomicInteger(5);
+        for (FakeNode node : List.of(firstNode, secondNode)) {
+            node.setHandler(
+                    "/v1/jobs/" + REQUEST_ID,
+                    _ -> failuresLeft.getAndDecrement() > 0
+                            ? new ApiError(ApiError.Code.UNAVAILABLE, "no quorum")
+                            : INTERRUPTED_JOB);
+        }
+
+        assertThat(client.findJob(REQUEST_ID)).contains(INTERRUPTED_JOB);
     }
 
     @Test
