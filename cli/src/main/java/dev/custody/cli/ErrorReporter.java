@@ -12,12 +12,16 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns every failure into a message on stderr and an exit code. Only a defect prints a stack trace. */
 final class ErrorReporter {
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\xA0&&[^\\n\\t]]");
+
     private final PrintWriter stderr;
 
     ErrorReporter(PrintWriter stderr) {
@@ -61,8 +65,16 @@ final class ErrorReporter {
     }
 
     private int printError(String message, int exitCode) {
-        stderr.println("error: " + message);
+        stderr.println("error: " + escapeControlCharacters(message));
         return exitCode;
+    }
+
+    /** Messages quote their input, which must not reach the terminal as an escape sequence or stay invisible. */
+    private static String escapeControlCharacters(String message) {
+        return CONTROL_CHARACTER
+                .matcher(message)
+                .replaceAll(match -> Matcher.quoteReplacement(
+                        "\\u%04x".formatted(match.group().codePointAt(0))));
     }
 
     /** The message of these file system exceptions is only the path. */

@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -26,6 +27,8 @@ import org.yaml.snakeyaml.error.MarkedYAMLException;
 
 /** Words Jackson's and SnakeYAML's exceptions as {@code FILE:LINE: KEY: problem and fix}. */
 final class ParseErrors {
+    private static final char NO_BREAK_SPACE = 0xA0;
+
     private ParseErrors() {}
 
     static String describeError(Document document, JsonProcessingException exception) {
@@ -46,6 +49,16 @@ final class ParseErrors {
         return exception instanceof MismatchedInputException || exception instanceof ValueInstantiationException
                 ? describeValue(document, pointer, describeProblem(exception))
                 : formatError(document, getLine(exception.getLocation()), pointer, describeProblem(exception));
+    }
+
+    /** Text pasted from a web page may hold no-break spaces, which break the syntax and cannot be seen. */
+    static String describeNoBreakSpace(Document document) {
+        String text = new String(document.content(), StandardCharsets.UTF_8);
+        int position = text.indexOf(NO_BREAK_SPACE);
+        return position < 0
+                ? ""
+                : " (line %d has a no-break space, which does not count as a space)"
+                        .formatted(text.substring(0, position + 1).lines().count());
     }
 
     static String describeValue(Document document, JsonPointer pointer, String problem) {

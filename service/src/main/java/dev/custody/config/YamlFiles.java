@@ -41,7 +41,9 @@ public final class YamlFiles {
             }
             return value;
         } catch (JsonProcessingException exception) {
-            throw new InvalidFileException(ParseErrors.describeError(document, exception), exception);
+            throw new InvalidFileException(
+                    ParseErrors.describeError(document, exception) + ParseErrors.describeNoBreakSpace(document),
+                    exception);
         } catch (IOException exception) {
             throw new InvalidFileException(file + ": cannot be parsed: " + exception.getMessage(), exception);
         }

@@ -38,8 +38,8 @@ public record ClientConfiguration(Map<String, Region> regions) {
                 throw new IllegalArgumentException("endpoints must list at least one URL");
             }
             endpoints.forEach(Region::checkEndpoint);
-            if ((token == null) == (tokenFile == null)) {
-                throw new IllegalArgumentException("a region needs exactly one of token and token_file");
+            if ((token == null) == (tokenFile == null) || "".equals(tokenFile)) {
+                throw new IllegalArgumentException("a region needs a value for exactly one of token and token_file");
             }
         }
 

@@ -78,9 +78,10 @@ public record MergedGroup(
                 name, sender.protection(), sender.lagSeconds(), sender.ageSeconds(), sender.remainingBytes(), sides);
     }
 
-    public boolean isFlaggedIn(String regionName) {
+    /** Also true if the region did not answer for this group. */
+    public boolean mayBeFlaggedIn(String regionName) {
         Side side = regions.get(regionName);
-        return side != null && side.splitBrainRisk();
+        return side == null || side.splitBrainRisk();
     }
 
     /** A split group has no standby, so it must not report 0, which means that the standby holds every write. */

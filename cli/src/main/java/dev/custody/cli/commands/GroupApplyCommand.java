@@ -7,6 +7,7 @@ import static dev.custody.cli.commands.Formats.formatEnum;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupFileValidator;
+import dev.custody.api.model.InvalidValueException;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.GroupApplier;
@@ -53,6 +54,8 @@ final class GroupApplyCommand extends ClusterCommand {
         try {
             new GroupFileValidator(cluster.listRegionNames()).validateFile(file);
             return file;
+        } catch (InvalidValueException exception) {
+            throw YamlFiles.createValueError(groupFile, exception.getPointer(), exception.getProblem());
         } catch (IllegalArgumentException exception) {
             throw new InvalidFileException(groupFile + ": " + exception.getMessage(), exception);
         }

@@ -23,7 +23,7 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
                 .orElseThrow();
         // The job resolves --split by the losing region's own flags.
         List<MergedGroup> selectedGroups = groups.stream()
-                .filter(group -> !selection.split() || group.isFlaggedIn(losingRegion))
+                .filter(group -> !selection.split() || group.mayBeFlaggedIn(losingRegion))
                 .toList();
         return new ResyncPreview(losingRegion, survivingRegion, selectedGroups);
     }

@@ -121,6 +121,25 @@ class GroupCommandsTest {
         assertThat(isChanged(cluster.north)).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            name: b    | name: a          | :3: groups[1]: group "a" is defined twice
+            name: b    | name: ../x       | :3: groups[1]: group name "../x" is invalid
+            name: b    | name: "\\e[1mb"  | :3: groups[1]: group name "\\u001b[1mb" is invalid
+            south      | east             | :3: groups[1].active_region: region "east" is unknown
+            1GiB       | 1000             | :2: groups[0].servers[0].disks[0].size: "1000" (1000 bytes)
+            servers    | server           | :2: groups[0].server: unknown key
+            '- {name: b' | '-\u00a0{name: b' | line 3 has a no-break space
+            """)
+    void namesLineOfFaultAndSendsNothing(String original, String replacement, String expectedMessage)
+            throws IOException {
+        FakeCluster.Result result = applyFile(GROUP_FILE.replace(original, replacement));
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(result.stderr()).hasLineCount(1).contains("groups.yaml", expectedMessage);
+        assertThat(cluster.north.listRequests("/v1/groups/apply")).isEmpty();
+    }
+
     private FakeCluster.Result applyFile(String content) throws IOException {
         return cluster.runCommand("group apply -f", Files.writeString(directory.resolve("groups.yaml"), content));
     }

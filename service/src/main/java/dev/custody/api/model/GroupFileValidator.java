@@ -149,23 +149,23 @@ public final class GroupFileValidator {
     }
 
     private void checkRegion(String field, String region) {
-        checkArgument(
-                regionNames.contains(region),
-                "%s: region \"%s\" is unknown, expected one of %s",
-                field,
-                region,
-                regionNames);
+        addLocation(field, () -> {
+            checkArgument(
+                    regionNames.contains(region), "region \"%s\" is unknown, expected one of %s", region, regionNames);
+            return region;
+        });
     }
 
     private static int checkRank(String field, int value, int minimum) {
-        checkArgument(
-                value >= minimum && value <= MAX_RANK,
-                "%s: %d is outside the range %d to %d",
-                field,
-                value,
-                minimum,
-                MAX_RANK);
-        return value;
+        return addLocation(field, () -> {
+            checkArgument(
+                    value >= minimum && value <= MAX_RANK,
+                    "%d is outside the range %d to %d",
+                    value,
+                    minimum,
+                    MAX_RANK);
+            return value;
+        });
     }
 
     private static Map<String, String> convertMap(String field, @Nullable Map<String, String> entries) {
@@ -203,20 +203,27 @@ public final class GroupFileValidator {
         Set<String> names = new HashSet<>();
         List<R> converted = new ArrayList<>();
         for (T element : elements) {
-            String position = kind + "s[" + converted.size() + "]";
-            checkArgument(element != null && getName.apply(element) != null, "%s: name is missing", position);
-            String name = Names.checkName(position + ": " + kind, getName.apply(element));
-            checkArgument(names.add(name), "%s \"%s\" is defined twice", kind, name);
-            converted.add(addLocation(kind + " \"" + name + "\"", () -> convert.apply(name, element)));
+            String pointer = "/" + kind + "s/" + converted.size();
+            String name = addLocation(kind + "s[" + converted.size() + "]", pointer, () -> {
+                checkArgument(element != null && getName.apply(element) != null, "name is missing");
+                String validName = Names.checkName(kind, getName.apply(element));
+                checkArgument(names.add(validName), "%s \"%s\" is defined twice", kind, validName);
+                return validName;
+            });
+            converted.add(addLocation(kind + " \"" + name + "\"", pointer, () -> convert.apply(name, element)));
         }
         return List.copyOf(converted);
     }
 
-    private static <T> T addLocation(String location, Supplier<T> conversion) {
+    private static <T> T addLocation(String field, Supplier<T> conversion) {
+        return addLocation(field, "/" + field, conversion);
+    }
+
+    private static <T> T addLocation(String location, String pointer, Supplier<T> conversion) {
         try {
             return conversion.get();
         } catch (IllegalArgumentException exception) {
-            throw new IllegalArgumentException(location + ": " + exception.getMessage(), exception);
+            throw new InvalidValueException(location, pointer, exception);
         }
     }
 

@@ -77,7 +77,7 @@ class GroupFileValidatorTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            {name: db}                                       | server "db" is defined twice
+            {name: db}                                       | servers[1]: server "db" is defined twice
             {name: s, boot_order: -1}                        | server "s": boot_order: -1 is outside
             {name: s, driver: /bin/sh}                       | server "s": driver name "/bin/sh" is invalid
             {name: s, parameters: {key: "a\\0b"}}            | server "s": parameters: key "key" needs a value
