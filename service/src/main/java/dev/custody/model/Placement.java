@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Where a group lives in this region: the content of one versioned znode.
  *
  * @param version the znode version, for compare-and-set
- * @param homeNode the default host of the group's servers; it does not follow the primary
+ * @param homeNode the default host of the group's servers; it changes only when that node is removed
  * @param replicas the nodes that should hold the group, preferred primary first; only the controller changes it
  * @param term 0 until the first primary is chosen; only replication changes it, {@code primary} and {@code inSync}
  */

@@ -77,8 +77,8 @@ public final class ShardLoops implements AutoCloseable {
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
             throw new UncheckedIOException(
-                    "cannot listen on %s:%d: %s".formatted(address.getHostString(), address.getPort(), binding.cause()),
-                    new IOException(binding.cause()));
+                    "cannot listen on %s:%d".formatted(address.getHostString(), address.getPort()),
+                    new IOException(binding.cause().getMessage(), binding.cause()));
         }
         return binding.channel();
     }

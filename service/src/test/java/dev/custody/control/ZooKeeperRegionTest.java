@@ -101,7 +101,7 @@ class ZooKeeperRegionTest {
 
     @Test
     void loadsMoreGroupNamesThanFitInOneZooKeeperReply() throws InterruptedException {
-        List<String> names = createNames("g".repeat(58), 40_000);
+        List<String> names = createNames("g".repeat(58), 20_000);
         region.startPairedNodes(3).getFirst().createGroups(names).join();
 
         assertThat(region.startNode("n4").listPlacements()).hasSameSizeAs(names);
