@@ -15,14 +15,14 @@ import java.util.concurrent.atomic.AtomicReference;
 final class PeerDirectory {
     private static final Duration SEND_INTERVAL = Duration.ofSeconds(2);
 
-    private final Region region;
+    private final ZooKeeperRegion region;
     private final Network linkNetwork;
     private final Executor executor;
 
     /** The latest list that is waiting to be stored. Older ones are dropped while the store is unavailable. */
     private final AtomicReference<RegionIdentity> receivedIdentity = new AtomicReference<>();
 
-    PeerDirectory(Region region, Network linkNetwork, Executor executor) {
+    PeerDirectory(ZooKeeperRegion region, Network linkNetwork, Executor executor) {
         this.region = region;
         this.linkNetwork = linkNetwork;
         this.executor = executor;
@@ -38,8 +38,7 @@ final class PeerDirectory {
                 .filter(linkNetwork::isReachable)
                 .toList();
         // A disconnected node's list could stay outdated for long.
-        if (!reachableNodes.isEmpty()
-                && region.getCurator().getZookeeperClient().isConnected()) {
+        if (!reachableNodes.isEmpty() && region.isConnected()) {
             String receiver = reachableNodes.get(loop.getRandom().nextInt(reachableNodes.size()));
             linkNetwork.send(receiver, new PeerDirectoryMessage(region.getIdentity()));
         }

@@ -114,6 +114,11 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         caches.region().addListener((_, _) -> listener.run());
     }
 
+    /** Returns false while this node is cut off from a ZooKeeper quorum, and its caches may be outdated. */
+    public boolean isConnected() {
+        return StoreClient.findConnectedHandle(curator) != null;
+    }
+
     public Collection<NodeRegistration> listRegistrations() {
         return caches.nodes().getValues().values();
     }

@@ -50,10 +50,16 @@ public final class Node {
                 directory::getAvailableBytes,
                 Node::haltProcess);
         JobStore jobStore = new ZooKeeperJobStore(region.getCurator());
-        AtomicBoolean ready = new AtomicBoolean();
+        AtomicBoolean started = new AtomicBoolean();
         var apiSettings =
                 new ApiServer.Settings(nodeId.name(), configuration.bindHost(), configuration.apiPort(), token);
-        ApiServer.start(apiSettings, region, region.createMaintenance(ensembleAccess), dataPlane, jobStore, ready::get);
+        ApiServer.start(
+                apiSettings,
+                region,
+                region.createMaintenance(ensembleAccess),
+                dataPlane,
+                jobStore,
+                () -> started.get() && region.isConnected());
 
         ensembleAccess.awaitQuorum();
         region.connect();
@@ -62,7 +68,7 @@ public final class Node {
         dataPlane.start(region);
         region.addControllerListener(new JobController(jobStore, dataPlane, dataPlane.createLoop("jobs")));
         region.startElection(Units.parseDuration(configuration.repairDelay()));
-        ready.set(true);
+        started.set(true);
         LOG.info(
                 "node={} is ready with {} groups",
                 nodeId.name(),

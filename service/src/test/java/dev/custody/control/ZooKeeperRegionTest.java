@@ -128,6 +128,7 @@ class ZooKeeperRegionTest {
         await().atMost(TIMEOUT).until(() -> termByGroup.get(names.getFirst()) == 7);
 
         region.stopStore();
+        await().atMost(TIMEOUT).until(() -> !nodes.get(0).isConnected());
         loop.execute(() -> originals.forEach(placement -> catalog.proposePlacement(changeTerm(placement, 1))));
         region.startStore();
 
