@@ -10,6 +10,7 @@ import dev.custody.model.Extent;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.ExtentSlice;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -17,6 +18,8 @@ import java.util.function.Consumer;
 final class Divergence {
     /** Status counts exactly up to this many ranges, and gives the storage's upper bound beyond it. */
     private static final int MAX_COUNTED_EXTENTS = 20_000;
+
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
     private final PrimaryContext context;
     private boolean isComparingBackup;
@@ -98,8 +101,8 @@ final class Divergence {
                             .sum()));
             context.getLog().runAfterCommit(() -> isComparingBackup = false);
         };
-        // After corrupt data, the comparison is left to the next primary.
-        context.startScan(() -> runStep(comparison, backup.layerId(), logResult, () -> {}));
+        Runnable retryAfterRepair = () -> context.getLoop().schedule(RETRY_DELAY, () -> isComparingBackup = false);
+        context.startScan(() -> runStep(comparison, backup.layerId(), logResult, retryAfterRepair));
     }
 
     private boolean runStep(LayerComparison comparison, long layerId, Runnable onFinished, Runnable onCorruption) {

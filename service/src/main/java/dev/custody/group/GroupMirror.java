@@ -1,6 +1,7 @@
 package dev.custody.group;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.CustodyRecord;
 import dev.custody.custody.PeerRecord;
@@ -162,7 +163,11 @@ final class GroupMirror {
         if (!peer.snapshotIds().contains(acknowledged.id()) && peer.custody().isStandby()) {
             return Protection.NO_COMMON_SNAPSHOT;
         }
+        // A takeover that has been heard of counts at once, before the entry that records it commits.
+        PeerRecord latestPeer =
+                requireNonNull(context.getProposed().getCustody().peer());
         boolean isProtected = peer.custody().isStandby()
+                && latestPeer.custody().isStandby()
                 && acknowledged.epoch() == custody.current().epoch()
                 && measureAgeMillis() <= layout.spec().rpoMillis();
         return isProtected ? Protection.PROTECTED : Protection.CATCHING_UP;

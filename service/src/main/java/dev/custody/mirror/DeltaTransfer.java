@@ -41,6 +41,7 @@ public final class DeltaTransfer {
     private long remainingBlockCount;
     private long nextProbeMillis;
     private long connectionGeneration;
+    private boolean awaitsRepair;
 
     DeltaTransfer(
             Plan plan,
@@ -97,8 +98,12 @@ public final class DeltaTransfer {
         }
     }
 
-    /** Probes the standby if its acknowledgements have stopped, and returns whether it did. */
+    /** Rereads a damaged chunk, or probes a standby whose acknowledgements have stopped. Returns whether it probed. */
     public boolean probeIfStalled(long nowMillis) {
+        if (awaitsRepair && nowMillis >= nextProbeMillis) {
+            awaitsRepair = false;
+            scheduler.enqueueTransfer(this);
+        }
         long generation = link.getConnectionGeneration(plan.peerNode());
         boolean reconnected = generation != connectionGeneration;
         connectionGeneration = generation;
@@ -124,6 +129,8 @@ public final class DeltaTransfer {
                     plan.base().layerId(), plan.target().layerId(), sentAddress, Blocks.END_ADDRESS, maxBlockCount);
         } catch (CorruptDataException exception) {
             onCorruption.accept(exception);
+            awaitsRepair = true;
+            nextProbeMillis = loop.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
             return false;
         }
         if (sentChunks.isEmpty()) {

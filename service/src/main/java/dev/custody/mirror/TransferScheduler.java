@@ -35,7 +35,7 @@ public final class TransferScheduler {
         this.link = link;
     }
 
-    /** Queues a transfer that resumes at {@code startAddress}. It stops, calling back, if it reads corrupt data. */
+    /** Queues a transfer that resumes at {@code startAddress}. It reports corrupt data, and reads it again later. */
     public DeltaTransfer startTransfer(
             DeltaTransfer.Plan plan, long startAddress, Layers layers, Consumer<CorruptDataException> onCorruption) {
         DeltaTransfer transfer = new DeltaTransfer(plan, startAddress, layers, this, loop, link, onCorruption);
