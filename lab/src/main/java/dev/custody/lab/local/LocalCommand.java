@@ -43,7 +43,7 @@ public final class LocalCommand {
         ClusterState state = cluster.readState();
         output.printResult(
                 state,
-                () -> formatNodes(state) + "\nThe cluster is ready. Use it with: export CUSTODY_CONFIG="
+                () -> formatNodes(state) + "\nThe cluster is ready. For --config or CUSTODY_CONFIG, use "
                         + cluster.getLayout().getClientConfigurationFile());
     }
 
