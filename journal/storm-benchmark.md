@@ -24,3 +24,17 @@ Database pages were meant to compress like the SQLite order table measured earli
 with the JDK's deflate gave 1.69:1, so 20% free space was added to each page, and deflate rose to 2.10:1. But zstd 1
 then gave 2.60:1, which would have flattered any later compression result. The full pages had been right, at 2.09:1 with
 zstd 1; the test had used the wrong codec as its yardstick. The free space was removed.
+
+## Where the time went in the first runs
+
+All on a machine with a load average of 35 to 85 on 32 cores.
+
+- A profile (JFR) of one 4,000-group run showed no single hot spot in the stand-down. CBOR encoding and decoding of
+  messages and log records was the largest item, about a fifth to a third of the nodes' Java samples.
+- With 50 groups at 10 Mb/s, the mean was 13.7 s against a limit of 7.0 s while the stand-down took 0.5 s. The likely
+  cause, not isolated: transfers are ordered within each of the 12 shards, not across the region.
+- Pinned to 2 cores that other work also used, 600 groups stood down in 8.8 s and the last was protected at 9.2 s.
+- A takeover of 600 groups just after a cut took 4.3 to 5.3 s, and one of 100 groups about 2.4 s: each takeover waits
+  up to 2 s for a peer that still counts as reachable, and a job dispatches 512 groups at a time.
+- 4,000 idle groups cost each node 13 to 22% of a core and 720 to 870 MiB resident, and 79 KB/s on the link in each
+  direction.
