@@ -128,6 +128,7 @@ final class DiskClient {
                 return;
             }
             checkReportedAge(current);
+            readThroughRandomNode();
             if (writing && scheduler.getRandom().nextInt(4) > 0) {
                 writeBurst(current);
                 return;
@@ -181,6 +182,20 @@ final class DiskClient {
                 runNextOperation(current);
             }
         }
+    }
+
+    /** The node may be a deposed primary that does not know it yet. */
+    private void readThroughRandomNode() {
+        Version acknowledgedBefore = acknowledged;
+        DiskSet reader = new DiskSet(region.chooseNode().getProcess(), () -> {});
+        reader.attachDisks(
+                oracle.getGroupName(),
+                attachedEpoch,
+                null,
+                () -> reader.readImage(image -> {
+                    reader.close();
+                    oracle.checkNotStale(image, acknowledgedBefore);
+                }));
     }
 
     /** Turns the status into a claim that the oracle checks at every later takeover and stand-down. */

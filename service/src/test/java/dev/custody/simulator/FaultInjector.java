@@ -124,6 +124,9 @@ final class FaultInjector {
                 }
             }
         }
+        if (scheduler.getRandom().nextBoolean()) {
+            disconnectCatalog(node);
+        }
         endFault("heal " + region.getName(), region.getNetwork()::healPartitions);
     }
 

@@ -56,6 +56,20 @@ final class GroupOracle {
         return versionsByImage.putIfAbsent(ByteBuffer.wrap(image), version) == null ? version : null;
     }
 
+    /** Checks a read that ran beside writes, and so may show each disk at a different version. */
+    void checkNotStale(byte[] image, Version acknowledgedBefore) {
+        for (int diskIndex = 0; diskIndex < DISK_NAMES.size(); diskIndex++) {
+            ByteBuffer disk = ByteBuffer.wrap(image, diskIndex * CHECKED_BYTES, CHECKED_BYTES);
+            assertThat(versionsByImage.entrySet().stream()
+                            .anyMatch(entry -> entry.getValue().includes(acknowledgedBefore)
+                                    && entry.getKey()
+                                            .slice(disk.position(), CHECKED_BYTES)
+                                            .equals(disk)))
+                    .as("%s: a read of disk %d lacks acknowledged %s", groupName, diskIndex, acknowledgedBefore)
+                    .isTrue();
+        }
+    }
+
     Version identifyImage(byte[] image, String source) {
         Version version = versionsByImage.get(ByteBuffer.wrap(image));
         assertThat(version)
