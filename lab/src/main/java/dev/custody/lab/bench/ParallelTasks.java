@@ -11,16 +11,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Runs blocking tasks on virtual threads. */
-final class ParallelTasks {
+public final class ParallelTasks {
     @FunctionalInterface
-    interface Task<T> {
+    public interface Task<T> {
         void runTask(T item) throws IOException;
     }
 
     private ParallelTasks() {}
 
     /** Returns when {@code task} has run for every item. The first failure interrupts the rest and is rethrown. */
-    static <T> void runForEach(Collection<T> items, int concurrency, Task<T> task) throws IOException {
+    public static <T> void runForEach(Collection<T> items, int concurrency, Task<T> task) throws IOException {
         try (ExecutorService executor =
                 Executors.newFixedThreadPool(concurrency, Thread.ofVirtual().factory())) {
             CompletionService<T> completions = new ExecutorCompletionService<>(executor);
@@ -43,7 +43,7 @@ final class ParallelTasks {
     }
 
     /** Returns the result of {@code task}, or rethrows its failure. */
-    static <T> T awaitTask(Future<T> task) throws IOException {
+    public static <T> T awaitTask(Future<T> task) throws IOException {
         try {
             return task.get();
         } catch (InterruptedException _) {

@@ -1,0 +1,97 @@
+package dev.custody.lab.check;
+
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Output;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.lab.check.faults.FaultSchedule;
+import dev.custody.lab.check.history.FaultKind;
+import dev.custody.lab.check.history.HistoryFile;
+import dev.custody.lab.check.recording.Recorder;
+import dev.custody.lab.link.LinkSettings;
+import dev.custody.lab.local.ClusterOptions;
+import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.local.Polling;
+import dev.custody.lab.local.ScopedCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code custody check}. Each subcommand ends by checking the history, and exits with 1 if it violates a promise. */
+@Command(name = "check", description = "Record what clients see while nodes fail, and test it against the promises.")
+final class CheckCommand {
+    /** Slow enough that most takeovers and faults find a delta half transferred. */
+    private static final LinkSettings LINK = new LinkSettings(40, 100_000_000);
+
+    @Command(name = "run", description = "Start a local cluster, and record a history under seeded faults.")
+    int runWithFaults(
+            @Mixin WorkloadOptions workload,
+            @Option(
+                            names = "--faults",
+                            paramLabel = "KIND",
+                            split = ",",
+                            defaultValue = "kill,pause,wipe,rollback,region_kill",
+                            description = "Node faults, each injected once per mention. Default: ${DEFAULT-VALUE}.")
+                    List<FaultKind> faults,
+            @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
+                    int nodeCount,
+            @Mixin Output output)
+            throws IOException {
+        if (faults.contains(FaultKind.LINK_CUT)) {
+            throw new IllegalArgumentException("faults: link_cut is not a node fault; every run cuts the link");
+        }
+        var options = new ClusterOptions(nodeCount, LINK, Map.of());
+        HistoryFile history = workload.createHistory(true);
+        try (history;
+                ScopedCluster scope = ScopedCluster.start(null, options)) {
+            LocalCluster cluster = scope.getCluster();
+            var schedule = new FaultSchedule(cluster, history, workload.seed, output::printProgress);
+            new Recorder(cluster.createClient(), history, workload.seed, workload.groupCount)
+                    .recordHistory(() -> schedule.injectFaults(faults));
+            history.close();
+            int exitCode = verifyHistory(workload.historyFile, output);
+            if (exitCode != ExitCode.DONE) {
+                output.printProgress("the nodes' logs are in " + scope.keepLogs());
+            }
+            return exitCode;
+        }
+    }
+
+    @Command(name = "record", description = "Record a history on an existing cluster. Its groups stay afterwards.")
+    int recordHistory(
+            @Mixin WorkloadOptions workload,
+            @Option(names = "--config", paramLabel = "FILE", required = true, description = "The client configuration.")
+                    Path configurationFile,
+            @Option(
+                            names = "--duration",
+                            paramLabel = "DURATION",
+                            defaultValue = "2m",
+                            description = "How long the workload runs. Default: ${DEFAULT-VALUE}.")
+                    Duration duration,
+            @Mixin Output output)
+            throws IOException {
+        ClusterClient client = ClusterClient.createFromFile(configurationFile);
+        try (HistoryFile history = workload.createHistory(false)) {
+            new Recorder(client, history, workload.seed, workload.groupCount).recordHistory(() -> {
+                output.printProgress("the workload has started");
+                Polling.sleepFor(duration);
+                output.printProgress("the workload is ending; all nodes and the link must now be up");
+            });
+        }
+        return verifyHistory(workload.historyFile, output);
+    }
+
+    @Command(name = "verify", description = "Test a recorded history against the promises.")
+    int verifyHistory(
+            @Parameters(paramLabel = "FILE", description = "The history.") Path historyFile, @Mixin Output output)
+            throws IOException {
+        CheckReport report = CheckReport.checkHistory(HistoryFile.readEvents(historyFile));
+        output.printResult(report, report::formatText);
+        return report.violations().isEmpty() ? ExitCode.DONE : ExitCode.ERROR;
+    }
+}

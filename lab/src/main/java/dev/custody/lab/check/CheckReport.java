@@ -1,0 +1,62 @@
+package dev.custody.lab.check;
+
+import dev.custody.lab.check.history.Event;
+import dev.custody.lab.check.history.Event.BackupImage;
+import dev.custody.lab.check.history.Event.Fault;
+import dev.custody.lab.check.history.Event.JobAnswer;
+import dev.custody.lab.check.history.Event.Read;
+import dev.custody.lab.check.history.Event.Round;
+import dev.custody.lab.check.history.Event.Session;
+import dev.custody.lab.check.history.Event.StatusSample;
+import dev.custody.lab.check.history.Write;
+import dev.custody.lab.check.verification.HistoryChecker;
+import dev.custody.lab.check.verification.Promise;
+import dev.custody.lab.check.verification.Violation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a history holds, and the promises that it violates. */
+record CheckReport(Map<String, Long> counts, List<Violation> violations) {
+    private static final int MAX_PRINTED_PER_PROMISE = 5;
+
+    static CheckReport checkHistory(List<Event> events) {
+        Map<String, Long> counts = new LinkedHashMap<>();
+        counts.put(
+                "acknowledged_writes",
+                HistoryChecker.selectEvents(events, Round.class)
+                        .flatMap(round -> round.writes().stream())
+                        .filter(Write::acknowledged)
+                        .count());
+        counts.put("reads", HistoryChecker.selectEvents(events, Read.class).count());
+        counts.put(
+                "sessions", HistoryChecker.selectEvents(events, Session.class).count());
+        counts.put(
+                "status_samples",
+                HistoryChecker.selectEvents(events, StatusSample.class).count());
+        counts.put(
+                "job_answers",
+                HistoryChecker.selectEvents(events, JobAnswer.class).count());
+        counts.put(
+                "backups",
+                HistoryChecker.selectEvents(events, BackupImage.class).count());
+        counts.put("faults", HistoryChecker.selectEvents(events, Fault.class).count());
+        return new CheckReport(counts, HistoryChecker.findViolations(events));
+    }
+
+    String formatText() {
+        List<String> lines = new ArrayList<>();
+        counts.forEach((name, count) -> lines.add(name + ": " + count));
+        for (Promise promise : Promise.values()) {
+            List<Violation> matches = violations.stream()
+                    .filter(violation -> violation.promise() == promise)
+                    .toList();
+            lines.add("%s: %s".formatted(promise, matches.isEmpty() ? "ok" : "VIOLATED, count=" + matches.size()));
+            matches.stream()
+                    .limit(MAX_PRINTED_PER_PROMISE)
+                    .forEach(violation -> lines.add("  %s: %s".formatted(violation.subject(), violation.evidence())));
+        }
+        return String.join("\n", lines);
+    }
+}

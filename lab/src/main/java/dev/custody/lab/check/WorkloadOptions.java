@@ -1,0 +1,35 @@
+package dev.custody.lab.check;
+
+import dev.custody.lab.check.history.Event.Start;
+import dev.custody.lab.check.history.HistoryFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The options of the commands that record a history. */
+final class WorkloadOptions {
+    private static final int MAX_GROUP_COUNT = 1000;
+
+    @Option(names = "--history", paramLabel = "FILE", required = true, description = "The history file to create.")
+    Path historyFile;
+
+    @Option(names = "--seed", paramLabel = "NUMBER", description = "Seeds the clients and the faults. Default: 1.")
+    long seed = 1;
+
+    @Option(names = "--groups", paramLabel = "COUNT", description = "Groups to create, of 3 disks each. Default: 8.")
+    int groupCount = 8;
+
+    HistoryFile createHistory(boolean faultsRecorded) throws IOException {
+        if (groupCount < 2 || groupCount > MAX_GROUP_COUNT) {
+            throw new IllegalArgumentException(
+                    "groups=%d must be between 2 and %d".formatted(groupCount, MAX_GROUP_COUNT));
+        }
+        if (Files.exists(historyFile)) {
+            throw new IllegalArgumentException("history=%s already exists; choose another file".formatted(historyFile));
+        }
+        var history = new HistoryFile(historyFile);
+        history.appendEvent(new Start(seed, System.currentTimeMillis(), faultsRecorded));
+        return history;
+    }
+}

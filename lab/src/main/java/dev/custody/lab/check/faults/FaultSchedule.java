@@ -1,0 +1,146 @@
+package dev.custody.lab.check.faults;
+
+import dev.custody.api.model.GroupSelection;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.Deadline;
+import dev.custody.cli.client.MergedGroup;
+import dev.custody.lab.bench.ParallelTasks;
+import dev.custody.lab.check.history.Event.Fault;
+import dev.custody.lab.check.history.FaultKind;
+import dev.custody.lab.check.history.HistoryFile;
+import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.local.LocalNode;
+import dev.custody.lab.local.Polling;
+import dev.custody.model.Protection;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Injects seeded faults into a local cluster while the link flaps. Each node fault hits one node of each region, or one
+ * whole region, and waits until some group is split and another is resyncing. The next follows the repair.
+ */
+public final class FaultSchedule {
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** A restarted node can still be listed as in sync until its groups have noticed the restart. */
+    private static final Duration REPAIR_CHECK_DELAY = Duration.ofSeconds(2);
+
+    private static final int REPLICA_COUNT = 3;
+
+    private final LocalCluster cluster;
+    private final ClusterClient client;
+    private final NodeFaults nodeFaults;
+    private final HistoryFile history;
+    private final Random random;
+    private final Consumer<String> progressListener;
+
+    public FaultSchedule(LocalCluster cluster, HistoryFile history, long seed, Consumer<String> progressListener) {
+        this.cluster = cluster;
+        this.client = cluster.createClient();
+        this.nodeFaults = new NodeFaults(cluster);
+        this.history = history;
+        this.random = new Random(seed);
+        this.progressListener = progressListener;
+    }
+
+    /** Injects each of {@code kinds}, in random order, and returns with every node running and the link healed. */
+    public void injectFaults(List<FaultKind> kinds) throws IOException {
+        var linkFaults = new LinkFaults(cluster.connectLink(), history, new Random(random.nextLong()));
+        List<FaultKind> shuffledKinds = new ArrayList<>(kinds);
+        Collections.shuffle(shuffledKinds, random);
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Boolean> linkTask = executor.submit(() -> {
+                linkFaults.injectUntilStopped();
+                return true;
+            });
+            try {
+                for (FaultKind kind : shuffledKinds) {
+                    injectNodeFault(kind);
+                }
+            } finally {
+                linkFaults.stopFaults();
+            }
+            ParallelTasks.awaitTask(linkTask);
+        }
+    }
+
+    private void injectNodeFault(FaultKind kind) throws IOException {
+        List<LocalNode> nodes = kind == FaultKind.REGION_KILL
+                ? cluster.listNodes(chooseElement(LocalCluster.REGIONS))
+                : LocalCluster.REGIONS.stream()
+                        .map(region -> chooseElement(cluster.listNodes(region)))
+                        .toList();
+        // A pause outlasts the failure detector. A killed node may return before or after its absence is noticed.
+        Duration duration = Duration.ofMillis(random.nextInt(kind == FaultKind.PAUSE ? 8000 : 0, 12_000));
+        if (kind == FaultKind.ROLLBACK) {
+            ParallelTasks.runForEach(nodes, nodes.size(), nodeFaults::saveDataDirectory);
+            awaitRepair();
+        }
+        List<MergedGroup> groups = awaitGroups(
+                "one group split and one resyncing",
+                candidates -> !listGroups(candidates, Protection.SPLIT).isEmpty()
+                        && !listGroups(candidates, Protection.RESYNCING).isEmpty());
+        List<String> nodeNames = nodes.stream().map(LocalNode::name).toList();
+        long startMicros = history.getNowMicros();
+        progressListener.accept(
+                "%ds: %s of %s".formatted(TimeUnit.MICROSECONDS.toSeconds(startMicros), kind, nodeNames));
+        try {
+            nodeFaults.injectFault(kind, nodes, duration);
+        } finally {
+            history.appendEvent(new Fault(
+                    kind,
+                    nodeNames,
+                    history.getIntervalSince(startMicros),
+                    listGroups(groups, Protection.SPLIT),
+                    listGroups(groups, Protection.RESYNCING)));
+        }
+        awaitRepair();
+    }
+
+    private void awaitRepair() throws IOException {
+        Polling.sleepFor(REPAIR_CHECK_DELAY);
+        awaitGroups("every replica in sync", groups -> groups.stream().allMatch(FaultSchedule::isRepaired));
+    }
+
+    private static boolean isRepaired(MergedGroup group) {
+        return group.regions().values().stream()
+                .allMatch(view -> view != null && view.inSyncReplicas().size() == REPLICA_COUNT);
+    }
+
+    private List<MergedGroup> awaitGroups(String expectation, Predicate<List<MergedGroup>> condition)
+            throws IOException {
+        Deadline deadline = new Deadline(TIMEOUT);
+        while (true) {
+            List<MergedGroup> groups = client.queryGroups(GroupSelection.ALL).groups();
+            if (condition.test(groups)) {
+                return groups;
+            }
+            if (deadline.hasExpired()) {
+                throw new IOException("timeout: expected %s, found %s".formatted(expectation, groups));
+            }
+            Polling.sleepFor(POLL_INTERVAL);
+        }
+    }
+
+    private static List<String> listGroups(List<MergedGroup> groups, Protection protection) {
+        return groups.stream()
+                .filter(group -> group.protection() == protection)
+                .map(MergedGroup::name)
+                .toList();
+    }
+
+    private <T> T chooseElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+}

@@ -1,0 +1,84 @@
+package dev.custody.lab.check.history;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupHistory;
+import dev.custody.api.model.GroupView;
+import dev.custody.api.model.JobView;
+import dev.custody.model.JobAction;
+import java.util.List;
+
+/** One line of a history: something that a client sent or received, or a fault. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(Event.Start.class),
+    @JsonSubTypes.Type(Event.Fault.class),
+    @JsonSubTypes.Type(Event.Stall.class),
+    @JsonSubTypes.Type(Event.Session.class),
+    @JsonSubTypes.Type(Event.Round.class),
+    @JsonSubTypes.Type(Event.Read.class),
+    @JsonSubTypes.Type(Event.ConnectionFailure.class),
+    @JsonSubTypes.Type(Event.StatusSample.class),
+    @JsonSubTypes.Type(Event.JobAnswer.class),
+    @JsonSubTypes.Type(Event.CustodyLog.class),
+    @JsonSubTypes.Type(Event.BackupImage.class),
+    @JsonSubTypes.Type(Event.FinalImage.class)
+})
+public sealed interface Event {
+    /** The first event. If faults are injected from outside, a broken connection cannot be judged. */
+    record Start(long seed, long wallClockMillis, boolean faultsRecorded) implements Event {}
+
+    /**
+     * A fault. The interval of a link cut lies within the cut; that of a node fault lasts until the nodes are ready.
+     *
+     * @param splitGroups like {@code resyncingGroups}, as the API reported just before a node fault
+     */
+    record Fault(
+            FaultKind kind, List<String> nodes, Interval time, List<String> splitGroups, List<String> resyncingGroups)
+            implements Event {}
+
+    /** A step that timed out or failed unexpectedly. {@code subject} is a group or a component of the checker. */
+    record Stall(String subject, String message) implements Event {}
+
+    /** An observation of one group. */
+    sealed interface GroupEvent extends Event {
+        String group();
+    }
+
+    /**
+     * The group's only writer in {@code region} attached to all its disks at {@code epoch}, fenced its own earlier
+     * connections, and read {@code image}.
+     */
+    record Session(String group, int sessionId, String region, long epoch, Interval time, List<CellRun> image)
+            implements GroupEvent {}
+
+    /**
+     * Pipelined writes to disjoint cells. A session sends a round only after the whole previous one was acknowledged. A
+     * request to write zeroes is alone in its round, which follows a round of data writes to other cells.
+     */
+    record Round(String group, int sessionId, List<Write> writes) implements GroupEvent {}
+
+    /** A read through any node of the session's region that returned before the session ended. */
+    record Read(String group, int sessionId, String gateway, Interval time, List<CellRun> runs) implements GroupEvent {}
+
+    /** An NBD error or a disconnection, but not a timeout. {@code time} starts when the client connected. */
+    record ConnectionFailure(String group, String region, String gateway, Interval time, String message)
+            implements GroupEvent {}
+
+    record StatusSample(String group, String region, Interval time, GroupView.Status status) implements GroupEvent {}
+
+    /** The result of one attempt of a request. {@code time} starts before the attempt was first sent. */
+    record JobAnswer(
+            String group, String region, JobAction action, String requestId, Interval time, JobView.Result result)
+            implements GroupEvent {}
+
+    /** The region's own list of custody changes, fetched after the last request. */
+    record CustodyLog(String group, String region, List<GroupHistory.Event> changes) implements GroupEvent {}
+
+    /** A backup that {@code region} listed at the end of the run, with its content. */
+    record BackupImage(String group, String region, BackupView label, List<CellRun> image) implements GroupEvent {}
+
+    /** The disks after the last resync. There is one for each region, with a planned failover between them. */
+    record FinalImage(String group, String region, long epoch, List<CellRun> image) implements GroupEvent {}
+}

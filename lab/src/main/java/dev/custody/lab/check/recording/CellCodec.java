@@ -1,0 +1,82 @@
+package dev.custody.lab.check.recording;
+
+import dev.custody.lab.check.history.CellRun;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Converts between a group's bytes and cells. A cell holds a write ID and a hash of that ID, its address and the group,
+ * so every byte that is read either identifies its write or is recognised as corrupt.
+ */
+final class CellCodec {
+    static final int CELL_BYTES = Long.BYTES;
+    static final int DISK_COUNT = 3;
+
+    /** The checked part of a disk. It is followed by one block that only takes fence writes. */
+    static final int CHECKED_BYTES = 2 << 20;
+
+    static final int BLOCK_BYTES = 4096;
+    static final int CELLS_PER_DISK = CHECKED_BYTES / CELL_BYTES;
+
+    private final long groupSalt;
+
+    CellCodec(String group) {
+        groupSalt = group.hashCode() * 0xC2B2AE3D27D4EB4FL;
+    }
+
+    static String formatDiskName(int diskIndex) {
+        return "disk-" + diskIndex;
+    }
+
+    static int getDiskIndex(CellRun cells) {
+        return cells.startCell() / CELLS_PER_DISK;
+    }
+
+    static long getDiskOffset(CellRun cells) {
+        return (long) (cells.startCell() % CELLS_PER_DISK) * CELL_BYTES;
+    }
+
+    static int getByteCount(CellRun cells) {
+        return (cells.endCell() - cells.startCell()) * CELL_BYTES;
+    }
+
+    byte[] encodeCells(CellRun cells) {
+        ByteBuffer data = ByteBuffer.allocate(getByteCount(cells));
+        for (int cell = cells.startCell(); cell < cells.endCell(); cell++) {
+            data.putInt(cells.value()).putInt(computeHash(cells.value(), cell));
+        }
+        return data.array();
+    }
+
+    List<CellRun> decodeCells(int startCell, byte[] data) {
+        List<CellRun> runs = new ArrayList<>();
+        ByteBuffer buffer = ByteBuffer.wrap(data);
+        int endCell = startCell + data.length / CELL_BYTES;
+        int runStart = startCell;
+        int runValue = decodeCell(buffer, startCell);
+        for (int cell = startCell + 1; cell < endCell; cell++) {
+            int value = decodeCell(buffer, cell);
+            if (value != runValue) {
+                runs.add(new CellRun(runStart, cell, runValue));
+                runStart = cell;
+                runValue = value;
+            }
+        }
+        runs.add(new CellRun(runStart, endCell, runValue));
+        return runs;
+    }
+
+    private int decodeCell(ByteBuffer buffer, int cell) {
+        int writeId = buffer.getInt();
+        int hash = buffer.getInt();
+        if (writeId == 0 && hash == 0) {
+            return CellRun.ZERO;
+        }
+        return writeId > 0 && hash == computeHash(writeId, cell) ? writeId : CellRun.CORRUPT;
+    }
+
+    private int computeHash(int writeId, int cell) {
+        return (int) ((((((long) writeId << Integer.SIZE) | cell) ^ groupSalt) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
+    }
+}

@@ -1,0 +1,107 @@
+package dev.custody.lab.check.recording;
+
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.NodeList;
+import dev.custody.lab.check.history.CellRun;
+import dev.custody.lab.nbd.NbdClient;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+
+/** One connection to each disk of a group or a backup, all through one gateway. */
+final class DiskConnections implements Closeable {
+    /** Short, so that a client moves on from a paused node. Waits for replies have their own timeouts. */
+    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(3);
+
+    private final List<NbdClient> clients = new ArrayList<>();
+    private final CellCodec codec;
+
+    private DiskConnections(String group) {
+        codec = new CellCodec(group);
+    }
+
+    static DiskConnections connectGroup(NodeList.NodeView gateway, String group, long epoch) throws IOException {
+        return connectExports(gateway, group, disk -> group + "/" + disk + "@" + epoch);
+    }
+
+    static DiskConnections connectBackup(NodeList.NodeView gateway, BackupView backup) throws IOException {
+        return connectExports(gateway, backup.group(), disk -> "backup:" + backup.id() + "/" + disk);
+    }
+
+    private static DiskConnections connectExports(
+            NodeList.NodeView gateway, String group, Function<String, String> formatExport) throws IOException {
+        var connections = new DiskConnections(group);
+        try {
+            for (int diskIndex = 0; diskIndex < CellCodec.DISK_COUNT; diskIndex++) {
+                String export = formatExport.apply(CellCodec.formatDiskName(diskIndex));
+                connections.clients.add(NbdClient.connect(URI.create(gateway.nbdUrl()), export, HANDSHAKE_TIMEOUT));
+            }
+        } catch (IOException exception) {
+            connections.close();
+            throw exception;
+        }
+        return connections;
+    }
+
+    /** Throws {@link SocketTimeoutException} after {@code timeout}, and otherwise the failure of {@code reply}. */
+    static <T> T awaitReply(CompletableFuture<T> reply, Duration timeout) throws IOException {
+        try {
+            return reply.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException exception) {
+            throw new IOException(String.valueOf(exception.getCause()), exception);
+        } catch (TimeoutException _) {
+            throw new SocketTimeoutException("no reply within timeout=" + timeout);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while waiting for an NBD reply");
+        }
+    }
+
+    /** After this returns, no unanswered write of an earlier connection may take effect. */
+    void fenceEarlierWriters() throws IOException {
+        for (NbdClient client : clients) {
+            awaitReply(client.writeAsync(CellCodec.CHECKED_BYTES, new byte[] {1}), RecordingContext.STALL_TIMEOUT);
+        }
+    }
+
+    CompletableFuture<Void> writeCells(CellRun cells) {
+        NbdClient client = clients.get(CellCodec.getDiskIndex(cells));
+        long offset = CellCodec.getDiskOffset(cells);
+        return cells.value() == CellRun.ZERO
+                ? client.writeZeroesAsync(offset, CellCodec.getByteCount(cells))
+                : client.writeAsync(offset, codec.encodeCells(cells));
+    }
+
+    CompletableFuture<List<CellRun>> readCells(CellRun cells) {
+        return clients.get(CellCodec.getDiskIndex(cells))
+                .readAsync(CellCodec.getDiskOffset(cells), CellCodec.getByteCount(cells))
+                .thenApply(data -> codec.decodeCells(cells.startCell(), data));
+    }
+
+    List<CellRun> readImage() throws IOException {
+        List<CellRun> image = new ArrayList<>();
+        for (int diskIndex = 0; diskIndex < CellCodec.DISK_COUNT; diskIndex++) {
+            int startCell = diskIndex * CellCodec.CELLS_PER_DISK;
+            var disk = new CellRun(startCell, startCell + CellCodec.CELLS_PER_DISK, CellRun.ZERO);
+            image.addAll(awaitReply(readCells(disk), RecordingContext.STALL_TIMEOUT));
+        }
+        return image;
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (NbdClient client : clients) {
+            client.close();
+        }
+    }
+}

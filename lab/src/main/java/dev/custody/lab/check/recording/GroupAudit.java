@@ -1,0 +1,115 @@
+package dev.custody.lab.check.recording;
+
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupDetail;
+import dev.custody.api.model.GroupHistory;
+import dev.custody.api.model.GroupView;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.lab.check.history.Event.BackupImage;
+import dev.custody.lab.check.history.Event.CustodyLog;
+import dev.custody.lab.check.history.Event.FinalImage;
+import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
+import dev.custody.model.Protection;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+
+/** Ends one group's run: resolves any split, and records both regions' disks, backups and custody changes. */
+final class GroupAudit {
+    private final RecordingContext context;
+    private final String group;
+    private final GroupJobs jobs;
+    private final Random random;
+
+    GroupAudit(RecordingContext context, String group, GroupJobs jobs, Random random) {
+        this.context = context;
+        this.group = group;
+        this.jobs = jobs;
+        this.random = random;
+    }
+
+    void recordFinalState() throws IOException {
+        String activeRegion = RecordingContext.retryStep(this::reprotectGroup);
+        String standbyRegion = context.getPeerRegion(activeRegion);
+        recordFinalImage(activeRegion);
+        RecordingContext.retryStep(() -> changeState(activeRegion, JobAction.RELEASE, CustodyState.RELEASED));
+        RecordingContext.retryStep(() -> changeState(standbyRegion, JobAction.TAKEOVER, CustodyState.ACTIVE));
+        recordFinalImage(RecordingContext.retryStep(this::reprotectGroup));
+        for (String region : context.client.listRegionNames()) {
+            recordBackupsAndLog(region);
+        }
+    }
+
+    /** Returns the active region if the standby holds all its writes. Otherwise takes the next step, and throws. */
+    private String reprotectGroup() throws IOException {
+        List<String> regions = context.client.listRegionNames();
+        GroupView.Status first = getStatus(regions.getFirst());
+        GroupView.Status second = getStatus(regions.getLast());
+        boolean firstIsNewer = GroupOperator.isNewer(first, second);
+        String survivorRegion = firstIsNewer ? regions.getFirst() : regions.getLast();
+        GroupView.Status survivor = firstIsNewer ? first : second;
+        GroupView.Status loser = firstIsNewer ? second : first;
+        if (survivor.state() == CustodyState.RELEASED) {
+            jobs.runRequest(survivorRegion, JobAction.TAKEOVER, false);
+        } else if (loser.state() != CustodyState.STANDBY) {
+            jobs.runRequest(context.getPeerRegion(survivorRegion), JobAction.RESYNC, false);
+        } else if (survivor.protection() == Protection.PROTECTED
+                && Objects.equals(survivor.ageSeconds(), 0.0)
+                && !survivor.splitBrainRisk()
+                && !loser.splitBrainRisk()) {
+            return survivorRegion;
+        }
+        throw new IOException(
+                "not protected: region=%s has %s, and its peer %s".formatted(survivorRegion, survivor, loser));
+    }
+
+    private GroupView.Status changeState(String region, JobAction action, CustodyState expectedState)
+            throws IOException {
+        jobs.runRequest(region, action, false);
+        GroupView.Status status = getStatus(region);
+        if (status.state() != expectedState) {
+            throw new IOException("region=%s has %s, expected state=%s".formatted(region, status, expectedState));
+        }
+        return status;
+    }
+
+    private void recordFinalImage(String region) throws IOException {
+        context.history.appendEvent(RecordingContext.retryStep(() -> {
+            long epoch = getStatus(region).epoch();
+            try (var disks = DiskConnections.connectGroup(context.chooseGateway(region, random), group, epoch)) {
+                return new FinalImage(group, region, epoch, disks.readImage());
+            }
+        }));
+    }
+
+    private void recordBackupsAndLog(String region) throws IOException {
+        ApiClient api = context.client.getRegion(region);
+        GroupDetail detail = RecordingContext.retryStep(() -> api.findGroup(group)
+                .filter(answer -> answer.group().status() != null)
+                .orElseThrow(() -> createUnavailable(region)));
+        for (BackupView backup : detail.backups()) {
+            context.history.appendEvent(RecordingContext.retryStep(() -> {
+                try (var disks = DiskConnections.connectBackup(context.chooseGateway(region, random), backup)) {
+                    return new BackupImage(group, region, backup, disks.readImage());
+                }
+            }));
+        }
+        GroupHistory log =
+                RecordingContext.retryStep(() -> api.findHistory(group).orElseThrow(() -> createUnavailable(region)));
+        context.history.appendEvent(new CustodyLog(group, region, log.events()));
+    }
+
+    private GroupView.Status getStatus(String region) throws IOException {
+        GroupView.Status status = context.sampleStatuses(region, List.of(group)).get(group);
+        if (status == null) {
+            throw createUnavailable(region);
+        }
+        return status;
+    }
+
+    private IOException createUnavailable(String region) {
+        return new IOException("group=%s is unavailable in region=%s".formatted(group, region));
+    }
+}

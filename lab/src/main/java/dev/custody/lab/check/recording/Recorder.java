@@ -1,0 +1,125 @@
+package dev.custody.lab.check.recording;
+
+import dev.custody.api.model.GroupFile;
+import dev.custody.api.model.GroupSelection;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.Deadline;
+import dev.custody.cli.client.GroupApplier;
+import dev.custody.lab.bench.ParallelTasks;
+import dev.custody.lab.check.history.Event.Stall;
+import dev.custody.lab.check.history.HistoryFile;
+import dev.custody.lab.local.Polling;
+import dev.custody.model.Outcome;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/**
+ * Creates groups on a cluster, uses them through NBD and the HTTP API only, and records everything that its clients
+ * send and receive. It injects no fault.
+ */
+public final class Recorder {
+    /** Short, so that a snapshot is taken about once a second. */
+    private static final String RPO = "6s";
+
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
+
+    /** Something that runs beside the clients, or one of them. */
+    @FunctionalInterface
+    public interface Activity {
+        void runActivity() throws IOException;
+    }
+
+    private final RecordingContext context;
+    private final List<String> groups;
+    private final Random random;
+
+    /** The groups are named after {@code seed}, and must not exist. */
+    public Recorder(ClusterClient client, HistoryFile history, long seed, int groupCount) {
+        context = new RecordingContext(client, history);
+        groups = IntStream.range(0, groupCount)
+                .mapToObj(index -> "check-%d-%d".formatted(seed, index))
+                .toList();
+        random = new Random(seed);
+    }
+
+    /** Runs the workload until {@code faultSchedule} returns, and then records each group's final state. */
+    public void recordHistory(Activity faultSchedule) throws IOException {
+        createGroups();
+        Map<String, GroupAudit> audits = new LinkedHashMap<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (String region : context.client.listRegionNames()) {
+                executor.execute(() -> runOrRecordStall("status sampler", () -> sampleUntilStopped(region)));
+            }
+            groups.forEach(group -> audits.put(group, startClients(group, executor)));
+            runOrRecordStall("fault schedule", faultSchedule);
+            context.stopWorkload();
+        }
+        ParallelTasks.runForEach(
+                audits.entrySet(),
+                audits.size(),
+                audit -> runOrRecordStall(audit.getKey(), audit.getValue()::recordFinalState));
+    }
+
+    private GroupAudit startClients(String group, ExecutorService executor) {
+        var lastId = new AtomicInteger();
+        for (String region : context.client.listRegionNames()) {
+            var writer = new GroupWriter(context, group, region, new Random(random.nextLong()), lastId);
+            executor.execute(() -> runOrRecordStall(group, writer::writeUntilStopped));
+        }
+        var jobs = new GroupJobs(context, group);
+        var operator = new GroupOperator(context, group, jobs, new Random(random.nextLong()));
+        executor.execute(() -> runOrRecordStall(group, operator::operateUntilStopped));
+        return new GroupAudit(context, group, jobs, new Random(random.nextLong()));
+    }
+
+    private void sampleUntilStopped(String region) throws IOException {
+        while (!context.isWorkloadStopped()) {
+            RecordingContext.retryStep(() -> context.sampleStatuses(region, groups));
+            Polling.sleepFor(SAMPLE_INTERVAL);
+        }
+    }
+
+    /** A stall ends the workload, but what was recorded is still checked: it often holds the cause. */
+    private void runOrRecordStall(String subject, Activity activity) {
+        try {
+            activity.runActivity();
+        } catch (IOException | RuntimeException failure) {
+            context.history.appendEvent(new Stall(subject, failure.toString()));
+            context.stopWorkload();
+        }
+    }
+
+    private void createGroups() throws IOException {
+        if (!context.client
+                .queryGroups(GroupSelection.selectNames(groups))
+                .groups()
+                .isEmpty()) {
+            throw new IllegalArgumentException("group %s or another of this seed already exists; choose another seed"
+                    .formatted(groups.getFirst()));
+        }
+        List<String> regions = context.client.listRegionNames();
+        String diskSize = Integer.toString(CellCodec.CHECKED_BYTES + CellCodec.BLOCK_BYTES);
+        List<GroupFile.Disk> disks = IntStream.range(0, CellCodec.DISK_COUNT)
+                .mapToObj(diskIndex -> new GroupFile.Disk(CellCodec.formatDiskName(diskIndex), diskSize))
+                .toList();
+        List<GroupFile.Server> servers = List.of(new GroupFile.Server("server", null, null, null, null, disks));
+        var file = new GroupFile(IntStream.range(0, groups.size())
+                .mapToObj(index -> new GroupFile.Group(
+                        groups.get(index), regions.get(index % regions.size()), null, RPO, null, null, servers))
+                .toList());
+        var applier = new GroupApplier(context.client, new Deadline(RecordingContext.STALL_TIMEOUT), _ -> {});
+        for (GroupApplier.Result result : applier.applyFile(file, false)) {
+            if (result.outcome() != Outcome.DONE) {
+                throw new IOException("cannot create a group: " + result);
+            }
+        }
+    }
+}

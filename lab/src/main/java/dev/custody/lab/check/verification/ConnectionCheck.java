@@ -1,0 +1,32 @@
+package dev.custody.lab.check.verification;
+
+import dev.custody.lab.check.history.Event.ConnectionFailure;
+import dev.custody.lab.check.history.Event.Fault;
+import dev.custody.lab.check.history.Event.JobAnswer;
+import dev.custody.model.JobAction;
+import java.util.List;
+
+/** Checks that an NBD connection fails only because of its own node, or because its region gave up custody. */
+final class ConnectionCheck {
+    private ConnectionCheck() {}
+
+    static void checkFailures(GroupRecord record, List<Fault> faults) {
+        List<JobAnswer> fencingRequests = record.listCompletedRequests().stream()
+                .filter(answer -> answer.action() != JobAction.TAKEOVER)
+                .toList();
+        for (ConnectionFailure failure : record.listEvents(ConnectionFailure.class)) {
+            boolean gatewayFailed = faults.stream()
+                    .anyMatch(fault -> fault.nodes().contains(failure.gateway())
+                            && fault.time().overlaps(failure.time()));
+            boolean fenced = fencingRequests.stream()
+                    .anyMatch(answer -> answer.region().equals(failure.region())
+                            && answer.time().overlaps(failure.time()));
+            if (!gatewayFailed && !fenced) {
+                record.reportViolation(
+                        Promise.TRANSPARENT_FAILOVER,
+                        "a connection to a healthy node of an active region failed: %s",
+                        failure);
+            }
+        }
+    }
+}

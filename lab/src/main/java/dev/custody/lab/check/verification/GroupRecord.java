@@ -1,0 +1,65 @@
+package dev.custody.lab.check.verification;
+
+import dev.custody.lab.check.history.Event.CustodyLog;
+import dev.custody.lab.check.history.Event.GroupEvent;
+import dev.custody.lab.check.history.Event.JobAnswer;
+import dev.custody.lab.check.history.Event.Read;
+import dev.custody.lab.check.history.Event.Round;
+import dev.custody.lab.check.history.Event.Session;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** One group's events, and the violations found in them. */
+final class GroupRecord {
+    final String group;
+    final List<SessionLog> sessions = new ArrayList<>();
+    final List<Violation> violations = new ArrayList<>();
+    private final List<GroupEvent> events;
+
+    GroupRecord(String group, List<GroupEvent> events) {
+        this.group = group;
+        this.events = events;
+        var roundsBySession = listEvents(Round.class).stream().collect(Collectors.groupingBy(Round::sessionId));
+        var readsBySession = listEvents(Read.class).stream().collect(Collectors.groupingBy(Read::sessionId));
+        for (Session session : listEvents(Session.class)) {
+            sessions.add(new SessionLog(
+                    session,
+                    roundsBySession.getOrDefault(session.sessionId(), List.of()),
+                    readsBySession.getOrDefault(session.sessionId(), List.of())));
+        }
+    }
+
+    <T extends GroupEvent> List<T> listEvents(Class<T> type) {
+        return events.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    /** Whether the audit ran to its end, so that the history lists all backups and custody changes. */
+    boolean isAudited() {
+        return listEvents(CustodyLog.class).size() == 2;
+    }
+
+    /** Returns the first {@code done} answer to each request. Its interval includes the request's effect. */
+    List<JobAnswer> listCompletedRequests() {
+        Map<String, JobAnswer> answersByRequestId = new LinkedHashMap<>();
+        for (JobAnswer answer : listEvents(JobAnswer.class)) {
+            if (answer.result().outcome() == Outcome.DONE) {
+                answersByRequestId.putIfAbsent(answer.requestId(), answer);
+            }
+        }
+        return List.copyOf(answersByRequestId.values());
+    }
+
+    static boolean isStandDown(JobAnswer answer) {
+        return answer.action() == JobAction.RESYNC || answer.action() == JobAction.RESEED;
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation library is not a dependency.
+    void reportViolation(Promise promise, String format, Object... arguments) {
+        violations.add(new Violation(promise, group, format.formatted(arguments)));
+    }
+}

@@ -1,0 +1,96 @@
+package dev.custody.lab.check.verification;
+
+import dev.custody.lab.check.history.Event.BackupImage;
+import dev.custody.lab.check.history.Event.FinalImage;
+import dev.custody.lab.check.history.Event.Session;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Checks every complete image that was read: at the start of a session, from a backup, or at the end of the run. */
+final class ImageCheck {
+    private final GroupRecord record;
+    private final Lineage lineage;
+    private final List<BackupImage> backups;
+
+    ImageCheck(GroupRecord record, Lineage lineage) {
+        this.record = record;
+        this.lineage = lineage;
+        this.backups = record.listEvents(BackupImage.class);
+    }
+
+    void checkImages() {
+        record.sessions.forEach(this::checkSession);
+        backups.forEach(this::checkBackup);
+        record.listEvents(FinalImage.class).forEach(this::checkFinalImage);
+    }
+
+    private void checkSession(SessionLog log) {
+        Session session = log.session;
+        String subject = "the image of region=%s at epoch=%d, time=%s"
+                .formatted(session.region(), session.epoch(), session.time());
+        Lineage.Origin origin = lineage.getInitialOrigin(log);
+        checkOrigin(subject, origin, session.epoch(), Promise.CRASH_CONSISTENCY, Promise.NO_SILENT_OVERWRITE);
+        checkWritesKept(
+                subject,
+                origin,
+                Promise.NO_LOST_WRITE,
+                earlier -> earlier.region().equals(session.region())
+                        && earlier.sessionId() < session.sessionId()
+                        && !mayBeInBackup(earlier, session.epoch()));
+    }
+
+    private void checkBackup(BackupImage backup) {
+        long epoch = backup.label().epoch();
+        String subject =
+                "backup=%s of region=%s, epoch=%d".formatted(backup.label().id(), backup.region(), epoch);
+        Lineage.Origin origin = lineage.locateImage(backup.image());
+        checkOrigin(subject, origin, epoch, Promise.EXACT_BACKUP, Promise.BACKUP_LABEL);
+        checkWritesKept(
+                subject,
+                origin,
+                Promise.EXACT_BACKUP,
+                session -> session.region().equals(backup.region())
+                        && session.epoch() <= epoch
+                        && !mayBeInBackup(session, epoch));
+    }
+
+    private void checkFinalImage(FinalImage image) {
+        String subject = "the final image of region=%s at epoch=%d".formatted(image.region(), image.epoch());
+        Lineage.Origin origin = lineage.locateImage(image.image());
+        checkOrigin(subject, origin, image.epoch(), Promise.CRASH_CONSISTENCY, Promise.NO_SILENT_OVERWRITE);
+        checkWritesKept(subject, origin, Promise.NO_LOST_WRITE, session -> !mayBeInBackup(session, Long.MAX_VALUE));
+    }
+
+    private void checkOrigin(
+            String subject, Lineage.Origin origin, long epoch, Promise consistencyPromise, Promise epochPromise) {
+        if (origin instanceof Lineage.Inconsistent(String evidence)) {
+            record.reportViolation(consistencyPromise, "%s is no state of the disks: %s", subject, evidence);
+        } else if (origin instanceof Lineage.Point point && point.log().session.epoch() > epoch) {
+            Session source = point.log().session;
+            record.reportViolation(
+                    epochPromise, "%s holds writes of region=%s, epoch=%d", subject, source.region(), source.epoch());
+        }
+    }
+
+    private void checkWritesKept(
+            String subject, Lineage.Origin origin, Promise promise, Predicate<Session> mustBeContained) {
+        for (SessionLog log : record.sessions) {
+            if (mustBeContained.test(log.session)) {
+                lineage.findMissingWrite(origin, log, log.listConfirmedWrites())
+                        .ifPresent(write ->
+                                record.reportViolation(promise, "%s lacks %s", subject, log.describeWrite(write)));
+            }
+        }
+    }
+
+    /** Whether the session's region stood down before {@code laterEpoch}. That backup answers for the writes. */
+    private boolean mayBeInBackup(Session session, long laterEpoch) {
+        if (!record.isAudited()) {
+            return session.epoch() < laterEpoch;
+        }
+        return backups.stream()
+                .anyMatch(backup -> backup.region().equals(session.region())
+                        && backup.label().epoch() >= session.epoch()
+                        && backup.label().epoch() < laterEpoch);
+    }
+}

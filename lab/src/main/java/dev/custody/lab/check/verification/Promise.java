@@ -1,0 +1,18 @@
+package dev.custody.lab.check.verification;
+
+/** What a history is checked against. docs/guarantees.md defines each. */
+public enum Promise {
+    NO_LOST_WRITE,
+    EXACT_BACKUP,
+    BACKUP_LABEL,
+    NO_SILENT_OVERWRITE,
+    CRASH_CONSISTENCY,
+    FRESH_READ,
+    UNIQUE_EPOCH,
+    GUARDED_STAND_DOWN,
+    SPLIT_FLAGGED,
+    REQUEST_ACTS_ONCE,
+    HONEST_LAG,
+    TRANSPARENT_FAILOVER,
+    RECOVERY
+}
