@@ -186,7 +186,7 @@ final class FaultScenario {
         region.listNodeNames().forEach(name -> region.getCatalog().setConnected(name, true));
     }
 
-    /** Ends all faults, and waits, under load, until every group has all its replicas again. */
+    /** Ends all faults, and waits, under load, until every group has all its replicas again, undamaged. */
     private void repairRegion() {
         healNetwork();
         region.getCatalog().setMaxDelay(Duration.ofMillis(10));
@@ -203,7 +203,8 @@ final class FaultScenario {
         }
         region.waitUntil("all groups are fully replicated", () -> {
             region.listGroupIds().forEach(this::recoverIfSingleCopy);
-            return region.listGroupIds().stream().allMatch(region::isFullyReplicated);
+            return region.listGroupIds().stream()
+                    .allMatch(groupId -> region.isFullyReplicated(groupId) && region.areAllReplicasReadable(groupId));
         });
         failedDiskNode = null;
     }

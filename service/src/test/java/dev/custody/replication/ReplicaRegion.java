@@ -152,12 +152,17 @@ final class ReplicaRegion {
     /** Returns whether, in addition, every replica has applied the whole history and can read it. */
     boolean hasConverged(UUID groupId) {
         return isFullyReplicated(groupId)
+                && areAllReplicasReadable(groupId)
                 && catalog.getPlacement(groupId).replicas().stream()
-                        .map(name -> nodes.get(name).findStateMachine(groupId))
-                        .allMatch(stateMachine -> stateMachine != null
-                                && stateMachine.getValueCount()
-                                        == getHistory(groupId).listValues().size()
-                                && stateMachine.verifyBlocks());
+                        .allMatch(name ->
+                                nodes.get(name).findStateMachine(groupId).getValueCount()
+                                        == getHistory(groupId).listValues().size());
+    }
+
+    boolean areAllReplicasReadable(UUID groupId) {
+        return catalog.getPlacement(groupId).replicas().stream()
+                .map(name -> nodes.get(name).findStateMachine(groupId))
+                .allMatch(stateMachine -> stateMachine != null && stateMachine.verifyBlocks());
     }
 
     /** Checks the central invariant: each running boot that the stored placement names holds all committed entries. */

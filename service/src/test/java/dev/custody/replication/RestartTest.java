@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -7,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.custody.replication.GroupRecovery.Plan;
 import dev.custody.simulation.InMemoryVolume;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,25 @@ class RestartTest extends GroupFixture {
         startNodes("n1", "n2", "n3");
 
         assertGroupConvergesWith(3);
+    }
+
+    @Test
+    void winnerThatCannotReadItsUncommittedTailGivesWayToTwoIntactCopies() {
+        cutPower("n2", "n3");
+        region.submitWrite(groupId, 0);
+        runForSeconds(10);
+        cutPower("n1");
+        InMemoryVolume volume = region.getNode("n1").getVolume();
+        for (String fileName : volume.listFiles()) {
+            if (fileName.endsWith(".archive") || fileName.endsWith(".log")) {
+                flipLastValue(volume, fileName);
+            }
+        }
+
+        startNodes("n1", "n2", "n3");
+
+        assertGroupConvergesWith(3);
+        assertEquals("n2", getPlacement().primary().name());
     }
 
     @Test
@@ -101,6 +123,18 @@ class RestartTest extends GroupFixture {
                 Plan.Accepted.class, GroupRecovery.planRecovery(getPlacement(), lostNodes, acceptDataLoss));
         assertTrue(region.getCatalog().compareAndSet(plan.proposal()));
         return plan;
+    }
+
+    /** Damages each block in the file that is stamped with the value 4. */
+    private static void flipLastValue(InMemoryVolume volume, String fileName) {
+        byte[] content = new byte[(int) volume.getFileSize(fileName)];
+        volume.read(fileName, 0, ByteBuffer.wrap(content));
+        byte[] block = ByteBuffer.allocate(BLOCK_BYTES).putLong(4).array();
+        for (int position = 0; position + BLOCK_BYTES <= content.length; position++) {
+            if (Arrays.equals(content, position, position + BLOCK_BYTES, block, 0, BLOCK_BYTES)) {
+                volume.flipBit(fileName, position);
+            }
+        }
     }
 
     private void assertGroupStalls() {
