@@ -4,6 +4,7 @@ import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.lab.check.faults.FaultSchedule;
+import dev.custody.lab.check.faults.NodeIsolation;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.HistoryFile;
 import dev.custody.lab.check.recording.Recorder;
@@ -36,7 +37,8 @@ final class CheckCommand {
                             paramLabel = "KIND",
                             split = ",",
                             defaultValue = "kill,pause,wipe,rollback,region_kill",
-                            description = "Node faults, each injected once per mention. Default: ${DEFAULT-VALUE}.")
+                            description =
+                                    "Node faults, each injected once per mention. Default: ${DEFAULT-VALUE}. Also: isolate.")
                     List<FaultKind> faults,
             @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
                     int nodeCount,
@@ -44,6 +46,9 @@ final class CheckCommand {
             throws IOException {
         if (faults.contains(FaultKind.LINK_CUT)) {
             throw new IllegalArgumentException("faults: link_cut is not a node fault; every run cuts the link");
+        }
+        if (faults.contains(FaultKind.ISOLATE)) {
+            NodeIsolation.checkNamespace();
         }
         var options = new ClusterOptions(nodeCount, LINK, Map.of());
         HistoryFile history = workload.createHistory(true);

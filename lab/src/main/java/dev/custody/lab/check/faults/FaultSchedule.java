@@ -81,8 +81,9 @@ public final class FaultSchedule {
                 : LocalCluster.REGIONS.stream()
                         .map(region -> chooseElement(cluster.listNodes(region)))
                         .toList();
-        // A pause outlasts the failure detector. A killed node may return before or after its absence is noticed.
-        Duration duration = Duration.ofMillis(random.nextInt(kind == FaultKind.PAUSE ? 8000 : 0, 12_000));
+        // A killed node may return before its absence is noticed. The other faults outlast the failure detector.
+        boolean keepsRunning = kind == FaultKind.PAUSE || kind == FaultKind.ISOLATE;
+        Duration duration = Duration.ofMillis(random.nextInt(keepsRunning ? 8000 : 0, 12_000));
         if (kind == FaultKind.ROLLBACK) {
             ParallelTasks.runForEach(nodes, nodes.size(), nodeFaults::saveDataDirectory);
             awaitRepair();

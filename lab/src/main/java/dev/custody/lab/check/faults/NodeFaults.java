@@ -23,7 +23,7 @@ final class NodeFaults {
     void saveDataDirectory(LocalNode node) throws IOException {
         cluster.pauseNode(node.name());
         try {
-            runCommand(
+            Commands.runCommand(
                     "cp",
                     "-a",
                     "--sparse=always",
@@ -35,6 +35,11 @@ final class NodeFaults {
     }
 
     void injectFault(FaultKind kind, List<LocalNode> nodes, Duration duration) throws IOException {
+        if (kind == FaultKind.ISOLATE) {
+            ParallelTasks.runForEach(
+                    nodes, nodes.size(), node -> new NodeIsolation(cluster, node).isolateNode(duration));
+            return;
+        }
         if (kind == FaultKind.PAUSE) {
             ParallelTasks.runForEach(nodes, nodes.size(), node -> {
                 cluster.pauseNode(node.name());
@@ -46,7 +51,7 @@ final class NodeFaults {
         cluster.killNodes(nodes.stream().map(LocalNode::name).toList());
         for (LocalNode node : nodes) {
             if (kind == FaultKind.WIPE || kind == FaultKind.ROLLBACK) {
-                runCommand("rm", "-r", node.dataDirectory().toString());
+                Commands.runCommand("rm", "-r", node.dataDirectory().toString());
             }
             if (kind == FaultKind.ROLLBACK) {
                 Files.move(getCopy(node), node.dataDirectory());
@@ -61,13 +66,5 @@ final class NodeFaults {
 
     private static Path getCopy(LocalNode node) {
         return node.dataDirectory().resolveSibling(node.name() + ".copy");
-    }
-
-    private static void runCommand(String... command) throws IOException {
-        int exitCode =
-                new ProcessBuilder(command).inheritIO().start().onExit().join().exitValue();
-        if (exitCode != 0) {
-            throw new IOException("command=%s failed with exitCode=%d".formatted(List.of(command), exitCode));
-        }
     }
 }

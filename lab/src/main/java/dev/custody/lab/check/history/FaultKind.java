@@ -10,6 +10,8 @@ public enum FaultKind {
     WIPE,
     /** SIGKILL of one node, which restarts with an earlier copy of its data directory. */
     ROLLBACK,
+    /** One node is cut off from its region, but not from clients or the peer region. */
+    ISOLATE,
     /** SIGKILL of all the nodes of a region. */
     REGION_KILL,
     LINK_CUT

@@ -1,0 +1,48 @@
+package dev.custody.lab.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.lab.check.history.Event;
+import dev.custody.lab.check.history.Event.BackupImage;
+import dev.custody.lab.check.history.Event.Fault;
+import dev.custody.lab.check.history.Event.Read;
+import dev.custody.lab.check.history.FaultKind;
+import dev.custody.lab.check.history.HistoryFile;
+import dev.custody.lab.check.verification.HistoryChecker;
+import dev.custody.lab.harness.CommandOutput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The history checker on real processes, with a fixed seed. */
+class CheckIT {
+    @TempDir
+    Path directory;
+
+    @Test
+    @Timeout(value = 15, unit = TimeUnit.MINUTES)
+    void keepsEveryPromiseUnderEachNodeFaultDuringSplitAndResync() throws IOException {
+        Path historyFile = directory.resolve("history.jsonl");
+
+        CommandOutput.runCustody("check", "run", "--seed=1", "--history=" + historyFile)
+                .assertSuccess();
+
+        List<Event> events = HistoryFile.readEvents(historyFile);
+        assertThat(HistoryChecker.selectEvents(events, Fault.class)
+                        .filter(fault -> !fault.splitGroups().isEmpty()
+                                && !fault.resyncingGroups().isEmpty())
+                        .map(Fault::kind))
+                .containsExactlyInAnyOrder(
+                        FaultKind.KILL, FaultKind.PAUSE, FaultKind.WIPE, FaultKind.ROLLBACK, FaultKind.REGION_KILL);
+        assertThat(HistoryChecker.selectEvents(events, Fault.class).map(Fault::kind))
+                .contains(FaultKind.LINK_CUT);
+        assertThat(HistoryChecker.selectEvents(events, Read.class).findAny()).isPresent();
+        assertThat(HistoryChecker.selectEvents(events, BackupImage.class)
+                        .map(backup -> backup.label().divergedBytes()))
+                .anyMatch(divergedBytes -> divergedBytes > 0);
+    }
+}

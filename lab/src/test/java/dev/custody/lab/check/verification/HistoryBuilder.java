@@ -1,0 +1,150 @@
+package dev.custody.lab.check.verification;
+
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupHistory;
+import dev.custody.api.model.GroupView;
+import dev.custody.api.model.JobView;
+import dev.custody.lab.check.history.CellRun;
+import dev.custody.lab.check.history.Event;
+import dev.custody.lab.check.history.Event.BackupImage;
+import dev.custody.lab.check.history.Event.ConnectionFailure;
+import dev.custody.lab.check.history.Event.CustodyLog;
+import dev.custody.lab.check.history.Event.Fault;
+import dev.custody.lab.check.history.Event.FinalImage;
+import dev.custody.lab.check.history.Event.JobAnswer;
+import dev.custody.lab.check.history.Event.Read;
+import dev.custody.lab.check.history.Event.Round;
+import dev.custody.lab.check.history.Event.Session;
+import dev.custody.lab.check.history.Event.Start;
+import dev.custody.lab.check.history.Event.StatusSample;
+import dev.custody.lab.check.history.FaultKind;
+import dev.custody.lab.check.history.Interval;
+import dev.custody.lab.check.history.Write;
+import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Builds the history of a group of four cells, one event after another. Write N fills one cell with the value N. */
+final class HistoryBuilder {
+    static final String NORTH = "north";
+    static final String SOUTH = "south";
+    static final long STEP_MICROS = 1_000_000;
+    private static final String GROUP = "orders";
+
+    private final List<Event> events = new ArrayList<>(List.of(new Start(1, 0, true)));
+    private final Map<String, Integer> sessionIdsByRegion = new HashMap<>();
+    private final List<GroupHistory.Event> custodyChanges = new ArrayList<>();
+    private long nowMicros;
+    private int lastWriteId;
+    private int lastSessionId;
+
+    void addEvent(Event event) {
+        events.add(event);
+    }
+
+    void startSession(String region, long epoch, int... cells) {
+        sessionIdsByRegion.put(region, ++lastSessionId);
+        addStatus(region, CustodyState.ACTIVE, epoch, null, null);
+        addEvent(new Session(GROUP, lastSessionId, region, epoch, advanceTime(), toRuns(cells)));
+    }
+
+    /** Adds one round, with a write to each of {@code cells}. */
+    void writeCells(String region, boolean acknowledged, int... cells) {
+        Interval time = advanceTime();
+        List<Write> writes = new ArrayList<>();
+        for (int cell : cells) {
+            lastWriteId++;
+            writes.add(new Write(lastWriteId, new CellRun(cell, cell + 1, lastWriteId), time, acknowledged));
+        }
+        addEvent(new Round(GROUP, sessionIdsByRegion.get(region), writes));
+    }
+
+    void writeZeroes(String region, int cell) {
+        var write = new Write(++lastWriteId, new CellRun(cell, cell + 1, CellRun.ZERO), advanceTime(), true);
+        addEvent(new Round(GROUP, sessionIdsByRegion.get(region), List.of(write)));
+    }
+
+    void readCells(String region, int... cells) {
+        addEvent(new Read(GROUP, sessionIdsByRegion.get(region), region + "-1", advanceTime(), toRuns(cells)));
+    }
+
+    /** The flag is never set. {@code lagSeconds} is also the age. */
+    void addStatus(String region, CustodyState state, long epoch, Double lagSeconds, GroupView.Peer peer) {
+        var status = new GroupView.Status(
+                state,
+                epoch,
+                false,
+                Protection.UNKNOWN,
+                lagSeconds,
+                lagSeconds,
+                0,
+                0,
+                null,
+                peer,
+                5,
+                Map.of(),
+                List.of());
+        addEvent(new StatusSample(GROUP, region, advanceTime(), status));
+    }
+
+    void answerRequest(String region, JobAction action, String requestId, Outcome outcome, long epoch) {
+        String backupId = action == JobAction.RESYNC && outcome == Outcome.DONE ? "backup-" + requestId : null;
+        var result = new JobView.Result(GROUP, outcome, null, backupId, epoch, "");
+        addEvent(new JobAnswer(GROUP, region, action, requestId, advanceTime(), result));
+    }
+
+    void logCustodyChange(String requestId, long epoch) {
+        custodyChanges.add(new GroupHistory.Event("change", epoch, 0, requestId, ""));
+    }
+
+    /** Adds a resync that is done, and its backup. */
+    void standDown(String region, String labelRegion, long labelEpoch, int... backupCells) {
+        answerRequest(region, JobAction.RESYNC, "resync", Outcome.DONE, 2);
+        logCustodyChange("resync", 2);
+        var label = new BackupView(
+                "backup-resync", GROUP, labelRegion, labelEpoch, List.of(), null, 0, 0, 0, null, "resync", "", null);
+        addEvent(new BackupImage(GROUP, region, label, toRuns(backupCells)));
+    }
+
+    void failConnection(String region, String gateway) {
+        addEvent(new ConnectionFailure(
+                GROUP, region, gateway, new Interval(0, advanceTime().endMicros()), "EIO"));
+    }
+
+    void addFault(FaultKind kind, long durationMicros, String... nodes) {
+        addEvent(new Fault(
+                kind, List.of(nodes), new Interval(nowMicros, nowMicros + durationMicros), List.of(), List.of()));
+    }
+
+    /** Adds the final image and the custody changes, and returns the promises that the history violates. */
+    List<Promise> finishHistory(String region, long epoch, int... cells) {
+        addEvent(new FinalImage(GROUP, region, epoch, toRuns(cells)));
+        addEvent(new CustodyLog(GROUP, NORTH, custodyChanges));
+        addEvent(new CustodyLog(GROUP, SOUTH, List.of()));
+        return listViolatedPromises();
+    }
+
+    List<Promise> listViolatedPromises() {
+        return HistoryChecker.findViolations(events).stream()
+                .map(Violation::promise)
+                .distinct()
+                .toList();
+    }
+
+    private Interval advanceTime() {
+        nowMicros += STEP_MICROS;
+        return new Interval(nowMicros - STEP_MICROS + 1, nowMicros);
+    }
+
+    private static List<CellRun> toRuns(int... cells) {
+        return IntStream.range(0, 4)
+                .mapToObj(cell -> new CellRun(cell, cell + 1, cell < cells.length ? cells[cell] : CellRun.ZERO))
+                .toList();
+    }
+}
