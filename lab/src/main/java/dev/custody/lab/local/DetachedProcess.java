@@ -1,12 +1,11 @@
 package dev.custody.lab.local;
 
+import dev.custody.servers.process.ProcessSessions;
 import dev.custody.servers.process.ProcessStatus;
-import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +28,7 @@ public record DetachedProcess(long pid, String processStart) {
     /** Returns null if the process exited at once. It gets its own session, and so no signal from the terminal. */
     static @Nullable DetachedProcess startProcess(List<String> command, Path workingDirectory, Path logFile)
             throws IOException {
-        // setsid(1) forks only if it leads a process group. A new child does not, so the command keeps this pid.
-        List<String> detachedCommand = new ArrayList<>(List.of("setsid", "--"));
-        detachedCommand.addAll(command);
-        return findProcess(new ProcessBuilder(detachedCommand)
-                .directory(workingDirectory.toFile())
-                .redirectInput(new File("/dev/null"))
-                .redirectOutput(Redirect.appendTo(logFile.toFile()))
-                .redirectErrorStream(true)
+        return findProcess(ProcessSessions.createProcessBuilder(command, workingDirectory, logFile)
                 .start()
                 .pid());
     }

@@ -3,9 +3,7 @@ package dev.custody.servers.process;
 import dev.custody.model.ServerSpec;
 import dev.custody.servers.ServerDriver;
 import dev.custody.servers.ServerInstance;
-import java.io.File;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -155,14 +153,8 @@ public final class ProcessDriver implements ServerDriver {
             throw new IllegalArgumentException("driver=%s is not in this node's configuration, which defines %s"
                     .formatted(instance.driverName(), new TreeSet<>(definitions.keySet())));
         }
-        // setsid(1) forks only if it leads a process group. A new child does not, so the command keeps this pid.
-        List<String> command = new ArrayList<>(List.of("setsid", "--"));
-        command.addAll(definition.command());
-        var builder = new ProcessBuilder(command)
-                .directory(store.getWorkingDirectory(instance).toFile())
-                .redirectInput(new File("/dev/null"))
-                .redirectOutput(Redirect.appendTo(store.getLogFile(instance).toFile()))
-                .redirectErrorStream(true);
+        ProcessBuilder builder = ProcessSessions.createProcessBuilder(
+                definition.command(), store.getWorkingDirectory(instance), store.getLogFile(instance));
         builder.environment().keySet().removeIf(name -> name.startsWith(ServerEnvironment.PREFIX));
         builder.environment().putAll(ServerEnvironment.createVariables(instance, server, region, gatewayUrl));
         return builder;
