@@ -5,6 +5,7 @@ import static dev.custody.cli.commands.Formats.formatBytes;
 import dev.custody.api.model.GroupDiff;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
+import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.RegionResponses;
 import java.util.Collection;
@@ -12,29 +13,23 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "diff", description = "Show what each region wrote since the fork, and how much of it differs.")
 final class GroupDiffCommand extends ClusterCommand {
     record Document(String group, Map<String, @Nullable GroupDiff> regions) {}
 
-    @Parameters(paramLabel = "GROUP", description = "The group's name.")
-    private String groupName;
-
     @Mixin
-    private RegionFilter regionFilter;
+    private GroupReference groupReference;
 
     @Override
     int runCommand(ClusterClient cluster) {
-        RegionResponses<GroupDiff> diffs = reportFailures(regionFilter
-                .restrictClient(cluster)
-                .findInRegions("group " + groupName, region -> region.findDiff(groupName)));
+        RegionResponses<GroupDiff> diffs = reportFailures(groupReference.findInRegions(cluster, ApiClient::findDiff));
         diffs.responses().values().stream()
                 .filter(diff -> diff.forkSnapshot() == null)
                 .forEach(diff -> output.printWarning(
                         "region %s retains no common snapshot, so nothing was compared".formatted(diff.region())));
         output.printResult(
-                new Document(groupName, diffs.mapAllRegions()),
+                new Document(groupReference.name, diffs.mapAllRegions()),
                 () -> formatRows(diffs.responses().values()));
         return ExitCode.DONE;
     }

@@ -3,13 +3,13 @@ package dev.custody.cli.commands;
 import dev.custody.api.model.GroupHistory;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
+import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.RegionResponses;
 import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "history", description = "List a group's custody changes in both regions, oldest first.")
 final class GroupHistoryCommand extends ClusterCommand {
@@ -17,17 +17,13 @@ final class GroupHistoryCommand extends ClusterCommand {
 
     record Event(String region, String action, long epoch, long timeMillis, String requestId, String operator) {}
 
-    @Parameters(paramLabel = "GROUP", description = "The group's name.")
-    private String groupName;
-
     @Mixin
-    private RegionFilter regionFilter;
+    private GroupReference groupReference;
 
     @Override
     int runCommand(ClusterClient cluster) {
-        RegionResponses<GroupHistory> histories = reportFailures(regionFilter
-                .restrictClient(cluster)
-                .findInRegions("group " + groupName, region -> region.findHistory(groupName)));
+        RegionResponses<GroupHistory> histories =
+                reportFailures(groupReference.findInRegions(cluster, ApiClient::findHistory));
         List<Event> events = histories.responses().values().stream()
                 .flatMap(history -> history.events().stream()
                         .map(event -> new Event(
@@ -39,7 +35,7 @@ final class GroupHistoryCommand extends ClusterCommand {
                                 event.operator())))
                 .sorted(Comparator.comparingLong(Event::timeMillis))
                 .toList();
-        output.printResult(new Document(groupName, events), () -> formatRows(events));
+        output.printResult(new Document(groupReference.name, events), () -> formatRows(events));
         return ExitCode.DONE;
     }
 

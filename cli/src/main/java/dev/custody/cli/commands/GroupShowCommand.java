@@ -11,6 +11,7 @@ import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupView;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
+import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MergedGroup;
 import dev.custody.cli.client.RegionResponses;
@@ -26,33 +27,28 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "show", description = "Show a group's definition, custody, placement and backups.")
 final class GroupShowCommand extends ClusterCommand {
     record Document(
             @JsonUnwrapped MergedGroup group, @Nullable GroupSpec spec, List<BackupView> backups) {}
 
-    @Parameters(paramLabel = "GROUP", description = "The group's name.")
-    private String groupName;
-
     @Mixin
-    private RegionFilter regionFilter;
+    private GroupReference groupReference;
 
     @Override
     int runCommand(ClusterClient cluster) {
-        RegionResponses<GroupDetail> details = reportFailures(regionFilter
-                .restrictClient(cluster)
-                .findInRegions("group " + groupName, region -> region.findGroup(groupName)));
+        RegionResponses<GroupDetail> details =
+                reportFailures(groupReference.findInRegions(cluster, ApiClient::findGroup));
         Map<String, @Nullable GroupView> views = new LinkedHashMap<>();
         details.mapAllRegions().forEach((regionName, detail) -> {
             views.put(regionName, detail == null ? null : detail.group());
             if (detail != null && detail.group().status() == null) {
-                GroupTable.reportUnavailableGroups(output, regionName, List.of(groupName));
+                GroupTable.reportUnavailableGroups(output, regionName, List.of(groupReference.name));
             }
         });
         Document document = new Document(
-                MergedGroup.mergeViews(groupName, views),
+                MergedGroup.mergeViews(groupReference.name, views),
                 findNewestSpec(details.responses().values()),
                 details.responses().values().stream()
                         .flatMap(detail -> detail.backups().stream())
