@@ -22,7 +22,7 @@ public final class Output {
     public void printResult(Object document, Supplier<String> text) {
         printLine(
                 command.commandLine().getOut(),
-                json ? Json.formatDocument(document) : text.get().stripTrailing());
+                json ? JsonDocuments.formatDocument(document) : text.get().stripTrailing());
     }
 
     /** Prints on stderr. */

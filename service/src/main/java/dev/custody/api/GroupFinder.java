@@ -5,6 +5,7 @@ import dev.custody.api.model.GroupFileValidator;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.control.Region;
 import dev.custody.group.GroupReply;
+import dev.custody.model.NameLists;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import java.time.Duration;
@@ -12,13 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves names and selections to groups with their current status. */
 final class GroupFinder {
-    private static final int MAX_REPORTED_NAME_COUNT = 10;
-
     /** {@code status} is null if the group's primary did not answer. */
     record FoundGroup(Placement placement, GroupReply.@Nullable Status status) {
         String getName() {
@@ -110,22 +108,15 @@ final class GroupFinder {
             }
         }
         if (!unknownNames.isEmpty() && !ignoreMissing) {
-            int omittedCount = unknownNames.size() - MAX_REPORTED_NAME_COUNT;
             throw new ApiException(
                     ApiError.Code.UNKNOWN_GROUP,
-                    "unknown group in region %s: %s%s; see `custody group list`"
-                            .formatted(
-                                    region.getName(),
-                                    unknownNames.stream()
-                                            .limit(MAX_REPORTED_NAME_COUNT)
-                                            .collect(Collectors.joining(", ")),
-                                    omittedCount > 0 ? " and " + omittedCount + " more" : ""));
+                    "unknown group in region %s: %s; see `custody group list`"
+                            .formatted(region.getName(), NameLists.abbreviateNames(unknownNames)));
         }
         return placements;
     }
 
     private static boolean matchesStatus(GroupSelection selection, GroupReply.Status status) {
-        return (!selection.split() || status.splitBrainRisk())
-                && getLabels(status).entrySet().containsAll(selection.selector().entrySet());
+        return selection.matchesGroup(status.splitBrainRisk(), getLabels(status));
     }
 }

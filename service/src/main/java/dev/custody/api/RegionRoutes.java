@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import dev.custody.api.model.Counts;
 import dev.custody.api.model.NodeList;
 import dev.custody.api.model.PairRequest;
 import dev.custody.api.model.RegionStatus;
@@ -8,18 +9,15 @@ import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
 import dev.custody.control.RegionIdentity;
 import dev.custody.group.GroupReply;
+import dev.custody.model.Addresses;
 import dev.custody.model.Names;
 import dev.custody.model.RegionPair;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The region's identity, pairing, summary and nodes. */
 final class RegionRoutes {
-    private static final Pattern ADDRESS = Pattern.compile("[\\w.:%\\[\\]-]{1,255}:(\\d{1,5})");
-    private static final int MAX_PORT = 65_535;
     private static final int MAX_NODE_COUNT = 1024;
 
     private final String nodeName;
@@ -70,9 +68,7 @@ final class RegionRoutes {
         }
         peer.linkAddresses().forEach((node, address) -> {
             ApiException.validateInput(() -> Names.checkName("link_addresses: node", node));
-            Matcher matcher = ADDRESS.matcher(String.valueOf(address));
-            int port = matcher.matches() ? Integer.parseInt(matcher.group(1)) : 0;
-            if (port < 1 || port > MAX_PORT) {
+            if (!Addresses.isValidAddress(String.valueOf(address))) {
                 throw ApiException.createInvalidRequest(
                         "link_addresses: node %s has address \"%s\", expected HOST:PORT".formatted(node, address));
             }

@@ -5,11 +5,9 @@ import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -27,7 +25,7 @@ public final class YamlFiles {
 
     /** Throws {@link InvalidFileException} if the file cannot be read or does not hold a valid {@code type}. */
     public static <T> T read(Path file, Class<T> type) {
-        Document document = new Document(file.toString(), readBytes(file));
+        Document document = new Document(file.toString(), TextFiles.readBytes(file, MAX_FILE_BYTES));
         try (JsonParser parser = document.createParser()) {
             T value = parser.nextToken() == null ? null : document.getMapper().readValue(parser, type);
             if (value == null) {
@@ -51,7 +49,7 @@ public final class YamlFiles {
 
     /** Reports a problem with a value that {@link #read} returned. {@code pointer} locates it, as in /groups/0/name. */
     public static InvalidFileException createValueError(Path file, String pointer, String problem) {
-        Document document = new Document(file.toString(), readBytes(file));
+        Document document = new Document(file.toString(), TextFiles.readBytes(file, MAX_FILE_BYTES));
         return new InvalidFileException(
                 ParseErrors.describeValue(document, JsonPointer.compile(pointer), problem), null);
     }
@@ -70,21 +68,6 @@ public final class YamlFiles {
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot write " + file + ": " + exception, exception);
-        }
-    }
-
-    private static byte[] readBytes(Path file) {
-        try (InputStream input = Files.newInputStream(file)) {
-            byte[] content = input.readNBytes(MAX_FILE_BYTES + 1);
-            if (content.length > MAX_FILE_BYTES) {
-                throw new InvalidFileException(
-                        "%s: the file exceeds the limit of %d MiB".formatted(file, MAX_FILE_BYTES >> 20), null);
-            }
-            return content;
-        } catch (NoSuchFileException exception) {
-            throw new InvalidFileException(file + ": no such file", exception);
-        } catch (IOException exception) {
-            throw new InvalidFileException(file + ": cannot be read: " + exception, exception);
         }
     }
 }

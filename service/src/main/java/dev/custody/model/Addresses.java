@@ -3,10 +3,13 @@ package dev.custody.model;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import org.jspecify.annotations.Nullable;
 
 /** Converts network addresses to and from HOST:PORT, where an IPv6 host is in brackets. */
 public final class Addresses {
     public static final int MAX_PORT = 65_535;
+
+    private static final int MAX_HOST_LENGTH = 255;
 
     private Addresses() {}
 
@@ -14,17 +17,30 @@ public final class Addresses {
         return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
     }
 
+    public static boolean isValidAddress(String address) {
+        return tryParseAddress(address) != null;
+    }
+
     /** Returns an unresolved address, or throws {@link IllegalArgumentException}. */
     public static InetSocketAddress parseAddress(String address) {
-        String message = "address \"%s\" is not HOST:PORT with a port from 1 to %d".formatted(address, MAX_PORT);
+        InetSocketAddress parsed = tryParseAddress(address);
+        if (parsed == null) {
+            throw new IllegalArgumentException(
+                    "address \"%s\" is not HOST:PORT with a port from 1 to %d".formatted(address, MAX_PORT));
+        }
+        return parsed;
+    }
+
+    private static @Nullable InetSocketAddress tryParseAddress(String address) {
         try {
             URI uri = new URI("//" + address).parseServerAuthority();
-            if (!address.equals(uri.getHost() + ":" + uri.getPort()) || uri.getPort() < 1 || uri.getPort() > MAX_PORT) {
-                throw new IllegalArgumentException(message);
-            }
-            return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
-        } catch (URISyntaxException exception) {
-            throw new IllegalArgumentException(message, exception);
+            boolean valid = uri.getPort() >= 1
+                    && uri.getPort() <= MAX_PORT
+                    && address.equals(uri.getHost() + ":" + uri.getPort())
+                    && uri.getHost().length() <= MAX_HOST_LENGTH;
+            return valid ? InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort()) : null;
+        } catch (URISyntaxException _) {
+            return null;
         }
     }
 }

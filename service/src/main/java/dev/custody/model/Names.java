@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Rules for the names of groups, servers, disks, nodes and regions, and the identifiers derived from them. */
 public final class Names {
     private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+    private static final Pattern VALID_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
 
     private Names() {}
 
@@ -23,6 +24,16 @@ public final class Names {
                             .formatted(kind, name));
         }
         return name;
+    }
+
+    /** Returns {@code id} if it is a well-formed request or backup ID, and therefore a single path segment. */
+    public static String checkId(String kind, String id) {
+        if (!VALID_ID.matcher(id).matches()) {
+            throw new IllegalArgumentException(
+                    "%s ID \"%s\" is invalid: use 1 to 128 letters, digits, '.', '_', ':' or '-', starting with a letter or digit"
+                            .formatted(kind, id));
+        }
+        return id;
     }
 
     /**

@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API of one region. Methods block, and throw {@link ApiException}. Thread-safe. */
@@ -41,7 +40,6 @@ public final class ApiClient {
     private static final Duration STREAM_READ_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(250);
-    private static final Pattern VALID_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
 
     private final String regionName;
     private final EndpointPool endpoints;
@@ -51,16 +49,6 @@ public final class ApiClient {
         this.endpoints = new EndpointPool(
                 regionName,
                 endpointUrls.stream().map(url -> new NodeEndpoint(url, token)).toList());
-    }
-
-    /** Returns {@code id} if it is a well-formed request or backup ID, and therefore a single path segment. */
-    public static String checkId(String kind, String id) {
-        if (!VALID_ID.matcher(id).matches()) {
-            throw new IllegalArgumentException(
-                    "%s ID \"%s\" is invalid: use 1 to 128 letters, digits, '.', '_', ':' or '-', starting with a letter or digit"
-                            .formatted(kind, id));
-        }
-        return id;
     }
 
     public String getRegionName() {
@@ -197,10 +185,10 @@ public final class ApiClient {
     }
 
     private static String formatBackupPath(String backupId) {
-        return "/v1/backups/" + checkId("backup", backupId);
+        return "/v1/backups/" + Names.checkId("backup", backupId);
     }
 
     private static String formatJobPath(String requestId) {
-        return "/v1/jobs/" + checkId("request", requestId);
+        return "/v1/jobs/" + Names.checkId("request", requestId);
     }
 }

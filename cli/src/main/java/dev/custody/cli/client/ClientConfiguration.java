@@ -1,6 +1,9 @@
 package dev.custody.cli.client;
 
-import dev.custody.config.InvalidFileException;
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.config.Tokens;
+import dev.custody.model.Addresses;
 import dev.custody.model.Names;
 import java.net.URI;
 import java.nio.file.Path;
@@ -31,7 +34,6 @@ public record ClientConfiguration(Map<String, Region> regions) {
             List<URI> endpoints,
             @Nullable String token,
             @Nullable String tokenFile) {
-        private static final int MAX_PORT = 65_535;
 
         public Region {
             if (endpoints.isEmpty()) {
@@ -45,18 +47,14 @@ public record ClientConfiguration(Map<String, Region> regions) {
 
         /** Returns the token, from {@code tokenFile} if the configuration does not hold it. */
         String readToken(Path configurationFile) {
-            Path source = tokenFile == null ? configurationFile : configurationFile.resolveSibling(tokenFile);
-            String value = (token != null ? token : String.join("\n", TextFiles.readLines(source))).strip();
-            if (!value.matches("\\p{Graph}+")) {
-                throw new InvalidFileException(
-                        source + ": the token must be one line of ASCII characters without spaces", null);
-            }
-            return value;
+            return token != null
+                    ? Tokens.parseToken(configurationFile + ": the key token", token)
+                    : Tokens.readToken(configurationFile.resolveSibling(requireNonNull(tokenFile)));
         }
 
         private static void checkEndpoint(URI endpoint) {
             if (endpoint.getHost() == null
-                    || endpoint.getPort() > MAX_PORT
+                    || endpoint.getPort() > Addresses.MAX_PORT
                     || !("http".equalsIgnoreCase(endpoint.getScheme())
                             || "https".equalsIgnoreCase(endpoint.getScheme()))) {
                 throw new IllegalArgumentException(

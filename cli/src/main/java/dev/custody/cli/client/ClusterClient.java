@@ -9,6 +9,7 @@ import dev.custody.api.model.GroupView;
 import dev.custody.api.model.PairRequest;
 import dev.custody.api.model.RegionView;
 import dev.custody.config.YamlFiles;
+import dev.custody.model.NameLists;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -116,7 +117,8 @@ public final class ClusterClient {
                 .toList();
         if (!unknownNames.isEmpty()) {
             throw listing.source()
-                    .createNotFoundError(ApiError.Code.UNKNOWN_GROUP, "group " + NameLists.abbreviate(unknownNames));
+                    .createNotFoundError(
+                            ApiError.Code.UNKNOWN_GROUP, "group " + NameLists.abbreviateNames(unknownNames));
         }
         if (listing.groups().isEmpty()) {
             throw new ApiException(ApiError.Code.EMPTY_SELECTION, "no group matches the selection");
@@ -192,10 +194,7 @@ public final class ClusterClient {
             if (status == null) {
                 continue;
             }
-            if ((!selection.split() || status.splitBrainRisk())
-                    && status.labels()
-                            .entrySet()
-                            .containsAll(selection.selector().entrySet())) {
+            if (selection.matchesGroup(status.splitBrainRisk(), status.labels())) {
                 return true;
             }
             anyStatusKnown = true;

@@ -6,6 +6,7 @@ import dev.custody.api.model.GroupView;
 import dev.custody.api.model.PairRequest;
 import dev.custody.api.model.RegionView;
 import dev.custody.model.CustodyState;
+import dev.custody.model.NameLists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,7 @@ public record RegionReplacement(RegionView survivor, RegionView replacement, Lis
         }
         return risk
                 + " %s is standby for %s, and lacks the writes made after their last snapshots. They are mirrored again after: custody takeover GROUPS --region %s"
-                        .formatted(survivor.name(), NameLists.abbreviate(inactiveGroups), survivor.name());
+                        .formatted(survivor.name(), NameLists.abbreviateNames(inactiveGroups), survivor.name());
     }
 
     /** The survivor goes first, so that a repeat after a failure halfway still finds one unpaired region. */

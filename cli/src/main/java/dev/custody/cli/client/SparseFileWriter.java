@@ -2,6 +2,7 @@ package dev.custody.cli.client;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
+import dev.custody.model.Digests;
 import dev.custody.model.DiskSpec;
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,7 +10,6 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -19,7 +19,7 @@ final class SparseFileWriter implements Closeable {
 
     private final Path path;
     private final DiskSpec disk;
-    private final MessageDigest digest = createDigest();
+    private final MessageDigest digest = Digests.createSha256();
     private final RandomAccessFile file;
     private long dataBytes;
 
@@ -67,14 +67,6 @@ final class SparseFileWriter implements Closeable {
             file.seek(offset + runStart);
             file.write(data, runStart, runEnd - runStart);
             dataBytes += runEnd - runStart;
-        }
-    }
-
-    private static MessageDigest createDigest() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("every Java platform provides SHA-256", exception);
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.custody.cli.commands;
 
-import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.Deadline;
+import dev.custody.model.Names;
 import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ final class ChangeOptions {
         if (requestId == null) {
             requestId = UUID.randomUUID().toString();
         }
-        return ApiClient.checkId("request", requestId);
+        return Names.checkId("request", requestId);
     }
 
     Deadline startDeadline() {

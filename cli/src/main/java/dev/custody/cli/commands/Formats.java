@@ -1,7 +1,5 @@
 package dev.custody.cli.commands;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import dev.custody.model.Units;
@@ -10,8 +8,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** How values appear in human-readable output. A missing value is a dash. */
@@ -56,9 +52,5 @@ final class Formats {
                 .filter(entry -> entry.getValue().longValue() > 0)
                 .map(entry -> entry.getValue() + " " + entry.getKey())
                 .toList());
-    }
-
-    static <T> Map<String, Long> countByEnum(Collection<T> items, Function<T, Enum<?>> getValue) {
-        return items.stream().collect(groupingBy(item -> formatEnum(getValue.apply(item)), TreeMap::new, counting()));
     }
 }

@@ -1,6 +1,6 @@
 package dev.custody.cli.commands;
 
-import static dev.custody.cli.commands.Formats.countByEnum;
+import static dev.custody.api.model.Counts.countByName;
 import static dev.custody.cli.commands.Formats.formatCounts;
 import static dev.custody.cli.commands.Formats.formatEnum;
 
@@ -72,7 +72,7 @@ final class GroupApplyCommand extends ClusterCommand {
     }
 
     private String formatSummary(List<GroupApplier.Result> results) {
-        return formatCounts(countByEnum(results, GroupApplier.Result::change))
+        return formatCounts(countByName(results.stream().map(GroupApplier.Result::change)))
                 + (changeOptions.dryRun ? " (dry run, nothing changed)" : "");
     }
 }

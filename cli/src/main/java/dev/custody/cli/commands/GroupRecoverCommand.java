@@ -11,7 +11,6 @@ import dev.custody.cli.client.MaintenanceClient;
 import dev.custody.model.Outcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -71,10 +70,7 @@ final class GroupRecoverCommand extends MaintenanceCommand {
         Table table = new Table("GROUP", "OUTCOME", "DETAIL");
         for (GroupRecoveryView.Result result : view.results()) {
             boolean planned = view.dryRun() && result.outcome() == Outcome.DONE;
-            table.addRow(
-                    result.group(),
-                    planned ? "planned" : result.outcome().name().toLowerCase(Locale.ROOT),
-                    result.message());
+            table.addRow(result.group(), planned ? "planned" : Formats.formatEnum(result.outcome()), result.message());
         }
         return table.formatRows();
     }

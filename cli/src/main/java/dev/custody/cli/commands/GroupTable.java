@@ -1,6 +1,6 @@
 package dev.custody.cli.commands;
 
-import static dev.custody.cli.commands.Formats.countByEnum;
+import static dev.custody.api.model.Counts.countByName;
 import static dev.custody.cli.commands.Formats.formatBytes;
 import static dev.custody.cli.commands.Formats.formatCount;
 import static dev.custody.cli.commands.Formats.formatCounts;
@@ -12,8 +12,8 @@ import dev.custody.api.model.GroupView;
 import dev.custody.cli.Output;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.MergedGroup;
-import dev.custody.cli.client.NameLists;
 import dev.custody.cli.client.RegionResponses;
+import dev.custody.model.NameLists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -50,7 +50,7 @@ final class GroupTable {
         return "%s: %s%s"
                 .formatted(
                         formatCount(groups.size(), "group"),
-                        formatCounts(countByEnum(groups, MergedGroup::protection)),
+                        formatCounts(countByName(groups.stream().map(MergedGroup::protection))),
                         remainingBytes == 0 ? "" : " (%s in transfer)".formatted(formatBytes(remainingBytes)));
     }
 
@@ -73,7 +73,7 @@ final class GroupTable {
     static void reportUnavailableGroups(Output output, String regionName, List<String> groupNames) {
         if (!groupNames.isEmpty()) {
             output.printWarning("in region %s, no primary answered for %s; check: custody node list"
-                    .formatted(regionName, NameLists.abbreviate(groupNames)));
+                    .formatted(regionName, NameLists.abbreviateNames(groupNames)));
         }
     }
 

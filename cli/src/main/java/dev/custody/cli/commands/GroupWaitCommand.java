@@ -9,7 +9,7 @@ import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.GroupCondition;
 import dev.custody.cli.client.GroupWaiter;
 import dev.custody.cli.client.MergedGroup;
-import dev.custody.cli.client.NameLists;
+import dev.custody.model.NameLists;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +48,7 @@ final class GroupWaitCommand extends ClusterCommand {
         if (!pendingNames.isEmpty()) {
             throw new CommandException(
                     ExitCode.INCOMPLETE,
-                    "timeout; not %s: %s".formatted(formatEnum(condition), NameLists.abbreviate(pendingNames)));
+                    "timeout; not %s: %s".formatted(formatEnum(condition), NameLists.abbreviateNames(pendingNames)));
         }
         return ExitCode.DONE;
     }

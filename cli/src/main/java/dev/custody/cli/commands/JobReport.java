@@ -1,6 +1,6 @@
 package dev.custody.cli.commands;
 
-import static dev.custody.cli.commands.Formats.countByEnum;
+import static dev.custody.api.model.Counts.countByName;
 import static dev.custody.cli.commands.Formats.formatCounts;
 import static dev.custody.cli.commands.Formats.formatEnum;
 
@@ -34,7 +34,7 @@ record JobReport(JobView job) {
                         formatEnum(job.action()),
                         job.region(),
                         job.dryRun() ? " (dry run, nothing changed)" : "",
-                        formatCounts(countByEnum(job.results(), JobView.Result::outcome)));
+                        formatCounts(countByName(job.results().stream().map(JobView.Result::outcome))));
     }
 
     List<JobView.Result> listDoneResults() {

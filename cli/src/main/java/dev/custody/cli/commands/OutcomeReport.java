@@ -3,7 +3,7 @@ package dev.custody.cli.commands;
 import static dev.custody.cli.commands.Formats.formatEnum;
 
 import dev.custody.cli.ExitCode;
-import dev.custody.cli.client.NameLists;
+import dev.custody.model.NameLists;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ record OutcomeReport(List<Entry> entries) {
             text.append("%s: %s%n"
                     .formatted(
                             cause,
-                            NameLists.abbreviate(
+                            NameLists.abbreviateNames(
                                     members.stream().map(Entry::group).toList())));
             if (!first.message().isEmpty()) {
                 boolean sameMessage =

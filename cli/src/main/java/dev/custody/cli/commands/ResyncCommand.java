@@ -13,9 +13,9 @@ import dev.custody.cli.client.GroupCondition;
 import dev.custody.cli.client.GroupWaiter;
 import dev.custody.cli.client.JobRunner;
 import dev.custody.cli.client.MergedGroup;
-import dev.custody.cli.client.NameLists;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
+import dev.custody.model.NameLists;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -120,7 +120,7 @@ final class ResyncCommand extends JobSubmitCommand {
                 .toList();
         if (!supersededNames.isEmpty()) {
             output.printWarning("%s took over %s again after this request; a new split needs a new request ID"
-                    .formatted(losingRegion, NameLists.abbreviate(supersededNames)));
+                    .formatted(losingRegion, NameLists.abbreviateNames(supersededNames)));
         }
         if (supersededNames.size() < unprotectedGroups.size()) {
             throw new CommandException(

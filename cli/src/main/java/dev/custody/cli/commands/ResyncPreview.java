@@ -7,8 +7,8 @@ import dev.custody.api.model.GroupSelection;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MergedGroup;
-import dev.custody.cli.client.NameLists;
 import dev.custody.model.CustodyState;
+import dev.custody.model.NameLists;
 import java.util.Comparator;
 import java.util.List;
 
@@ -65,7 +65,7 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
   %4$s then sends every allocated block. Until that copy is complete, %1$s cannot take over.""".formatted(
                 losingRegion,
                 formatCount(groups.size(), "group"),
-                NameLists.abbreviate(groups.stream().map(MergedGroup::name).toList()),
+                NameLists.abbreviateNames(groups.stream().map(MergedGroup::name).toList()),
                 survivingRegion);
     }
 

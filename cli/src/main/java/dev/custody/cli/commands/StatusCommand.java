@@ -1,6 +1,6 @@
 package dev.custody.cli.commands;
 
-import static dev.custody.cli.commands.Formats.countByEnum;
+import static dev.custody.api.model.Counts.countByName;
 import static dev.custody.cli.commands.Formats.formatCounts;
 
 import dev.custody.api.model.GroupSelection;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
 @Command(name = "status", description = "Summarize both regions and the protection of their groups.")
 final class StatusCommand extends ClusterCommand {
     record Document(
-            Map<String, @Nullable RegionStatus> regions, int groupCount, Map<String, Long> groupCountByProtection) {}
+            Map<String, @Nullable RegionStatus> regions, int groupCount, Map<String, Integer> groupCountByProtection) {}
 
     @Override
     int runCommand(ClusterClient cluster) {
@@ -30,7 +30,10 @@ final class StatusCommand extends ClusterCommand {
         GroupTable.reportUnavailableGroups(output, reportFailures(listing.source()));
         List<MergedGroup> groups = listing.groups();
         output.printResult(
-                new Document(statuses.mapAllRegions(), groups.size(), countByEnum(groups, MergedGroup::protection)),
+                new Document(
+                        statuses.mapAllRegions(),
+                        groups.size(),
+                        countByName(groups.stream().map(MergedGroup::protection))),
                 () -> "%s%n%s%n%s"
                         .formatted(
                                 formatRegions(statuses),

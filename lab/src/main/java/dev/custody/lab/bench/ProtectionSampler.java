@@ -4,9 +4,9 @@ import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.GroupView;
 import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.IncompleteException;
-import dev.custody.cli.client.NameLists;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.Polling;
+import dev.custody.model.NameLists;
 import dev.custody.model.Protection;
 import java.io.IOException;
 import java.time.Duration;
@@ -59,7 +59,7 @@ final class ProtectionSampler {
         while (!unprotectedNanosByGroup.isEmpty()) {
             List<String> pendingNames = List.copyOf(unprotectedNanosByGroup.keySet());
             if (deadline.hasExpired()) {
-                throw new IncompleteException("timeout: not protected: " + NameLists.abbreviate(pendingNames));
+                throw new IncompleteException("timeout: not protected: " + NameLists.abbreviateNames(pendingNames));
             }
             Polling.sleepFor(Duration.ofNanos(
                     Math.max(MIN_INTERVAL_NANOS, (System.nanoTime() - commandNanos) / INTERVAL_DIVISOR)));

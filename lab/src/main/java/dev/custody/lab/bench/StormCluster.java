@@ -11,10 +11,10 @@ import dev.custody.cli.client.GroupWaiter;
 import dev.custody.cli.client.IncompleteException;
 import dev.custody.cli.client.JobRunner;
 import dev.custody.cli.client.MergedGroup;
-import dev.custody.cli.client.NameLists;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.model.JobAction;
+import dev.custody.model.NameLists;
 import dev.custody.model.Outcome;
 import java.io.IOException;
 import java.net.URI;
@@ -99,7 +99,7 @@ final class StormCluster {
             throw new IncompleteException("timeout: not %s: %s; the first is %s"
                     .formatted(
                             expectation,
-                            NameLists.abbreviate(pendingGroups.stream()
+                            NameLists.abbreviateNames(pendingGroups.stream()
                                     .map(MergedGroup::name)
                                     .toList()),
                             pendingGroups.getFirst()));

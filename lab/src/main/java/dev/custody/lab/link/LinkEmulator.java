@@ -10,10 +10,10 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.custody.api.model.Json;
+import dev.custody.config.Tokens;
 import dev.custody.config.YamlFiles;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Objects;
@@ -27,8 +27,7 @@ public final class LinkEmulator implements Closeable {
     private final HttpServer controlServer;
 
     LinkEmulator(LinkConfiguration configuration) throws IOException {
-        expectedAuthorization =
-                ("Bearer " + Files.readString(configuration.tokenFile()).strip()).getBytes(UTF_8);
+        expectedAuthorization = ("Bearer " + Tokens.readToken(configuration.tokenFile())).getBytes(UTF_8);
         link = new EmulatedLink(configuration.settings());
         for (LinkConfiguration.Route route : configuration.routes()) {
             link.openRoute(route);

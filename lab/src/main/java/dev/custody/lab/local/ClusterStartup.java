@@ -83,7 +83,7 @@ final class ClusterStartup {
         }
     }
 
-    private RegionView describeRegion(LocalNode node) throws IOException {
+    private RegionView describeRegion(LocalNode node) {
         return new ApiClient(node.region(), List.of(node.apiUrl()), cluster.readToken()).getRegion();
     }
 

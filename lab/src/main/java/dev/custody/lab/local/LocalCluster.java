@@ -1,6 +1,7 @@
 package dev.custody.lab.local;
 
 import dev.custody.cli.client.ClusterClient;
+import dev.custody.config.Tokens;
 import dev.custody.config.YamlFiles;
 import dev.custody.lab.link.LinkConfiguration;
 import dev.custody.lab.link.LinkControl;
@@ -175,8 +176,8 @@ public final class LocalCluster {
         return servers;
     }
 
-    String readToken() throws IOException {
-        return Files.readString(layout.getTokenFile()).strip();
+    public String readToken() {
+        return Tokens.readToken(layout.getTokenFile());
     }
 
     private List<DetachedProcess> listServerProcesses() throws IOException {

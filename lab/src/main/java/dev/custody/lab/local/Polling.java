@@ -1,5 +1,6 @@
 package dev.custody.lab.local;
 
+import dev.custody.cli.client.Deadline;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -22,9 +23,9 @@ public final class Polling {
     }
 
     public static boolean waitUntil(Duration timeout, Duration interval, Condition condition) throws IOException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        Deadline deadline = new Deadline(timeout);
         while (!condition.isMet()) {
-            if (System.nanoTime() - deadlineNanos >= 0) {
+            if (deadline.hasExpired()) {
                 return false;
             }
             sleepFor(interval);

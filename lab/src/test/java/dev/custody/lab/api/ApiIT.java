@@ -29,7 +29,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -193,9 +192,8 @@ class ApiIT {
     }
 
     /** Sends the same retry to every node of the region at once. */
-    private JobView retryConcurrently(int attempt) throws IOException {
-        String token = Files.readString(cluster.getLocalCluster().getLayout().getTokenFile())
-                .strip();
+    private JobView retryConcurrently(int attempt) {
+        String token = cluster.getLocalCluster().readToken();
         List<CompletableFuture<JobView>> retries = cluster.getLocalCluster().listNodes(NORTH).stream()
                 .map(node -> new ApiClient(NORTH, List.of(node.apiUrl()), token))
                 .map(client -> CompletableFuture.supplyAsync(

@@ -26,4 +26,9 @@ public record GroupSelection(List<String> names, Map<String, String> selector, b
     public static GroupSelection selectNames(List<String> names) {
         return new GroupSelection(names, Map.of(), false, false);
     }
+
+    /** Returns whether a group with this flag and these labels satisfies {@code split} and {@code selector}. */
+    public boolean matchesGroup(boolean splitBrainRisk, Map<String, String> labels) {
+        return (!split || splitBrainRisk) && labels.entrySet().containsAll(selector.entrySet());
+    }
 }

@@ -1,4 +1,4 @@
-package dev.custody.cli.client;
+package dev.custody.model;
 
 import java.util.List;
 
@@ -9,7 +9,7 @@ public final class NameLists {
     private NameLists() {}
 
     /** Returns text such as {@code a, b, c, d, e and 595 more}. */
-    public static String abbreviate(List<String> names) {
+    public static String abbreviateNames(List<String> names) {
         return names.size() <= MAX_NAME_COUNT
                 ? String.join(", ", names)
                 : "%s and %d more"
