@@ -26,8 +26,8 @@ import picocli.CommandLine.Parameters;
 /** {@code custody check}. Each subcommand ends by checking the history, and exits with 1 if it violates a promise. */
 @Command(name = "check", description = "Record what clients see while nodes fail, and test it against the promises.")
 final class CheckCommand {
-    /** Slow enough that most takeovers and faults find a delta half transferred. */
-    private static final LinkSettings LINK = new LinkSettings(40, 100_000_000);
+    /** Slower than the writers, so that takeovers and faults often find a delta half transferred. */
+    private static final LinkSettings LINK = new LinkSettings(40, 32_000_000);
 
     @Command(name = "run", description = "Start a local cluster, and record a history under seeded faults.")
     int runWithFaults(

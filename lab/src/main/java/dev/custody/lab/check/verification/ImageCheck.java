@@ -3,6 +3,9 @@ package dev.custody.lab.check.verification;
 import dev.custody.lab.check.history.Event.BackupImage;
 import dev.custody.lab.check.history.Event.FinalImage;
 import dev.custody.lab.check.history.Event.Session;
+import dev.custody.lab.check.history.Event.StatusSample;
+import dev.custody.lab.check.history.Interval;
+import dev.custody.model.CustodyState;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -20,6 +23,7 @@ final class ImageCheck {
 
     void checkImages() {
         record.sessions.forEach(this::checkSession);
+        record.sessions.forEach(this::checkHandover);
         backups.forEach(this::checkBackup);
         record.listEvents(FinalImage.class).forEach(this::checkFinalImage);
     }
@@ -37,6 +41,47 @@ final class ImageCheck {
                 earlier -> earlier.region().equals(session.region())
                         && earlier.sessionId() < session.sessionId()
                         && !mayBeInBackup(earlier, session.epoch()));
+    }
+
+    /** A region may become standby without a backup only if the custody that it then follows has all its writes. */
+    private void checkHandover(SessionLog log) {
+        Session session = log.session;
+        StatusSample standby = record.listEvents(StatusSample.class).stream()
+                .filter(sample -> sample.region().equals(session.region())
+                        && sample.status().state() == CustodyState.STANDBY
+                        && sample.status().epoch() > session.epoch())
+                .findFirst()
+                .orElse(null);
+        if (standby == null || hasStandDown(session, standby)) {
+            return;
+        }
+        record.sessions.stream()
+                .filter(later -> later.session.epoch() > session.epoch() && isFollowedBy(later.session, standby))
+                .flatMap(later ->
+                        lineage
+                                .findMissingWrite(lineage.getInitialOrigin(later), log, log.listConfirmedWrites())
+                                .stream())
+                .findFirst()
+                .ifPresent(write -> record.reportViolation(
+                        Promise.GUARDED_STAND_DOWN,
+                        "region=%s became standby without a resync by time=%s, but its peer lacks %s",
+                        session.region(),
+                        standby.time(),
+                        log.describeWrite(write)));
+    }
+
+    /** Whether the session belongs to the custody that {@code standby} follows, or to a later one. */
+    private boolean isFollowedBy(Session session, StatusSample standby) {
+        return session.epoch() >= standby.status().epoch() || !hasStandDown(session, standby);
+    }
+
+    /** Whether the session's region may have stood down between the session's start and {@code sample}. */
+    private boolean hasStandDown(Session session, StatusSample sample) {
+        var time = new Interval(session.time().startMicros(), sample.time().endMicros());
+        return record.listCompletedRequests().stream()
+                .anyMatch(answer -> GroupRecord.isStandDown(answer)
+                        && answer.region().equals(session.region())
+                        && answer.time().overlaps(time));
     }
 
     private void checkBackup(BackupImage backup) {

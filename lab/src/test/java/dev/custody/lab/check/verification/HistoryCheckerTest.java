@@ -156,6 +156,16 @@ class HistoryCheckerTest {
         assertViolation(history.finishHistory(SOUTH, 2, 1, 0, 3), expectedPromise);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "0, true"})
+    void checksThatHandoverWithoutResyncKeepsEveryWrite(int recoveredCell0, boolean expectedViolation) {
+        history.startSession(SOUTH, 2, recoveredCell0);
+        history.addStatus(NORTH, CustodyState.STANDBY, 2, null, null);
+
+        assertThat(history.listViolatedPromises().contains(Promise.GUARDED_STAND_DOWN))
+                .isEqualTo(expectedViolation);
+    }
+
     @Test
     void reportsKnownSplitWithoutFlag() {
         history.addStatus(
