@@ -237,7 +237,7 @@ final class CustodyCommands {
         long shardReservedBytes = shard.primaries().values().stream()
                 .mapToLong(GroupPrimary::getReservedBytes)
                 .sum();
-        return Math.max(0, shard.store().getAvailableBytes() - shardReservedBytes);
+        return Math.max(0, context.getLog().getAvailableBytes() - shardReservedBytes);
     }
 
     private AttemptRun createRun(Attempt attempt, Action action, Consumer<GroupReply> respond) {

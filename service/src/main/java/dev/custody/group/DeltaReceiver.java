@@ -17,7 +17,7 @@ final class DeltaReceiver {
     }
 
     boolean hasSpace() {
-        return context.getShard().store().getAvailableBytes() > 0;
+        return context.getLog().getAvailableBytes() > 0;
     }
 
     void receiveChunk(String peerNode, DeltaChunk chunk) {

@@ -79,7 +79,7 @@ final class DiskWriter {
     }
 
     private @Nullable DiskError proposeWrite(GroupRequest.Write request) {
-        if (request.data() != null && context.getShard().store().getAvailableBytes() < request.length()) {
+        if (request.data() != null && context.getLog().getAvailableBytes() < request.length()) {
             return DiskError.NO_SPACE;
         }
         int diskNumber = request.attachment().diskNumber();

@@ -21,7 +21,7 @@ final class WriteAdmission {
 
     void runWhenAdmitted(Runnable write) {
         if (waitingWrites.isEmpty()) {
-            if (!store.isBacklogged()) {
+            if (!mustWait()) {
                 write.run();
                 return;
             }
@@ -30,8 +30,13 @@ final class WriteAdmission {
         waitingWrites.add(write);
     }
 
+    /** On a full volume a checkpoint may never run, and the write is refused instead. */
+    private boolean mustWait() {
+        return store.isBacklogged() && store.getAvailableBytes() > 0;
+    }
+
     private void admitWaitingWrites() {
-        while (!waitingWrites.isEmpty() && !store.isBacklogged()) {
+        while (!waitingWrites.isEmpty() && !mustWait()) {
             waitingWrites.remove().run();
         }
         if (!waitingWrites.isEmpty()) {

@@ -42,6 +42,11 @@ final class ConfigurationChecks {
         checkPort("link_port", configuration.advertisedHost(), configuration.linkPort());
         checkKey("advertised_link_address", () -> Addresses.parseAddress(configuration.advertisedLinkAddress()));
         checkKey("repair_delay", () -> Units.parseDuration(configuration.repairDelay()));
+        checkKey(
+                "scrub_interval",
+                () -> checkCondition(
+                        Units.parseDuration(configuration.scrubInterval()).isPositive(),
+                        "expected a duration above 0"));
         configuration.drivers().keySet().forEach(name -> checkKey("drivers", () -> Names.checkName("driver", name)));
     }
 

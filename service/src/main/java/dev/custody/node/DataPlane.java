@@ -21,7 +21,7 @@ import dev.custody.servers.ServerMessage;
 import dev.custody.servers.ShardSupervisor;
 import dev.custody.servers.process.ProcessDefinition;
 import dev.custody.servers.process.ProcessDriver;
-import dev.custody.storage.DiskShardStore;
+import dev.custody.storage.ShardDirectory;
 import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
 import dev.custody.transport.Transport;
@@ -60,9 +60,11 @@ final class DataPlane implements GroupClient {
         this.configuration = configuration;
         this.fatalHandler = fatalHandler;
         loops = new ShardLoops(fatalHandler);
+        Duration scrubInterval = Units.parseDuration(configuration.scrubInterval());
         stores = IntStream.range(0, Shards.COUNT)
-                .mapToObj(index -> CompletableFuture.<ShardStore>supplyAsync(
-                        () -> DiskShardStore.open(loops.getLoop(index), directory.getShardPath(index)),
+                .mapToObj(index -> CompletableFuture.supplyAsync(
+                        () -> ShardDirectory.openStore(
+                                loops.getLoop(index), directory.getShardPath(index), scrubInterval),
                         loops.getLoop(index)))
                 .toList();
         regionTransport = new Transport(loops, Transport.Scope.REGION, nodeId, MESSAGE_TYPES);

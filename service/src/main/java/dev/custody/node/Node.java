@@ -3,6 +3,7 @@ package dev.custody.node;
 import dev.custody.api.ApiServer;
 import dev.custody.api.ApiToken;
 import dev.custody.control.NodeRegistration;
+import dev.custody.control.Worker;
 import dev.custody.control.ZooKeeperRegion;
 import dev.custody.control.ensemble.Ensemble;
 import dev.custody.control.ensemble.EnsembleAccess;
@@ -37,6 +38,7 @@ public final class Node {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         NodeId nodeId = new NodeId(configuration.name(), new SecureRandom().nextLong(1, Long.MAX_VALUE));
         LOG.info("starting node={} region={} boot_id={}", nodeId.name(), configuration.region(), nodeId.bootId());
+        maintainReserveFile(directory);
 
         // ZooKeeper's election takes longest, so everything else starts while it runs.
         Ensemble ensemble = new Ensemble(configuration.region(), configuration.zookeeperMembers());
@@ -74,6 +76,15 @@ public final class Node {
                 nodeId.name(),
                 region.listPlacements().size());
         Thread.currentThread().join();
+    }
+
+    /** Blocks while the file system is too full for the node to run. */
+    private static void maintainReserveFile(DataDirectory directory) throws InterruptedException {
+        ReserveFile reserveFile = new ReserveFile(directory.getPath());
+        reserveFile.waitForSpace();
+        reserveFile.updateAllocation();
+        new Worker("reserve-file", Node::haltProcess)
+                .scheduleRepeatedly(ReserveFile.UPDATE_INTERVAL, reserveFile::updateAllocation);
     }
 
     private static NodeRegistration createRegistration(NodeConfiguration configuration, DataDirectory directory)

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param storage false for a gateway that holds no replica
  * @param zookeeperMembers the region's ensemble, identical on all its nodes; a node listed by name embeds a member
  * @param repairDelay how long a node may be absent before this node, as the controller, replaces its replicas
+ * @param scrubInterval the pause before each pass that verifies all stored blocks
  */
 public record NodeConfiguration(
         String name,
@@ -39,8 +40,10 @@ public record NodeConfiguration(
         boolean storage,
         List<ZooKeeperMember> zookeeperMembers,
         Map<String, Driver> drivers,
-        String repairDelay) {
+        String repairDelay,
+        String scrubInterval) {
     public static final String DEFAULT_REPAIR_DELAY = "5m";
+    public static final String DEFAULT_SCRUB_INTERVAL = "6h";
     private static final String DEFAULT_BIND_HOST = "127.0.0.1";
 
     /** A server driver. {@code type} is {@code process}; {@code stopGrace} is a duration such as {@code 10s}. */
@@ -82,7 +85,8 @@ public record NodeConfiguration(
             @JsonProperty("storage") @Nullable Boolean storage,
             @JsonProperty("zookeeper_members") List<ZooKeeperMember> zookeeperMembers,
             @JsonProperty("drivers") @Nullable Map<String, Driver> drivers,
-            @JsonProperty("repair_delay") @Nullable String repairDelay) {
+            @JsonProperty("repair_delay") @Nullable String repairDelay,
+            @JsonProperty("scrub_interval") @Nullable String scrubInterval) {
         String effectiveBindHost = requireNonNullElse(bindHost, DEFAULT_BIND_HOST);
         String effectiveAdvertisedHost = requireNonNullElse(advertisedHost, effectiveBindHost);
         return new NodeConfiguration(
@@ -100,7 +104,8 @@ public record NodeConfiguration(
                 requireNonNullElse(storage, true),
                 zookeeperMembers,
                 requireNonNullElse(drivers, Map.of()),
-                requireNonNullElse(repairDelay, DEFAULT_REPAIR_DELAY));
+                requireNonNullElse(repairDelay, DEFAULT_REPAIR_DELAY),
+                requireNonNullElse(scrubInterval, DEFAULT_SCRUB_INTERVAL));
     }
 
     String formatAdvertisedAddress(int port) {
@@ -123,6 +128,7 @@ public record NodeConfiguration(
                 storage,
                 zookeeperMembers,
                 drivers,
-                repairDelay);
+                repairDelay,
+                scrubInterval);
     }
 }

@@ -50,6 +50,11 @@ final class CopyReceiver {
             sendProgress();
             return;
         }
+        if (chunk.blocks().getDataBlockCount() > 0 && context.store().getAvailableBytes() == 0) {
+            LOG.warn("groupId={}: abandoning a copy, because the volume is full", offer.groupId());
+            failed = true;
+            return;
+        }
         if (replicaImport == null && message.header() != null) {
             replicaImport = context.store().startImport(offer.groupId(), message.header());
         }

@@ -8,9 +8,13 @@ import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.replication.ReplicationMessage.RejectSession;
 import dev.custody.storage.GroupLog;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A primary's state for one live boot of another replica: a sequence of sessions that send the log or a copy. */
 final class FollowerProgress {
+    private static final Logger LOG = LoggerFactory.getLogger(FollowerProgress.class);
+
     private final ReplicationContext context;
     private final Primary primary;
     private final GroupLog log;
@@ -25,6 +29,7 @@ final class FollowerProgress {
     private boolean replied;
     private boolean damaged;
     private boolean beyondLogRepair;
+    private boolean spaceShortageLogged;
 
     FollowerProgress(ReplicationContext context, Primary primary, NodeId node) {
         this.context = context;
@@ -115,7 +120,7 @@ final class FollowerProgress {
             }
         } else if (needsCopy() && !primary.isRequired(node)) {
             // A copy discards the follower's log, so the placement must first stop vouching for it.
-            startCopySession();
+            startCopyIfItFits();
         } else if (logSender == null || logSender.isBehindRetainedLog()) {
             startLogSession(log.getLastIndex());
         } else {
@@ -167,8 +172,20 @@ final class FollowerProgress {
         logSender = new LogSender(context, primary, node, sessionId, previousIndex);
     }
 
-    private void startCopySession() {
+    private void startCopyIfItFits() {
         close();
+        long copyBytes = primary.getCopy().getStore().estimateCopyBytes();
+        if (copyBytes > context.outbox().getAvailableBytes(node)) {
+            if (!spaceShortageLogged) {
+                spaceShortageLogged = true;
+                LOG.warn(
+                        "groupId={}: a copy waits for {} bytes on node={}",
+                        primary.getGroupId(),
+                        copyBytes,
+                        node.name());
+            }
+            return;
+        }
         sessionId = primary.createSessionId();
         var offer = new CopyOffer(primary.getGroupId(), primary.getTerm(), sessionId);
         copySender = new CopySender(context, primary.getCopy().getStore(), node, offer);

@@ -62,6 +62,17 @@ final class FollowerSet {
         return index;
     }
 
+    /** Returns the space on the fullest follower that commits wait for. */
+    long findMinAvailableBytes() {
+        long availableBytes = Long.MAX_VALUE;
+        for (FollowerProgress follower : followers.values()) {
+            if (follower.isNearlyCaughtUp() || isRequired(follower.getNode())) {
+                availableBytes = Math.min(availableBytes, context.outbox().getAvailableBytes(follower.getNode()));
+            }
+        }
+        return availableBytes;
+    }
+
     long findConfirmedRound() {
         return findRequiredMinimum(FollowerProgress::getAckedConfirmationRound);
     }

@@ -42,14 +42,14 @@ final class LeaseTable {
         startMillis = loop.getMonotonicMillis();
     }
 
-    LeaseReply answerRequest(NodeId requester, LeaseRequest request) {
+    LeaseReply answerRequest(NodeId requester, LeaseRequest request, long availableBytes) {
         PairState pair = getPair(requester);
         boolean granted = !detector.isReplaced(requester) && pair.revokedTerms.isEmpty();
         if (granted) {
             pair.grantedUntilMillis = loop.getMonotonicMillis() + GRANT_MILLIS;
         }
         pair.revokedTerms.forEach((groupId, term) -> outbox.send(requester, new RevokeLease(groupId, term)));
-        return new LeaseReply(requester.bootId(), request, granted);
+        return new LeaseReply(requester.bootId(), request, granted, availableBytes);
     }
 
     void recordReply(NodeId grantor, LeaseReply reply) {

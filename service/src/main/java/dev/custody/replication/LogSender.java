@@ -118,14 +118,22 @@ final class LogSender {
             reachedEnd = true;
         } else if (!waitingForWindow) {
             waitingForWindow = true;
-            context.outbox()
-                    .runWhenWritable(followerNode, reachedEnd || primary.isRequired(followerNode), this::sendEntries);
+            context.outbox().runWhenWritable(followerNode, isAwaited(), this::sendEntries);
         }
+    }
+
+    /** Returns whether commits wait for this follower. */
+    private boolean isAwaited() {
+        return reachedEnd || primary.isRequired(followerNode);
     }
 
     private void sendEntries() {
         waitingForWindow = false;
         if (closed || failed || isBehindRetainedLog() || nextIndex > log.getLastIndex()) {
+            return;
+        }
+        // Catching up waits for space, unless the group needs this follower in order to serve reads at all.
+        if (!isAwaited() && context.outbox().getAvailableBytes(followerNode) == 0 && primary.isServing()) {
             return;
         }
         List<LogEntry> entries = primary.getCopy().readEntries(nextIndex);

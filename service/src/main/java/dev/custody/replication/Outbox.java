@@ -46,7 +46,9 @@ final class Outbox {
 
     void send(NodeId destination, ReplicaMessage message) {
         if (message.isBulk()) {
-            network.send(destination.name(), new ReplicationBatch(destination.bootId(), 0, 0, List.of(message)));
+            network.send(
+                    destination.name(),
+                    new ReplicationBatch(destination.bootId(), 0, 0, store.getAvailableBytes(), List.of(message)));
         } else {
             getChannel(destination).addMessage(message);
         }
@@ -65,12 +67,23 @@ final class Outbox {
     /** Handles the flow control of a batch whose messages have been processed. */
     void recordBatch(NodeId sender, ReplicationBatch batch) {
         Channel channel = getChannel(sender);
+        channel.availableBytes = batch.availableBytes();
         channel.creditedByteCount = Math.max(channel.creditedByteCount, batch.creditedByteCount());
         channel.runSenders();
         // Withheld credit slows the sender to the pace of this node's checkpoints. It asks again on every tick.
         if (batch.sentByteCount() > 0 && !store.isBacklogged()) {
             store.sync(() -> channel.returnCredit(batch.sentByteCount()));
         }
+    }
+
+    void recordAvailableBytes(NodeId sender, long availableBytes) {
+        getChannel(sender).availableBytes = availableBytes;
+    }
+
+    /** Returns the space that {@code destination} last reported, less the entries on their way to it. */
+    long getAvailableBytes(NodeId destination) {
+        Channel channel = getChannel(destination);
+        return Math.max(0, channel.availableBytes - channel.countUncreditedBytes());
     }
 
     void handleTick() {
@@ -86,6 +99,10 @@ final class Outbox {
         final Queue<Runnable> commitSenders = new ArrayDeque<>();
         final Queue<Runnable> catchUpSenders = new ArrayDeque<>();
         long creditedByteCount;
+
+        /** Unlimited until the first report, which precedes the first acknowledgement. */
+        long availableBytes = Long.MAX_VALUE;
+
         private final NodeId destination;
         private final CoalescedTask flushTask = new CoalescedTask(loop, this::flushBatch);
         private List<ReplicaMessage> messages = new ArrayList<>();
@@ -114,13 +131,16 @@ final class Outbox {
             flushTask.schedule();
         }
 
+        long countUncreditedBytes() {
+            return sentByteCount + batchByteCount - creditedByteCount;
+        }
+
         void runSenders() {
             if (runningSenders) {
                 return;
             }
             runningSenders = true;
-            while (sentByteCount + batchByteCount - creditedByteCount < WINDOW_BYTES
-                    && !(commitSenders.isEmpty() && catchUpSenders.isEmpty())) {
+            while (countUncreditedBytes() < WINDOW_BYTES && !(commitSenders.isEmpty() && catchUpSenders.isEmpty())) {
                 catchUpHasTurn = commitSenders.isEmpty() || (!catchUpHasTurn && !catchUpSenders.isEmpty());
                 (catchUpHasTurn ? catchUpSenders : commitSenders).remove().run();
             }
@@ -145,7 +165,11 @@ final class Outbox {
         private void flushBatch() {
             sentByteCount += batchByteCount;
             var batch = new ReplicationBatch(
-                    destination.bootId(), creditNeeded ? sentByteCount : 0, returnedByteCount, messages);
+                    destination.bootId(),
+                    creditNeeded ? sentByteCount : 0,
+                    returnedByteCount,
+                    store.getAvailableBytes(),
+                    messages);
             messages = new ArrayList<>();
             batchByteCount = 0;
             creditNeeded = false;

@@ -64,6 +64,11 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     @Override
+    public long getAvailableBytes() {
+        return Math.min(context.store().getAvailableBytes(), followers.findMinAvailableBytes());
+    }
+
+    @Override
     public void append(byte[] command, @Nullable BlockBatch blocks) {
         if (closed) {
             throw new IllegalStateException("groupId=%s: append after term=%d ended".formatted(getGroupId(), term));
@@ -146,6 +151,10 @@ final class Primary implements Role, ReplicatedLog {
 
     long getConfirmationRound() {
         return confirmationRound;
+    }
+
+    boolean isServing() {
+        return serving;
     }
 
     boolean isRequired(NodeId node) {

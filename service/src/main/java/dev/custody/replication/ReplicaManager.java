@@ -128,9 +128,13 @@ public final class ReplicaManager {
         }
         long bootId = context.localNode().bootId();
         if (message instanceof LeaseRequest request) {
-            network.send(sender.name(), context.leases().answerRequest(sender, request));
+            network.send(
+                    sender.name(),
+                    context.leases()
+                            .answerRequest(sender, request, context.store().getAvailableBytes()));
         } else if (message instanceof LeaseReply reply && reply.requesterBootId() == bootId) {
             context.leases().recordReply(sender, reply);
+            context.outbox().recordAvailableBytes(sender, reply.availableBytes());
             context.detector().recordReply(sender, reply.request());
         } else if (message instanceof ReplicationBatch batch && batch.receiverBootId() == bootId) {
             batch.messages().forEach(replicaMessage -> receiveReplicaMessage(sender, replicaMessage));

@@ -14,6 +14,9 @@ public interface ReplicatedLog {
     /** Returns the index of the last entry appended, committed or not. */
     long getLastIndex();
 
+    /** Returns the space for block data on the fullest replica that commits wait for, this one included. */
+    long getAvailableBytes();
+
     /** Appends and replicates an entry at {@code getLastIndex() + 1}. It is never applied inside this call. */
     void append(byte[] command, @Nullable BlockBatch blocks);
 

@@ -15,7 +15,9 @@ public sealed interface ReplicationMessage extends Message {
     /** The heartbeat of a node pair. {@code sequence} and {@code sentMillis} mean something only to the sender. */
     record LeaseRequest(long sequence, long sentMillis) implements ReplicationMessage {}
 
-    record LeaseReply(long requesterBootId, LeaseRequest request, boolean granted) implements ReplicationMessage {}
+    /** {@code availableBytes} is the space for block data on the sender, here and in a batch. */
+    record LeaseReply(long requesterBootId, LeaseRequest request, boolean granted, long availableBytes)
+            implements ReplicationMessage {}
 
     /**
      * The messages of many groups to one boot of a node, with the pair's flow control.
@@ -24,7 +26,11 @@ public sealed interface ReplicationMessage extends Message {
      * @param creditedByteCount the highest {@code sentByteCount} of the opposite direction that has been synced
      */
     record ReplicationBatch(
-            long receiverBootId, long sentByteCount, long creditedByteCount, List<ReplicaMessage> messages)
+            long receiverBootId,
+            long sentByteCount,
+            long creditedByteCount,
+            long availableBytes,
+            List<ReplicaMessage> messages)
             implements ReplicationMessage {
         @Override
         public boolean isBulk() {

@@ -1,5 +1,6 @@
 package dev.custody.storage;
 
+import dev.custody.model.Extent;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.NavigableMap;
@@ -36,5 +37,17 @@ record Base(NavigableMap<Long, Long> fileNumbers, long dataBlockCount) implement
                 .flatMap(number ->
                         Stream.of(FileKind.BASE_DATA.formatName(number), FileKind.BASE_CHECKSUMS.formatName(number)))
                 .toList();
+    }
+
+    long countDataBlocks(StorageContext context, Extent extent) {
+        Cursor cursor = openCursor(context, extent.endAddress());
+        long blockCount = 0;
+        long address = extent.startAddress();
+        while (address < extent.endAddress()) {
+            Mapping mapping = cursor.findMapping(address);
+            blockCount += mapping instanceof Mapping.Data ? mapping.countBlocks() : 0;
+            address = mapping.endAddress();
+        }
+        return blockCount;
     }
 }

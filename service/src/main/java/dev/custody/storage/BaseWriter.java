@@ -35,7 +35,7 @@ final class BaseWriter {
         int dataBlockIndex = 0;
         for (Extent extent : blocks.listExtents()) {
             if (previousCountCoversFiles) {
-                dataBlockCount -= countPreviousDataBlocks(extent);
+                dataBlockCount -= previous.countDataBlocks(context, extent);
             }
             if (extent.zero()) {
                 punchHoles(extent);
@@ -49,18 +49,6 @@ final class BaseWriter {
 
     Base finishBase() {
         return new Base(fileNumbers, dataBlockCount);
-    }
-
-    private long countPreviousDataBlocks(Extent extent) {
-        BlockSource.Cursor cursor = previous.openCursor(context, extent.endAddress());
-        long blockCount = 0;
-        long address = extent.startAddress();
-        while (address < extent.endAddress()) {
-            Mapping mapping = cursor.findMapping(address);
-            blockCount += mapping instanceof Mapping.Data ? mapping.countBlocks() : 0;
-            address = mapping.endAddress();
-        }
-        return blockCount;
     }
 
     private void punchHoles(Extent extent) {

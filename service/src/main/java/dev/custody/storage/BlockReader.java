@@ -4,6 +4,7 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.Extent;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -41,6 +42,13 @@ final class BlockReader {
         }
         step.holes().forEach(this::verifyHole);
         return blocks;
+    }
+
+    /** Lists the next extents of a scan. A client takes the ranges between them for zeroes, so those are verified. */
+    List<Extent> listVerified(MergeScan scan, int maxExtentCount) {
+        MergeScan.Step step = scan.advance(maxExtentCount, Long.MAX_VALUE);
+        step.holes().forEach(this::verifyHole);
+        return step.extents();
     }
 
     /**

@@ -20,6 +20,7 @@ final class Checkpointer {
 
     private final StorageContext context;
     private final WriteAheadLog writeAheadLog;
+    private final SpaceMonitor space;
     private final long salt;
     private final Collection<DiskGroupStore> groups;
     private final Consumer<DiskGroupStore> completionListener;
@@ -32,7 +33,6 @@ final class Checkpointer {
     private long checkpointedOffset;
     private long previousTickOffset;
     private long lastCleanMillis;
-    private long availableBytes;
 
     /** {@code groups} is a live view of the shard's groups. */
     Checkpointer(
@@ -47,7 +47,7 @@ final class Checkpointer {
         this.groups = groups;
         this.completionListener = completionListener;
         lastCleanMillis = context.loop().getMonotonicMillis();
-        measureAvailableBytes();
+        space = new SpaceMonitor(context);
     }
 
     void start() {
@@ -72,12 +72,12 @@ final class Checkpointer {
     }
 
     long getAvailableBytes() {
-        return availableBytes;
+        return space.getAvailableBytes(countLogBytes());
     }
 
     private void runPeriodicCheck() {
-        measureAvailableBytes();
-        if (availableBytes == 0) {
+        boolean isVolumeFull = getAvailableBytes() == 0;
+        if (isVolumeFull) {
             // Capturing a group on a full volume discards the log that it retains.
             groups.stream()
                     .filter(group -> group.getLog().hasArchivedAppliedEntries())
@@ -85,23 +85,21 @@ final class Checkpointer {
         }
         long nowMillis = context.loop().getMonotonicMillis();
         boolean isIdle = writeAheadLog.getEndOffset() == previousTickOffset;
-        if (isIdle || availableBytes == 0) {
+        if (isIdle || isVolumeFull) {
             writeAheadLog.discardSpareSegments();
         }
         writeAheadLog.appendSyncMarkerIfIdle();
+        startIfLogIsLong();
         previousTickOffset = writeAheadLog.getEndOffset();
         if (dirtyGroups.isEmpty() && countLogBytes() == 0) {
             lastCleanMillis = nowMillis;
         } else if (nowMillis - lastCleanMillis
                         >= context.options().checkpointInterval().toMillis()
+                || (isVolumeFull && countLogBytes() > 0)
                 || (isIdle
                         && countReclaimableBytes() >= context.options().checkpointBytes() / IDLE_THRESHOLD_DIVISOR)) {
             startCheckpoint();
         }
-    }
-
-    private void measureAvailableBytes() {
-        availableBytes = Math.max(0, context.volume().getFreeBytes() - context.getReservedBytes());
     }
 
     private long countLogBytes() {
@@ -122,7 +120,7 @@ final class Checkpointer {
     }
 
     private void startCheckpoint() {
-        if (!inProgress) {
+        if (!inProgress && space.canFitCheckpoint(countLogBytes())) {
             inProgress = true;
             // In a task of its own, no entry is half applied.
             context.loop().execute(this::captureGroups);
@@ -131,6 +129,7 @@ final class Checkpointer {
 
     private void captureGroups() {
         lastCleanMillis = context.loop().getMonotonicMillis();
+        boolean isVolumeFull = getAvailableBytes() == 0;
         Capture capture = new Capture(
                 writeAheadLog.rollSegment(),
                 writeAheadLog.getEndOffset(),
@@ -139,7 +138,7 @@ final class Checkpointer {
                         .map(DiskGroupStore::getEncodedImage)
                         .toList(),
                 dirtyGroups.stream()
-                        .map(group -> group.captureCheckpoint(availableBytes == 0))
+                        .map(group -> group.captureCheckpoint(isVolumeFull))
                         .toList(),
                 List.copyOf(retiredHolds));
         dirtyGroups.clear();
@@ -172,7 +171,6 @@ final class Checkpointer {
         capture.retiredHolds().forEach(FileRegistry.Hold::releaseAll);
         checkpointedOffset = capture.logEndOffset();
         inProgress = false;
-        measureAvailableBytes();
         startIfLogIsLong();
     }
 

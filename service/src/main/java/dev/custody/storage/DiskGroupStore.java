@@ -1,5 +1,7 @@
 package dev.custody.storage;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
 import dev.custody.model.BlockBatch;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import java.util.ArrayList;
@@ -31,7 +33,7 @@ final class DiskGroupStore implements GroupStore {
     private byte[] encodedImage;
     private List<Run> durableRootRuns;
 
-    /** False while the base may hold blocks from a fold that a crash interrupted. */
+    /** False while the base may hold blocks from an interrupted fold. */
     private boolean baseCountCoversFiles;
 
     private boolean retired;
@@ -96,6 +98,15 @@ final class DiskGroupStore implements GroupStore {
         DiskReplicaExport export = new DiskReplicaExport(context, this, header);
         exports.add(export);
         return export;
+    }
+
+    @Override
+    public long estimateCopyBytes() {
+        return tree.listLinks().stream()
+                .mapToLong(link -> layers.estimateChanges(link.parentLayerId(), link.layerId())
+                                .dataBlockCount()
+                        * BLOCK_BYTES)
+                .sum();
     }
 
     @Override
@@ -248,6 +259,10 @@ final class DiskGroupStore implements GroupStore {
             tree.replaceBase(base, foldedRuns.size());
             baseCountCoversFiles |= tree.listRunsByLayer().getFirst().isEmpty();
         }
+    }
+
+    void recordInterruptedFold() {
+        baseCountCoversFiles = false;
     }
 
     private void checkNotRetired() {

@@ -50,8 +50,7 @@ final class DiskLayers implements Layers {
     public ExtentSlice listChanges(
             long baseLayerId, long layerId, long startAddress, long endAddress, int maxExtentCount) {
         MergeScan scan = new MergeScan(context, tree.listSources(baseLayerId, layerId), startAddress, endAddress);
-        List<Extent> extents = group.readStoredData(
-                () -> scan.advance(maxExtentCount, Long.MAX_VALUE).extents());
+        List<Extent> extents = group.readStoredData(() -> new BlockReader(context).listVerified(scan, maxExtentCount));
         return new ExtentSlice(extents, scan.getAddress());
     }
 

@@ -1,7 +1,6 @@
 package dev.custody.storage;
 
 import dev.custody.runtime.EventLoop;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,11 +27,6 @@ public final class DiskShardStore implements ShardStore {
                 new EntryCache(writeAheadLog, context.options().cacheBytes()),
                 new Checkpointer(context, writeAheadLog, manifest.salt(), groups.values(), maintenance::scheduleGroup),
                 damageReporter);
-    }
-
-    /** Opens or creates the store in {@code directory}, with the default options. */
-    public static DiskShardStore open(EventLoop loop, Path directory) {
-        return open(loop, new FileVolume(directory), StorageOptions.DEFAULT);
     }
 
     /**

@@ -5,6 +5,7 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -84,7 +85,7 @@ public final class FileVolume implements Volume, AutoCloseable {
         int firstPosition = target.position();
         accessChannel("read", name, channel -> {
             while (target.hasRemaining()) {
-                int byteCount = channel.read(sliceTransfer(target), position + target.position() - firstPosition);
+                int byteCount = readChannel(channel, name, position + target.position() - firstPosition, target);
                 if (byteCount < 0) {
                     target.put(new byte[target.remaining()]);
                 } else {
@@ -122,6 +123,11 @@ public final class FileVolume implements Volume, AutoCloseable {
             write(name, dataPosition, ByteBuffer.allocate(byteCount));
             dataPosition = findData(name, dataPosition + byteCount);
         }
+    }
+
+    /** Allocates the first {@code length} bytes without writing them. It does nothing where that is not supported. */
+    public void allocateSpace(String name, long length) {
+        access("allocate space for", name, path -> LinuxFileCalls.allocateSpace(path, length));
     }
 
     @Override
@@ -178,6 +184,19 @@ public final class FileVolume implements Volume, AutoCloseable {
             channel.force(true);
         }
         return path;
+    }
+
+    /** An unreadable sector is damage, which a rewrite repairs. Halting would recur at every read of it. */
+    private static int readChannel(FileChannel channel, String name, long position, ByteBuffer target)
+            throws ClosedChannelException {
+        try {
+            return channel.read(sliceTransfer(target), position);
+        } catch (ClosedChannelException exception) {
+            throw exception;
+        } catch (IOException exception) {
+            throw new CorruptDataException(
+                    "cannot read file=%s at position=%d: %s".formatted(name, position, exception.getMessage()));
+        }
     }
 
     private static ByteBuffer sliceTransfer(ByteBuffer buffer) {

@@ -30,6 +30,9 @@ public interface GroupStore {
     /** Captures the replica at its applied index, for a copy. Not to be called while an entry is being applied. */
     ReplicaExport startExport();
 
+    /** Returns an upper bound on the block data in a copy, without any I/O. */
+    long estimateCopyBytes();
+
     /**
      * Overwrites damaged stored blocks with {@code blocks}: the result of {@link Layers#readChanges} against {@link
      * Layers#EMPTY} for the same layer and range on another replica. A block is written only if it matches the checksum

@@ -39,7 +39,15 @@ final class LinuxFileCalls {
 
     /** Returns false if the file system does not support it. */
     static boolean punchHole(Path path, long position, long length) throws IOException {
-        int mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+        return callFallocate(path, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, position, length);
+    }
+
+    /** Returns false if the file system does not support it. */
+    static boolean allocateSpace(Path path, long length) throws IOException {
+        return callFallocate(path, FALLOC_FL_KEEP_SIZE, 0, length);
+    }
+
+    private static boolean callFallocate(Path path, int mode, long position, long length) throws IOException {
         long result = callOnFile(path, O_WRONLY, (state, descriptor) ->
                 (int) FALLOCATE.invokeExact(state, descriptor, mode, position, length));
         return result != -EOPNOTSUPP && checkResult("fallocate", result) == 0;

@@ -1,5 +1,8 @@
 package dev.custody.storage;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import dev.custody.model.BlockBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -7,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Runs folds and compactions in the background, at most one per group. They never delay a checkpoint, and large ones
@@ -26,9 +30,13 @@ final class Maintenance {
 
         record Folded(Base base, List<Long> damagedAddresses) implements Outcome {}
 
-        record OutOfSpace() implements Outcome {}
+        record OutOfSpace(boolean interruptedFold) implements Outcome {}
 
         record Failed(CorruptDataException damage) implements Outcome {}
+    }
+
+    private static final class OutOfSpaceException extends RuntimeException {
+        private static final long serialVersionUID = 1;
     }
 
     private final StorageContext context;
@@ -64,23 +72,34 @@ final class Maintenance {
     }
 
     private Outcome runJob(Job job) {
-        // The other half of the reserve stays free for checkpoints.
-        if (context.volume().getFreeBytes() - job.countBytes() < context.getReservedBytes() / 2) {
-            return new Outcome.OutOfSpace();
-        }
-        BlockReader reader = new BlockReader(context);
         try {
+            long usableBytes = context.measureMaintenanceBytes();
+            if (job.countBytes() > usableBytes && job.task().measurePeakBytes(context) > usableBytes) {
+                return new Outcome.OutOfSpace(false);
+            }
             if (job.task() instanceof MaintenanceTask.Fold fold) {
                 BaseWriter writer = new BaseWriter(context, job.output(), fold.base(), fold.baseCountCoversFiles());
-                List<Long> damagedAddresses = reader.copySources(fold.runs(), writer::writeBlocks);
+                List<Long> damagedAddresses = copyRuns(job, writer::writeBlocks);
                 return new Outcome.Folded(writer.finishBase(), damagedAddresses);
             }
             RunWriter writer = new RunWriter(job.output());
-            List<Long> damagedAddresses = reader.copySources(job.task().runs(), writer::writeBlocks);
+            List<Long> damagedAddresses = copyRuns(job, writer::writeBlocks);
             return new Outcome.Compacted(writer.finishRun(), damagedAddresses);
+        } catch (OutOfSpaceException _) {
+            return new Outcome.OutOfSpace(job.task() instanceof MaintenanceTask.Fold);
         } catch (CorruptDataException damage) {
             return new Outcome.Failed(damage);
         }
+    }
+
+    /** Checks the space before each batch, because writers and other shards' jobs consume it while this one runs. */
+    private List<Long> copyRuns(Job job, Consumer<BlockBatch> writer) {
+        return new BlockReader(context).copySources(job.task().runs(), blocks -> {
+            if ((long) blocks.getDataBlockCount() * BLOCK_BYTES > context.measureMaintenanceBytes()) {
+                throw new OutOfSpaceException();
+            }
+            writer.accept(blocks);
+        });
     }
 
     private void completeJob(Job job, Outcome outcome) {
@@ -97,7 +116,12 @@ final class Maintenance {
                 group.getLayers().verifyAddresses(damagedAddresses);
                 continueGroup(group);
             }
-            case Outcome.OutOfSpace _ -> context.loop().schedule(RETRY_DELAY, () -> continueGroup(group));
+            case Outcome.OutOfSpace(boolean interruptedFold) -> {
+                if (interruptedFold) {
+                    group.recordInterruptedFold();
+                }
+                context.loop().schedule(RETRY_DELAY, () -> continueGroup(group));
+            }
             // The inputs stay in place, and the group stays busy: a retry would meet the same damage.
             case Outcome.Failed(CorruptDataException damage) -> group.reportDamage(damage);
         }

@@ -1,5 +1,9 @@
 package dev.custody.storage;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.model.Blocks.END_ADDRESS;
+
+import dev.custody.model.Extent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +15,21 @@ sealed interface MaintenanceTask {
     long MIN_STANDALONE_RUN_BYTES = 8 << 20;
 
     List<Run> runs();
+
+    /** Returns the most additional space that the task occupies at any moment, reading only indexes and checksums. */
+    default long measurePeakBytes(StorageContext context) {
+        Base base = this instanceof Fold fold ? fold.base() : Base.EMPTY;
+        long blockCount = 0;
+        long peakBlockCount = 0;
+        for (MergeScan scan = new MergeScan(context, runs(), 0, END_ADDRESS); !scan.isFinished(); ) {
+            for (Extent extent : scan.advance(context.options().runSegmentBlockCount(), Long.MAX_VALUE)
+                    .extents()) {
+                blockCount += (extent.zero() ? 0 : extent.countBlocks()) - base.countDataBlocks(context, extent);
+                peakBlockCount = Math.max(peakBlockCount, blockCount);
+            }
+        }
+        return peakBlockCount * BLOCK_BYTES;
+    }
 
     /** Writes {@code runs} into the base. Both the live root and the durable one start with them. */
     record Fold(List<Run> runs, Base base, boolean baseCountCoversFiles) implements MaintenanceTask {}

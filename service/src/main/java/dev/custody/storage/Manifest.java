@@ -59,7 +59,7 @@ record Manifest(long salt, long firstSegmentNumber, List<byte[]> groupImages) {
             throw new CorruptDataException("file=%s fails its checksum".formatted(FILE_NAME));
         }
         if (!FileKind.MANIFEST.matchesHeader(input)) {
-            throw new CorruptDataException("file=%s has formatVersion=%d, expected %d"
+            throw new IllegalStateException("file=%s has formatVersion=%d, expected %d"
                     .formatted(FILE_NAME, input.getInt(Integer.BYTES), FileKind.FORMAT_VERSION));
         }
         input.position(FileKind.HEADER_BYTES);

@@ -18,6 +18,9 @@ final class SegmentRecovery {
     private final String fileName;
     private final ByteBuffer content;
 
+    /** The length that the records replayed so far prove to have been synced. */
+    private int provenDurableBytes;
+
     SegmentRecovery(Volume volume, long salt, long segmentNumber, boolean isLastSegment) {
         this.volume = volume;
         this.salt = salt;
@@ -39,8 +42,9 @@ final class SegmentRecovery {
             if (!header.hasValidBody(content, position) && !(isEntry && wasDurable(position))) {
                 break;
             }
+            provenDurableBytes = header.durableBytes();
             if (header.type() == LogRecord.Type.END_OF_SEGMENT) {
-                volume.syncFiles(List.of(fileName));
+                rewriteUnprovenBytes(position + header.countRecordBytes());
                 return position;
             }
             var location = new EntryLocation(header.term(), fileName, position, header.countRecordBytes());
@@ -55,9 +59,22 @@ final class SegmentRecovery {
             throw new CorruptDataException("write-ahead log file=%s is damaged at position=%d, which had been synced"
                     .formatted(fileName, position));
         }
+        rewriteUnprovenBytes(position);
         int endPosition = Math.max(position, FileKind.HEADER_BYTES);
         new SegmentWriter(volume, salt).endRecoveredSegment(segmentNumber, endPosition);
         return endPosition;
+    }
+
+    /**
+     * Makes the last batch durable. A sync alone would not: after a failed one, Linux keeps the data in its page cache
+     * as clean, and later syncs succeed without writing it.
+     */
+    private void rewriteUnprovenBytes(int endPosition) {
+        if (isLastSegment) {
+            volume.write(
+                    fileName, provenDurableBytes, content.slice(provenDurableBytes, endPosition - provenDurableBytes));
+            volume.syncFiles(List.of(fileName));
+        }
     }
 
     /** Returns whether a later segment or record proves that the byte at {@code position} had been synced. */

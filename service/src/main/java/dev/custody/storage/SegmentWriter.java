@@ -40,10 +40,8 @@ final class SegmentWriter {
         }
     }
 
-    /** Ends a recovered segment at {@code position}, over its torn tail. */
+    /** Ends a recovered segment at {@code position}, over its torn tail. The bytes before it are durable. */
     void endRecoveredSegment(long segmentNumber, int position) {
-        // After a crash of the process alone, the recovered records may still be unsynced.
-        volume.syncFiles(List.of(FileKind.SEGMENT.formatName(segmentNumber)));
         writeAndSync(List.of(
                 new PlacedRecord(LogRecord.createMarker(LogRecord.Type.END_OF_SEGMENT), segmentNumber, position)));
     }

@@ -20,7 +20,7 @@ public interface ShardStore {
     /** Returns whether checkpoints have fallen so far behind that new block data must wait. */
     boolean isBacklogged();
 
-    /** Returns the recently measured free space that block data may use, which excludes a reserve. */
+    /** Returns the recently measured free space that block data may use, less a reserve and the next checkpoint's needs. */
     long getAvailableBytes();
 
     /** Removes the group's replica, if any, whose {@link GroupStore} is then unusable. Durable through {@link #sync}. */

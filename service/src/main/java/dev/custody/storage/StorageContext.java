@@ -15,6 +15,11 @@ record StorageContext(
     }
 
     long getReservedBytes() {
-        return Math.min(options.reservedBytes(), volume.getCapacityBytes() / 8);
+        return options.computeReservedBytes(volume.getCapacityBytes());
+    }
+
+    /** Returns the space that a fold or compaction may use. The other half of the reserve stays free for checkpoints. */
+    long measureMaintenanceBytes() {
+        return Math.max(0, volume.getFreeBytes() - getReservedBytes() / 2);
     }
 }

@@ -29,4 +29,25 @@ public record StorageOptions(
     /** Makes a few dozen blocks exercise segment changes, checkpoints, folds and cache misses. */
     public static final StorageOptions SMALL = new StorageOptions(
             32 << 10, 96 << 10, Duration.ofSeconds(2), 4, 32 << 10, 4 << 20, 1 << 20, Duration.ofMinutes(10));
+
+    /** Keeps the longest logs of all shards within half of the reserve. */
+    private static final int RESERVE_TO_CHECKPOINT_RATIO = 32;
+
+    /** Returns the default options, with checkpoints small enough for the reserve of a volume of {@code capacityBytes}. */
+    static StorageOptions createForVolume(long capacityBytes, Duration scrubInterval) {
+        long checkpointBytes = DEFAULT.computeReservedBytes(capacityBytes) / RESERVE_TO_CHECKPOINT_RATIO;
+        return new StorageOptions(
+                DEFAULT.segmentBytes,
+                checkpointBytes,
+                DEFAULT.checkpointInterval,
+                DEFAULT.runSegmentBlockCount,
+                DEFAULT.cacheBytes,
+                DEFAULT.maxArchiveBytes,
+                DEFAULT.reservedBytes,
+                scrubInterval);
+    }
+
+    long computeReservedBytes(long capacityBytes) {
+        return Math.min(reservedBytes, capacityBytes / 8);
+    }
 }

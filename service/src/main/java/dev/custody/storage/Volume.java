@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * A flat directory of sparse files, usable from any thread. A crash may lose or tear any write that {@link #syncFiles}
  * has not covered, and may undo any creation, rename or deletion that {@link #syncDirectory} has not covered. Access
- * to a missing file throws {@link CorruptDataException}, and any other failure {@code UncheckedIOException}.
+ * to a missing file or an unreadable sector throws {@link CorruptDataException}, and any other failure {@code
+ * UncheckedIOException}.
  */
 public interface Volume {
     /** The result of {@link #findData} when only holes follow. */
@@ -53,7 +54,7 @@ public interface Volume {
         return target.clear();
     }
 
-    /** Like {@link #read}, but leaves {@code target} unchanged if the file is missing, for its checksum to reject. */
+    /** Like {@link #read}, but leaves {@code target} unchanged where it cannot read, for its checksum to reject. */
     default void readIfPresent(String name, long position, ByteBuffer target) {
         try {
             read(name, position, target);

@@ -7,7 +7,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /** A sparse file of an {@link InMemoryVolume}. Pages are never modified, so copies and versions share them. */
@@ -20,6 +22,9 @@ final class InMemoryFile {
 
     /** The earlier versions, from the durable one on, of each page changed since the last sync. */
     private final Map<Long, List<byte[]>> earlierVersions = new TreeMap<>();
+
+    /** The pages whose writeback failed and that have not been written since. A sync skips them. */
+    private final Set<Long> failedPageIndexes = new TreeSet<>();
 
     private long size;
     private long durableSize;
@@ -70,8 +75,12 @@ final class InMemoryFile {
     }
 
     void sync() {
-        earlierVersions.clear();
+        earlierVersions.keySet().retainAll(failedPageIndexes);
         durableSize = size;
+    }
+
+    void failWriteback() {
+        failedPageIndexes.addAll(earlierVersions.keySet());
     }
 
     InMemoryFile copy() {
@@ -107,6 +116,7 @@ final class InMemoryFile {
     }
 
     private byte[] copyPageForChange(long pageIndex) {
+        failedPageIndexes.remove(pageIndex);
         byte[] previous = getPage(pageIndex);
         earlierVersions.computeIfAbsent(pageIndex, _ -> new ArrayList<>()).add(previous);
         byte[] page = previous.clone();

@@ -64,6 +64,11 @@ public final class InMemoryVolume implements Volume {
         remainingChangeCount = changeCount;
     }
 
+    /** Does what a failed sync does on Linux: the file's unsynced data stays readable, but no later sync writes it. */
+    public void failWriteback(String name) {
+        getFile(name).failWriteback();
+    }
+
     /** Inverts one bit durably, as a failing medium would. */
     public void flipBit(String name, long position) {
         ByteBuffer content = readBytes(name, position, 1);

@@ -110,6 +110,8 @@ class DamageTest {
 
         assertThat(expectDamage(ROOT)).hasMessageContaining("has data but no checksum");
         assertThatThrownBy(() -> fixture.readVersions(ROOT)).isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(() -> fixture.getLayers().listChanges(Layers.EMPTY, ROOT, 0, 100, 100))
+                .isInstanceOf(CorruptDataException.class);
     }
 
     @ParameterizedTest

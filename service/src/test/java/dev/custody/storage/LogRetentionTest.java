@@ -69,8 +69,9 @@ class LogRetentionTest {
         fixture.finishBackgroundWork();
 
         volume.setCapacityBytes(volume.getAllocatedBytes());
-        fixture.scheduler.runFor(Duration.ofSeconds(2));
+        fixture.scheduler.runFor(Duration.ofMillis(100));
         assertThat(fixture.getStore().getAvailableBytes()).isZero();
+        assertThat(fixture.getLog().getFirstIndex()).isEqualTo(1);
         fixture.finishBackgroundWork();
 
         assertThat(fixture.getLog().getFirstIndex()).isEqualTo(21);

@@ -112,6 +112,26 @@ class RecoveryTest {
     }
 
     @Test
+    void makesRecordsDurableThatSurvivedFailedSyncInPageCache() {
+        for (int seed = 0; seed < 20; seed++) {
+            InMemoryVolume failingVolume = new InMemoryVolume();
+            StoreFixture failing = new StoreFixture(failingVolume, StorageOptions.SMALL);
+            failing.appendWrite(BLOCKS);
+            failingVolume.failAfter(1);
+            assertThatThrownBy(() -> failing.appendWrite(TestBlocks.createData(0, 4, 2)))
+                    .isInstanceOf(InMemoryVolume.InjectedFailure.class);
+            failingVolume.failWriteback(failing.getOnlyFile(FileKind.SEGMENT));
+            failing.restart();
+
+            failingVolume.crash(new SplittableRandom(seed));
+            failing.restart();
+            failing.applyAll();
+
+            assertThat(failing.readVersions(StoreFixture.ROOT)).isEqualTo(Map.of(0L, 2L, 1L, 2L, 2L, 2L, 3L, 2L));
+        }
+    }
+
+    @Test
     void survivesPowerLossWhileRecoveringUnsyncedRecords() {
         for (int seed = 0; seed < 100; seed++) {
             InMemoryVolume failingVolume = new InMemoryVolume();

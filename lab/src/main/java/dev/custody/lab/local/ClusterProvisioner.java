@@ -119,7 +119,8 @@ final class ClusterProvisioner {
                 true,
                 members,
                 createDrivers(),
-                NodeConfiguration.DEFAULT_REPAIR_DELAY);
+                NodeConfiguration.DEFAULT_REPAIR_DELAY,
+                NodeConfiguration.DEFAULT_SCRUB_INTERVAL);
         YamlFiles.write(layout.getConfigurationFile(name), configuration);
         return new LocalNode(
                 name,

@@ -1,0 +1,80 @@
+package dev.custody.storage;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.storage.StoreFixture.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.simulation.InMemoryVolume;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class FullVolumeTest {
+    private static final long CHILD = 1;
+    private static final int BLOCK_COUNT = 200;
+
+    private final InMemoryVolume volume = new InMemoryVolume();
+    private final StoreFixture fixture = new StoreFixture(volume, StorageOptions.SMALL);
+
+    @Test
+    void countsAppendedEntriesBeforeTheyAreWritten() {
+        long initialBytes = fixture.getStore().getAvailableBytes();
+
+        fixture.append(StoreFixture.GROUP_ID, LayerCommand.createWrite(ROOT), TestBlocks.createData(0, 10, 1));
+
+        assertThat(fixture.getStore().getAvailableBytes()).isLessThan(initialBytes - 2 * 10 * BLOCK_BYTES);
+    }
+
+    @Test
+    void postponesCheckpointUntilItFits() {
+        fixture.write(ROOT, TestBlocks.createData(0, 10, 1));
+        leaveFreeBlocks(5);
+
+        fixture.finishBackgroundWork();
+        assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).isEmpty();
+
+        leaveFreeBlocks(1000);
+        fixture.finishBackgroundWork();
+        assertThat(fixture.listFiles(FileKind.SEGMENT)).isEmpty();
+        assertThat(fixture.readVersions(ROOT)).hasSize(10);
+    }
+
+    @Test
+    void postponesFoldOfNewBlocksUntilItFits() {
+        storeRunInChild();
+        leaveFreeBlocks(BLOCK_COUNT / 2);
+
+        fixture.retainLayers(CHILD);
+        fixture.finishBackgroundWork();
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).isEmpty();
+
+        leaveFreeBlocks(2 * BLOCK_COUNT);
+        fixture.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
+        assertThat(fixture.readVersions(CHILD)).hasSize(BLOCK_COUNT);
+    }
+
+    @Test
+    void foldsOverwritesThatAreLargerThanTheFreeSpace() {
+        fixture.write(ROOT, TestBlocks.createData(0, BLOCK_COUNT, 1));
+        fixture.finishBackgroundWork();
+        storeRunInChild();
+        leaveFreeBlocks(BLOCK_COUNT / 2);
+
+        fixture.retainLayers(CHILD);
+        fixture.finishBackgroundWork();
+
+        assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
+        assertThat(fixture.readVersions(CHILD).values()).hasSize(BLOCK_COUNT).containsOnly(2L);
+    }
+
+    private void storeRunInChild() {
+        fixture.createLayer(CHILD, ROOT);
+        fixture.write(CHILD, TestBlocks.createData(0, BLOCK_COUNT, 2));
+        fixture.finishBackgroundWork();
+    }
+
+    private void leaveFreeBlocks(int blockCount) {
+        volume.setCapacityBytes(volume.getAllocatedBytes() + (long) blockCount * BLOCK_BYTES);
+    }
+}
