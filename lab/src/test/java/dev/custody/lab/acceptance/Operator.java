@@ -14,33 +14,33 @@ import java.util.List;
 import org.awaitility.core.ConditionFactory;
 
 /** The steps of an incident for one group, each through the CLI. */
-final class Operator {
-    static final Duration TIMEOUT = Duration.ofMinutes(3);
+public final class Operator {
+    public static final Duration TIMEOUT = Duration.ofMinutes(3);
 
     private final TestCluster cluster;
     private final String groupName;
 
-    Operator(TestCluster cluster, String groupName) {
+    public Operator(TestCluster cluster, String groupName) {
         this.cluster = cluster;
         this.groupName = groupName;
     }
 
-    static ConditionFactory awaitCondition(String description) {
+    public static ConditionFactory awaitCondition(String description) {
         return await(description).atMost(TIMEOUT);
     }
 
     /** {@code condition} is protected or mirrored. */
-    void waitFor(String condition) {
+    public void waitFor(String condition) {
         cluster.runCustody("group", "wait", groupName, "--for", condition, "--timeout", TIMEOUT.toSeconds() + "s")
                 .assertSuccess();
     }
 
-    void cutLink() {
+    public void cutLink() {
         cluster.runCustody("local", "link", "cut").assertSuccess();
     }
 
     /** Heals the link, and waits until {@code loser} sees the survivor's newer custody across it. */
-    void healLink(String loser) {
+    public void healLink(String loser) {
         cluster.runCustody("local", "link", "heal").assertSuccess();
         awaitCondition("a resync would be accepted")
                 .untilAsserted(() -> cluster.runCustody("resync", groupName, "--stand-down", loser, "--dry-run")
@@ -48,13 +48,13 @@ final class Operator {
     }
 
     /** Forced, because a standby takes a few seconds to notice a cut. */
-    void takeOver(String region) {
+    public void takeOver(String region) {
         cluster.runCustody("takeover", groupName, "--region", region, "--force", "--yes")
                 .assertSuccess();
     }
 
     /** Cuts the link, and leaves both regions active with the higher epoch in {@code survivor}. */
-    void splitGroup(String survivor) throws IOException {
+    public void splitGroup(String survivor) throws IOException {
         String loser = getPeerRegion(survivor);
         boolean survivorWasActive = getState(survivor).equals("active");
         cutLink();
@@ -67,7 +67,7 @@ final class Operator {
     }
 
     /** Heals the link, stands {@code loser} down, waits until the standby is current, and returns the backup's ID. */
-    String resyncGroup(String loser) throws IOException {
+    public String resyncGroup(String loser) throws IOException {
         healLink(loser);
         JsonNode result = cluster.runCustodyJson("resync", groupName, "--stand-down", loser, "--yes")
                 .requiredAt("/results/0");
@@ -79,36 +79,36 @@ final class Operator {
     }
 
     /** Makes a standby's disks readable. The cut ensures that they hold only what had been mirrored. */
-    void activateStandby(String region) {
+    public void activateStandby(String region) {
         cutLink();
         takeOver(region);
     }
 
     /** Returns the directory that holds the images. */
-    Path exportBackup(String backupId) throws IOException {
+    public Path exportBackup(String backupId) throws IOException {
         Path outputDirectory = Files.createTempDirectory(cluster.getWorkingDirectory(), "export-");
         cluster.runCustody("backup", "export", backupId, "--output-directory", outputDirectory.toString())
                 .assertSuccess();
         return outputDirectory;
     }
 
-    JsonNode listBackups() throws IOException {
+    public JsonNode listBackups() throws IOException {
         return cluster.runCustodyJson("backup", "list", groupName).required("backups");
     }
 
-    JsonNode getRegionStatus(String region) throws IOException {
+    public JsonNode getRegionStatus(String region) throws IOException {
         return cluster.getGroupStatus(groupName).required("regions").required(region);
     }
 
-    String getState(String region) throws IOException {
+    public String getState(String region) throws IOException {
         return getRegionStatus(region).required("state").asText();
     }
 
-    long getEpoch(String region) throws IOException {
+    public long getEpoch(String region) throws IOException {
         return getRegionStatus(region).required("epoch").asLong();
     }
 
-    void assertNotFlagged() throws IOException {
+    public void assertNotFlagged() throws IOException {
         assertThat(cluster.getGroupStatus(groupName).required("regions").findValuesAsText("split_brain_risk"))
                 .containsExactly("false", "false");
     }

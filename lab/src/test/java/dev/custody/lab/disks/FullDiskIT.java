@@ -1,0 +1,184 @@
+package dev.custody.lab.disks;
+
+import static dev.custody.lab.acceptance.Operator.awaitCondition;
+import static dev.custody.lab.acceptance.Payloads.MIB;
+import static dev.custody.lab.local.LocalCluster.NORTH;
+import static dev.custody.lab.local.LocalCluster.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.lab.harness.CommandOutput;
+import dev.custody.lab.harness.TestCluster;
+import dev.custody.lab.local.LocalNode;
+import dev.custody.lab.nbd.NbdException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Gives each node a small file system of its own, and fills it. It is skipped where mounting is not permitted. */
+class FullDiskIT {
+    private static final int VOLUME_BYTES = 256 * MIB;
+
+    /** An eighth of the volume is the store's reserve, which block data may not use. */
+    private static final int RESERVED_BYTES = VOLUME_BYTES / 8;
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster();
+
+    private final List<Path> mountPoints = new ArrayList<>();
+
+    @BeforeEach
+    void moveNodesToSmallVolumes() throws Exception {
+        cluster.getLocalCluster().stopAllProcesses();
+        for (LocalNode node : listAllNodes()) {
+            Path original = Files.move(
+                    node.dataDirectory(), cluster.getWorkingDirectory().resolve(node.name()));
+            Path mountPoint = Files.createDirectory(node.dataDirectory());
+            CommandOutput mount = cluster.runProgram(
+                    "mount", "-t", "tmpfs", "-o", "size=" + VOLUME_BYTES, "tmpfs", mountPoint.toString());
+            assumeTrue(mount.exitCode() == 0, "cannot mount a tmpfs: " + mount.stderr());
+            mountPoints.add(mountPoint);
+            cluster.runProgram("cp", "--archive", "--sparse=always", original + "/.", mountPoint.toString())
+                    .assertSuccess();
+        }
+        cluster.getLocalCluster().startAllProcesses();
+    }
+
+    @AfterEach
+    void unmountVolumes() throws Exception {
+        cluster.getLocalCluster().stopAllProcesses();
+        for (Path mountPoint : mountPoints) {
+            cluster.runProgram("umount", mountPoint.toString()).assertSuccess();
+        }
+    }
+
+    @Test
+    void refusesWritesWithoutLossAndResumesOnceSpaceIsFreed() throws Exception {
+        TestGroup north = TestGroup.createGroup(cluster, "orders");
+        north.appendData(4 * MIB);
+        north.getOperator().waitFor("mirrored");
+        TestGroup south = north.copyToPeerRegion();
+        north.getOperator().splitGroup(SOUTH);
+        north.appendData(4 * MIB);
+
+        fillByWriting(south, south.getPrimary());
+        fillByWriting(south, south.getFollower());
+        String backupId = resyncAfterRefusal(north);
+        pauseMirrorWhileStandbyIsFull(south);
+
+        fillCompletely(north, backupId);
+        south.appendData(MIB);
+        south.getOperator().waitFor("mirrored");
+        cluster.runCustody("group", "verify", "orders").assertSuccess();
+        assertThat(listAllNodes())
+                .allSatisfy(
+                        node -> assertThat(cluster.getLocalCluster().getLayout().getLogFile(node.name()))
+                                .content()
+                                .doesNotContain("halting the node"));
+    }
+
+    private void fillByWriting(TestGroup group, LocalNode node) throws Exception {
+        leaveFreeBytes(node, RESERVED_BYTES + 16 * MIB);
+        int initialBytes = group.countWrittenBytes();
+
+        NbdException refusal = assertThrows(NbdException.class, () -> group.appendData(32 * MIB));
+
+        assertThat(refusal.getErrorCode()).isEqualTo(NbdException.ENOSPC);
+        assertThat(group.countWrittenBytes()).isGreaterThan(initialBytes);
+        group.assertDiskContent();
+        freeSpace(node);
+        awaitCondition("writing resumes")
+                .ignoreException(NbdException.class)
+                .untilAsserted(() -> group.appendData(MIB));
+        group.appendData(4 * MIB);
+    }
+
+    /** Only a follower lacks the space for the survivor's changes. */
+    private String resyncAfterRefusal(TestGroup loser) throws Exception {
+        LocalNode follower = loser.getFollower();
+        loser.getOperator().healLink(NORTH);
+        leaveFreeBytes(follower, RESERVED_BYTES + 4 * MIB);
+        awaitCondition("the primary knows the follower's space")
+                .until(() -> cluster.runCustody("resync", "orders", "--stand-down", NORTH, "--dry-run")
+                                .exitCode()
+                        != 0);
+
+        JsonNode result = cluster.runCustody("resync", "orders", "--stand-down", NORTH, "--yes", "--json")
+                .parseJson()
+                .requiredAt("/results/0");
+
+        assertThat(result.required("reason").asText()).isEqualTo("insufficient_space");
+        assertThat(loser.getOperator().getState(NORTH)).isEqualTo("active");
+        loser.assertDiskContent();
+        freeSpace(follower);
+        return loser.getOperator().resyncGroup(NORTH);
+    }
+
+    private void pauseMirrorWhileStandbyIsFull(TestGroup active) throws Exception {
+        List<LocalNode> standbyNodes = cluster.getLocalCluster().listNodes(NORTH);
+        for (LocalNode node : standbyNodes) {
+            leaveFreeBytes(node, RESERVED_BYTES + 4 * MIB);
+        }
+
+        active.appendData(24 * MIB);
+
+        assertThat(cluster.runCustody("group", "wait", "orders", "--for", "mirrored", "--timeout", "10s")
+                        .exitCode())
+                .isNotZero();
+        assertThat(active.getOperator()
+                        .getRegionStatus(SOUTH)
+                        .required("lag_seconds")
+                        .asDouble())
+                .isPositive();
+        for (LocalNode node : standbyNodes) {
+            freeSpace(node);
+        }
+        active.getOperator().waitFor("mirrored");
+    }
+
+    /** Another program takes every free byte of every node in the region, which then restarts. */
+    private void fillCompletely(TestGroup standby, String backupId) throws Exception {
+        List<LocalNode> nodes = cluster.getLocalCluster().listNodes(NORTH);
+        cluster.getLocalCluster().killNodes(nodes.stream().map(LocalNode::name).toList());
+        for (LocalNode node : nodes) {
+            leaveFreeBytes(node, 0);
+        }
+        cluster.getLocalCluster().startAllProcesses();
+
+        standby.awaitInSyncReplicas();
+        standby.assertBackupContent(backupId);
+        for (LocalNode node : nodes) {
+            freeSpace(node);
+        }
+    }
+
+    private void leaveFreeBytes(LocalNode node, long freeBytes) throws Exception {
+        long fillerBytes = Files.getFileStore(node.dataDirectory()).getUsableSpace() - freeBytes;
+        cluster.runProgram(
+                        "fallocate",
+                        "--length",
+                        Long.toString(fillerBytes),
+                        getFillerFile(node).toString())
+                .assertSuccess();
+    }
+
+    private static void freeSpace(LocalNode node) throws IOException {
+        Files.delete(getFillerFile(node));
+    }
+
+    private static Path getFillerFile(LocalNode node) {
+        return node.dataDirectory().resolve("filler");
+    }
+
+    private List<LocalNode> listAllNodes() {
+        return cluster.getLocalCluster().readState().nodes();
+    }
+}
