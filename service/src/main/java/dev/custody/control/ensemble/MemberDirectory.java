@@ -20,7 +20,7 @@ record MemberDirectory(Path path) {
     private static final Logger LOG = LoggerFactory.getLogger(MemberDirectory.class);
 
     FileTxnSnapLog openLog() throws IOException {
-        return new FileTxnSnapLog(path.toFile(), path.toFile());
+        return new DurableSnapLog(path);
     }
 
     /** A database that cannot be loaded is set aside: the other members hold its content. */

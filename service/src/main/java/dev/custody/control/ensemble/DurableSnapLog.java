@@ -1,0 +1,43 @@
+package dev.custody.control.ensemble;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+
+/**
+ * ZooKeeper's files, with the syncs that it omits. It syncs neither directories nor the first snapshot, and without that
+ * snapshot it refuses its log, so a power loss could take the database of every member at once.
+ */
+final class DurableSnapLog extends FileTxnSnapLog {
+
+    DurableSnapLog(Path directory) throws IOException {
+        super(directory.toFile(), directory.toFile());
+        syncDirectory(directory);
+        syncDirectory(directory.resolve(".."));
+    }
+
+    @Override
+    public File save(DataTree dataTree, ConcurrentHashMap<Long, Integer> sessionsWithTimeouts, boolean syncSnap)
+            throws IOException {
+        File snapshot = super.save(dataTree, sessionsWithTimeouts, true);
+        syncDirectory(getSnapDir().toPath());
+        return snapshot;
+    }
+
+    @Override
+    public void commit() throws IOException {
+        super.commit();
+        // Any append may have started a new log file.
+        syncDirectory(getDataLogDir().toPath());
+    }
+
+    private static void syncDirectory(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}
