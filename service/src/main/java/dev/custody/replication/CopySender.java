@@ -5,7 +5,6 @@ import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
 import dev.custody.storage.CorruptDataException;
-import dev.custody.storage.GroupStore;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaExport;
 import java.util.ArrayDeque;
@@ -20,7 +19,7 @@ final class CopySender {
     private static final int FAILURE_RETRY_TICKS = 20;
 
     private final ReplicationContext context;
-    private final GroupStore store;
+    private final Primary primary;
     private final NodeId followerNode;
     private final CopyOffer offer;
     private final Queue<CopyChunk> unconfirmedChunks = new ArrayDeque<>();
@@ -30,9 +29,9 @@ final class CopySender {
     private boolean failed;
     private long lastSendTick;
 
-    CopySender(ReplicationContext context, GroupStore store, NodeId followerNode, CopyOffer offer) {
+    CopySender(ReplicationContext context, Primary primary, NodeId followerNode, CopyOffer offer) {
         this.context = context;
-        this.store = store;
+        this.primary = primary;
         this.followerNode = followerNode;
         this.offer = offer;
         send(offer);
@@ -83,7 +82,7 @@ final class CopySender {
     }
 
     private void startExport() {
-        export = store.startExport();
+        export = primary.startExport();
         fillWindow();
     }
 

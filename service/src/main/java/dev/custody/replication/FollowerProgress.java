@@ -188,6 +188,6 @@ final class FollowerProgress {
         }
         sessionId = primary.createSessionId();
         var offer = new CopyOffer(primary.getGroupId(), primary.getTerm(), sessionId);
-        copySender = new CopySender(context, primary.getCopy().getStore(), node, offer);
+        copySender = new CopySender(context, primary, node, offer);
     }
 }

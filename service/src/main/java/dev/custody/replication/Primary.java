@@ -7,6 +7,7 @@ import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
+import dev.custody.storage.ReplicaExport;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +103,9 @@ final class Primary implements Role, ReplicatedLog {
 
     @Override
     public boolean reportDamage(CorruptDataException cause) {
-        return closed || replica.getRepairer().startRepair(cause) || followers.hasUndamagedMember();
+        return closed
+                || replica.getRepairer().startRepair(cause)
+                || (copy.isDamaged() && followers.hasUndamagedMember());
     }
 
     @Override
@@ -151,6 +154,12 @@ final class Primary implements Role, ReplicatedLog {
 
     long getConfirmationRound() {
         return confirmationRound;
+    }
+
+    ReplicaExport startExport() {
+        ReplicaExport export = copy.getStore().startExport();
+        export.setLostAddresses(replica.getRepairer().getLostBlocks()::containsAddress);
+        return export;
     }
 
     boolean isServing() {

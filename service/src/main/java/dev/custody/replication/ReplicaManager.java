@@ -9,6 +9,7 @@ import dev.custody.replication.ReplicationMessage.LeaseRevoked;
 import dev.custody.replication.ReplicationMessage.LogReport;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
 import dev.custody.replication.ReplicationMessage.RepairBlocks;
+import dev.custody.replication.ReplicationMessage.RepairRefusal;
 import dev.custody.replication.ReplicationMessage.RepairRequest;
 import dev.custody.replication.ReplicationMessage.ReplicaMessage;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
@@ -153,6 +154,8 @@ public final class ReplicaManager {
                 runOnReplica(groupId, replica -> replica.getRepairer().answerRequest(sender, request.range()));
             case RepairBlocks reply ->
                 runOnReplica(groupId, replica -> replica.getRepairer().receiveBlocks(sender, reply));
+            case RepairRefusal refusal ->
+                runOnReplica(groupId, replica -> replica.getRepairer().receiveRefusal(sender, refusal.range()));
             case RevokeLease revocation -> {
                 runOnReplica(groupId, replica -> replica.raiseTerm(revocation.term()));
                 context.outbox().send(sender, new LeaseRevoked(groupId, revocation.term()));

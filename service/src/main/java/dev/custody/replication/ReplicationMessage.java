@@ -61,6 +61,9 @@ public sealed interface ReplicationMessage extends Message {
 
     record RepairRequest(UUID groupId, DamagedBlocks range) implements ReplicaMessage {}
 
+    /** The first block of the requested {@code range} is damaged on the sender too, or the sender has no data. */
+    record RepairRefusal(UUID groupId, DamagedBlocks range) implements ReplicaMessage {}
+
     /** The sender's content of the requested {@code range}, up to {@code endAddress}. */
     record RepairBlocks(UUID groupId, DamagedBlocks range, long endAddress, BlockBatch blocks)
             implements ReplicaMessage {

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Reads and verifies the blocks that a {@link MergeScan} finds. */
 final class BlockReader {
@@ -19,6 +20,8 @@ final class BlockReader {
     private static final ByteBuffer ZERO_BLOCK =
             ByteBuffer.allocate(BLOCK_BYTES).asReadOnlyBuffer();
 
+    record Result(BlockBatch blocks, boolean hasLostBlocks) {}
+
     private final StorageContext context;
 
     BlockReader(StorageContext context) {
@@ -27,9 +30,15 @@ final class BlockReader {
 
     /** Reads the next blocks of a scan of {@code layerId}; throws {@link CorruptDataException} if any is damaged. */
     BlockBatch readVerified(MergeScan scan, long layerId, int maxBlockCount) {
+        return readExceptLost(scan, layerId, maxBlockCount, _ -> false).blocks();
+    }
+
+    /** Like {@link #readVerified}, but a damaged block at a lost address is returned with its recorded checksum. */
+    Result readExceptLost(MergeScan scan, long layerId, int maxBlockCount, LongPredicate isLostAddress) {
         MergeScan.Step step = scan.advance(maxBlockCount, maxBlockCount);
         BlockBatch blocks = readUnverified(step);
         List<Mapping.Data> damagedBlocks = findDamagedBlocks(step, blocks);
+        boolean hasLostBlocks = damagedBlocks.removeIf(block -> isLostAddress.test(block.startAddress()));
         if (!damagedBlocks.isEmpty()) {
             Mapping.Data first = damagedBlocks.getFirst();
             throw new CorruptDataException(
@@ -41,7 +50,7 @@ final class BlockReader {
                             damagedBlocks.getLast().endAddress()));
         }
         step.holes().forEach(this::verifyHole);
-        return blocks;
+        return new Result(blocks, hasLostBlocks);
     }
 
     /** Lists the next extents of a scan. A client takes the ranges between them for zeroes, so those are verified. */

@@ -2,10 +2,10 @@ package dev.custody.storage;
 
 import static dev.custody.model.Blocks.END_ADDRESS;
 
-import dev.custody.model.BlockBatch;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.LongPredicate;
 
 /** Streams the merged content of each layer, the root with its base, from sources frozen at one applied index. */
 final class DiskReplicaExport implements ReplicaExport {
@@ -16,6 +16,7 @@ final class DiskReplicaExport implements ReplicaExport {
     private final ReplicaHeader header;
     private final FileRegistry.Hold hold;
     private final Queue<LayerScan> remainingLayers = new ArrayDeque<>();
+    private LongPredicate isLostAddress = _ -> false;
     private long sequenceNumber;
 
     DiskReplicaExport(StorageContext context, DiskGroupStore group, ReplicaHeader header) {
@@ -37,15 +38,21 @@ final class DiskReplicaExport implements ReplicaExport {
     }
 
     @Override
+    public void setLostAddresses(LongPredicate newPredicate) {
+        isLostAddress = newPredicate;
+    }
+
+    @Override
     public ReplicaChunk readChunk(int maxBlockCount) {
         LayerScan layer = remainingLayers.peek();
         if (layer == null) {
             throw new IllegalStateException(
                     "groupId=%s: the export is complete or closed".formatted(group.getGroupId()));
         }
-        BlockBatch blocks;
+        BlockReader.Result result;
         try {
-            blocks = new BlockReader(context).readVerified(layer.scan(), layer.layerId(), maxBlockCount);
+            result = new BlockReader(context)
+                    .readExceptLost(layer.scan(), layer.layerId(), maxBlockCount, isLostAddress);
         } catch (CorruptDataException damage) {
             // The scan has passed the damaged blocks, so continuing would give a copy without them.
             close();
@@ -55,7 +62,8 @@ final class DiskReplicaExport implements ReplicaExport {
         if (layer.scan().isFinished()) {
             remainingLayers.remove();
         }
-        return new ReplicaChunk(sequenceNumber++, layer.layerId(), blocks, remainingLayers.isEmpty());
+        return new ReplicaChunk(
+                sequenceNumber++, layer.layerId(), result.blocks(), result.hasLostBlocks(), remainingLayers.isEmpty());
     }
 
     @Override

@@ -54,7 +54,7 @@ final class DiskReplicaImport implements ReplicaImport {
                     .formatted(groupId, chunk.sequenceNumber(), state, nextSequenceNumber));
         }
         if (header.layers().stream().noneMatch(link -> link.layerId() == chunk.layerId())
-                || !chunk.blocks().hasValidChecksums()) {
+                || !(chunk.hasLostBlocks() || chunk.blocks().hasValidChecksums())) {
             throw new IllegalArgumentException(
                     "groupId=%s: chunk with sequenceNumber=%d has an unknown layerId=%d or a damaged block"
                             .formatted(groupId, chunk.sequenceNumber(), chunk.layerId()));

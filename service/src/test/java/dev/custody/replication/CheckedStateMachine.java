@@ -95,6 +95,12 @@ final class CheckedStateMachine implements StateMachine {
         }
     }
 
+    byte[] readBlock(long address) {
+        return layers.readChanges(Layers.EMPTY, Layers.INITIAL_LAYER_ID, address, address + 1, 1)
+                .blocks()
+                .getBytes();
+    }
+
     private Runnable createRead() {
         int acknowledgedCount = history.getAcknowledgedCount();
         return () -> {

@@ -1,7 +1,9 @@
 package dev.custody.replication;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.custody.model.Blocks;
@@ -115,8 +117,25 @@ class RepairTest extends GroupFixture {
 
         CheckedStateMachine primary = region.listPrimaries(groupId).getFirst().findStateMachine(groupId);
         assertFalse(primary.verifyBlocks());
-        assertFalse(primary.getLog().reportDamage(new CorruptDataException("the same block")));
+        assertFalse(primary.getLog().reportDamage(assertThrows(CorruptDataException.class, () -> readBlock("n1", 1))));
         region.commitWrites(groupId, 1);
+    }
+
+    @Test
+    void blockDamagedOnAllReplicasPreventsNeitherRebuildNorRepairOfOtherBlocks() {
+        runForSeconds(30);
+        List.of("n1", "n2", "n3").forEach(name -> flipStoredBlock(region.getNode(name), 1));
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+        startNodes("n3");
+        runForSeconds(20);
+
+        assertEquals(List.of("n1", "n2", "n3"), listInSyncNames());
+        assertThrows(CorruptDataException.class, () -> readBlock("n3", 1));
+
+        flipStoredBlock(region.getNode("n1"), 2);
+        assertThrows(CorruptDataException.class, () -> readBlock("n1", 2));
+        runForSeconds(1);
+        assertArrayEquals(readBlock("n3", 2), readBlock("n1", 2));
     }
 
     @Test
@@ -130,6 +149,10 @@ class RepairTest extends GroupFixture {
         assertEquals("n2", getPlacement().primary().name());
         assertFalse(recorder.listMessages(CopyChunk.class).isEmpty());
         assertTrue(region.hasConverged(groupId));
+    }
+
+    private byte[] readBlock(String nodeName, int address) {
+        return region.getNode(nodeName).findStateMachine(groupId).readBlock(address);
     }
 
     /** Requires that the writes have been folded into the sparse base file, where a block is at its own offset. */

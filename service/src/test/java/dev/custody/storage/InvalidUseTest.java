@@ -58,7 +58,7 @@ class InvalidUseTest {
         ReplicaChunk second = export.readChunk(1);
         byte[] bytes = first.blocks().getBytes().clone();
         bytes[bytes.length - 1] ^= 1;
-        ReplicaChunk damaged = new ReplicaChunk(0, ROOT, BlockBatch.wrap(bytes), false);
+        ReplicaChunk damaged = new ReplicaChunk(0, ROOT, BlockBatch.wrap(bytes), false, false);
 
         assertThatThrownBy(() -> target.writeChunk(second, () -> {})).hasMessageContaining("sequenceNumber=1");
         assertThatThrownBy(() -> target.writeChunk(damaged, () -> {})).hasMessageContaining("damaged block");
