@@ -133,10 +133,7 @@ class FullDiskIT {
         assertThat(cluster.runCustody("group", "wait", "orders", "--for", "mirrored", "--timeout", "10s")
                         .exitCode())
                 .isNotZero();
-        assertThat(active.getOperator()
-                        .getRegionStatus(SOUTH)
-                        .required("lag_seconds")
-                        .asDouble())
+        assertThat(cluster.getGroupStatus("orders").required("lag_seconds").asDouble())
                 .isPositive();
         for (LocalNode node : standbyNodes) {
             freeSpace(node);

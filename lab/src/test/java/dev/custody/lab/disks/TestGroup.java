@@ -98,7 +98,7 @@ final class TestGroup {
     /** Reads the backup over NBD and through {@code backup export}. */
     void assertBackupContent(String backupId) throws IOException {
         try (InputStream image =
-                Files.newInputStream(getOperator().exportBackup(backupId).resolve(DISK_NAME + ".img"))) {
+                Files.newInputStream(getOperator().exportBackup(backupId).resolve(DISK_NAME + ".raw"))) {
             assertThat(Arrays.mismatch(image.readNBytes(expectedContent.length), expectedContent))
                     .as("first wrong offset in the exported image")
                     .isEqualTo(-1);
