@@ -37,5 +37,5 @@ When the checksum or an index is what is damaged, nothing can validate a repair,
 
 ## Not solved
 
-Damage to the manifest or to a record header in the shared log stops the whole shard from opening, because it is unknown
-which groups lost records.
+Damage to the manifest or to a record header in the shared log costs the whole shard, because it is unknown which groups
+lost records. The node sets it aside and is rebuilt: see disk-faults.md.
