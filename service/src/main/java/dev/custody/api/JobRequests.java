@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 
 /** Validates the body of a job submission, and reduces it to the parameters that a retry must repeat. */
 final class JobRequests {
-    private static final Pattern OPERATOR = Pattern.compile("\\P{Cc}{1,128}");
+    private static final Pattern OPERATOR = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,128}");
     private static final int MAX_ATTEMPT = 1_000_000;
 
     private JobRequests() {}
@@ -31,7 +31,7 @@ final class JobRequests {
         }
         if (request.operator() != null && !OPERATOR.matcher(request.operator()).matches()) {
             throw ApiException.createInvalidRequest(
-                    "operator: expected 1 to 128 characters without control characters");
+                    "operator: expected 1 to 128 characters without control characters or unpaired surrogates");
         }
         if (request.attempt() != null && (request.attempt() < 1 || request.attempt() > MAX_ATTEMPT)) {
             throw ApiException.createInvalidRequest(

@@ -69,6 +69,7 @@ class GroupRoutesTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             'active_region': 'north', | ``                                           | active_region is required
             'name': 'db',             | 'name': 'db', 'hosts': {'north': 'north-9'}, | has no node "north-9"
+            'name': 'db',             | 'name': 'db', 'parameters': {'a': '\\ud800'}, | unpaired surrogates
             1GiB                      | 1GiG                                         | is not a size
             """)
     void changesNothingIfOneGroupIsInvalid(String validText, String invalidText, String expectedMessage) {

@@ -21,6 +21,7 @@ import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a {@link GroupFile} into specs. The CLI and the server both call it, so they accept the same files. */
@@ -35,6 +36,7 @@ public final class GroupFileValidator {
     private static final int DEFAULT_PRIORITY = 5;
     private static final int DEFAULT_BOOT_ORDER = 1;
     private static final String DEFAULT_RPO = "60s";
+    private static final Pattern INVALID_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cs}]");
     private static final Duration MIN_RPO = Duration.ofSeconds(1);
     private static final Duration MAX_RPO = Duration.ofHours(24);
 
@@ -181,8 +183,8 @@ public final class GroupFileValidator {
             checkArgument(
                     value != null
                             && value.length() <= MAX_VALUE_LENGTH
-                            && value.chars().noneMatch(Character::isISOControl),
-                    "%s: key \"%s\" needs a value of at most %d characters, without control characters",
+                            && !INVALID_CHARACTER.matcher(value).find(),
+                    "%s: key \"%s\" needs a value of at most %d characters, without control characters or unpaired surrogates",
                     field,
                     key,
                     MAX_VALUE_LENGTH);
