@@ -107,7 +107,10 @@ final class GroupRoutes {
                 placement.groupName(),
                 placement.primary() == null ? null : placement.primary().name(),
                 placement.replicas(),
-                placement.inSync().stream().map(NodeId::name).toList(),
+                placement.inSync().stream()
+                        .filter(NodeId::namesBoot)
+                        .map(NodeId::name)
+                        .toList(),
                 placement.term(),
                 group.status() == null ? null : describeStatus(group.status()));
     }

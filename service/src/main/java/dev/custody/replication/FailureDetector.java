@@ -63,7 +63,7 @@ final class FailureDetector {
     /** A boot that is named for the first time counts as alive until it has had time to reply. */
     boolean isAlive(NodeId node) {
         return node.equals(network.getLocalNode())
-                || (Placements.namesBoot(node) && getBoot(node).isAlive());
+                || (node.namesBoot() && getBoot(node).isAlive());
     }
 
     /** Returns whether a later boot of the same node has been seen. The answer never returns to false. */

@@ -198,8 +198,7 @@ final class FollowerSet {
             // Dead members stay, because their disks may be needed in a comparison. Writes wait for a joiner.
             List<NodeId> awaitingCopy = listFollowers(FollowerProgress::needsCopy);
             return placement.inSync().stream()
-                    .map(member ->
-                            awaitingCopy.contains(member) ? Placements.createUnverifiedMember(member.name()) : member)
+                    .map(member -> awaitingCopy.contains(member) ? NodeId.createUnverified(member.name()) : member)
                     .toList();
         }
         if (Placements.coversReplicas(placement, members)) {

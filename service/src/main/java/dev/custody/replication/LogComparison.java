@@ -183,9 +183,7 @@ final class LogComparison {
         boolean newGroup = isNewGroup();
         List<NodeId> inSync = candidates.values().stream()
                 .map(Candidate::node)
-                .map(node -> newGroup || node.equals(context.localNode())
-                        ? node
-                        : Placements.createUnverifiedMember(node.name()))
+                .map(node -> newGroup || node.equals(context.localNode()) ? node : NodeId.createUnverified(node.name()))
                 .toList();
         replica.proposePlacement(Placements.replaceTerm(placement, findHighestTerm() + 1, context.localNode(), inSync));
     }

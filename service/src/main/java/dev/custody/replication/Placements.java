@@ -12,23 +12,12 @@ import org.jspecify.annotations.Nullable;
  * committed entry for as long as it runs, and its node holds them afterwards unless its disk is wiped or rolled back.
  */
 final class Placements {
-    /** No real boot has this ID. The member takes part in log comparisons, but must catch up before it counts. */
-    private static final long UNVERIFIED_BOOT_ID = 0;
-
     static final int MIN_COPY_COUNT = 2;
 
     private Placements() {}
 
-    static NodeId createUnverifiedMember(String nodeName) {
-        return new NodeId(nodeName, UNVERIFIED_BOOT_ID);
-    }
-
     static List<NodeId> createUnverifiedMembers(List<String> nodeNames) {
-        return nodeNames.stream().map(Placements::createUnverifiedMember).toList();
-    }
-
-    static boolean namesBoot(NodeId member) {
-        return member.bootId() != UNVERIFIED_BOOT_ID;
+        return nodeNames.stream().map(NodeId::createUnverified).toList();
     }
 
     static int getMinInSyncCount(Placement placement) {
@@ -48,8 +37,7 @@ final class Placements {
 
     /** Returns whether {@code members} include a boot of every node that the controller lists. */
     static boolean coversReplicas(Placement placement, List<NodeId> members) {
-        return listNames(members.stream().filter(Placements::namesBoot).toList())
-                .containsAll(placement.replicas());
+        return listNames(members.stream().filter(NodeId::namesBoot).toList()).containsAll(placement.replicas());
     }
 
     /** Orders nodes as the controller lists them, followed by those that it no longer lists. */

@@ -183,7 +183,7 @@ final class FakeRegion implements Region, GroupClient {
                         List.of("north-1", "north-2"),
                         1,
                         node,
-                        List.of(node));
+                        List.of(node, NodeId.createUnverified("north-2")));
     }
 
     @Override
