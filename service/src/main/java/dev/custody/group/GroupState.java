@@ -187,6 +187,7 @@ final class GroupState {
     private void applyPeerRecord(PeerRecord peer) {
         boolean wasStandby = custody.current().isStandby();
         custody = custody.observePeer(peer, chain.listSnapshotIds());
+        chain.discardForgottenStaging(peer.snapshotIds());
         if (peer.custody().isStandby()) {
             chain.acknowledge(peer.snapshotIds().getLast());
         } else if (!wasStandby && custody.current().isStandby()) {

@@ -166,6 +166,16 @@ public final class SnapshotChain {
                 && (staging == null || !delta.isOlderThan(staging.delta()));
     }
 
+    /**
+     * Discards a staged delta whose target the sender does not retain. A sender that was restored from old media never
+     * completes it, and numbers its new deltas lower, so {@link #canStage} would refuse them forever.
+     */
+    public void discardForgottenStaging(List<UUID> senderSnapshotIds) {
+        if (staging != null && !senderSnapshotIds.contains(staging.delta().targetId())) {
+            staging = null;
+        }
+    }
+
     /** Returns the address at which the next chunk of {@code delta} must start. */
     public long getStagedAddress(Delta delta) {
         return staging != null && staging.delta().targetId().equals(delta.targetId()) ? staging.endAddress() : 0;

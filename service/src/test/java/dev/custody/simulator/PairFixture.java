@@ -1,0 +1,113 @@
+package dev.custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.GroupReply.Status;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
+import dev.custody.model.RegionPair;
+import dev.custody.model.ServerSpec;
+import dev.custody.simulation.NetworkFabric;
+import dev.custody.simulation.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Two simulated regions without random faults or load, and one protected group that is active in north. */
+final class PairFixture {
+    static final String GROUP_NAME = "orders";
+
+    private static final int DISK_BYTES = 1 << 20;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    final Scheduler scheduler = new Scheduler(1);
+    final NetworkFabric link = new NetworkFabric(scheduler);
+    final Site north = Site.create(scheduler, new RegionPair("north", "south", true), link, List.of(), _ -> {});
+    final Site south = Site.create(scheduler, new RegionPair("south", "north", false), link, List.of(), _ -> {});
+
+    PairFixture() {
+        List<DiskSpec> disks = GroupOracle.DISK_NAMES.stream()
+                .map(name -> new DiskSpec(name, DISK_BYTES))
+                .toList();
+        ServerSpec server = new ServerSpec("db", 1, null, Map.of(), Map.of(), disks);
+        GroupSpec spec = new GroupSpec(GROUP_NAME, 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server));
+        north.region().placeGroup(GROUP_NAME);
+        assertThat(north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false))
+                        .result()
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+        awaitMirrored();
+        north.awaitFullReplication();
+        south.awaitFullReplication();
+    }
+
+    void cutLink() {
+        link.partitionNodes(north.region().listNodeNames(), south.region().listNodeNames());
+    }
+
+    /** Writes random bytes to the start of the first disk, and returns once they are acknowledged. */
+    void writeBytes(Site site, int byteCount) {
+        byte[] data = new byte[byteCount];
+        scheduler.getRandom().nextBytes(data);
+        CompletableFuture<Void> written = new CompletableFuture<>();
+        DiskSet disks = new DiskSet(
+                findPrimary(site).getProcess(),
+                () -> written.completeExceptionally(new AssertionError("the write failed")));
+        disks.attachDisks(
+                GROUP_NAME, null, null, () -> disks.write(0, 0, byteCount, data, () -> written.complete(null)));
+        scheduler.runUntil("the write is answered", written::isDone, Site.RECOVERY_TIMEOUT);
+        written.join();
+        disks.close();
+    }
+
+    void runJob(Site site, JobAction action) {
+        site.operator().submitJob(action, action == JobAction.TAKEOVER, site.awaitStatus(GROUP_NAME));
+        site.awaitJobs();
+    }
+
+    SimulatedNode findPrimary(Site site) {
+        String primaryName = site.region()
+                .getCatalog()
+                .getPlacement(Names.deriveGroupId(GROUP_NAME))
+                .primary()
+                .name();
+        return site.region().listNodes().stream()
+                .filter(node -> node.getName().equals(primaryName))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Crashes all the nodes of the region, applies {@code changeDisk} to each, and starts them. */
+    void restartRegion(Site site, Consumer<SimulatedNode> changeDisk) {
+        List<SimulatedNode> nodes = site.region().listNodes();
+        nodes.forEach(SimulatedNode::crash);
+        nodes.forEach(changeDisk);
+        nodes.forEach(SimulatedNode::start);
+        site.awaitFullReplication();
+    }
+
+    /** Waits until north is protected and south holds all its writes. */
+    void awaitMirrored() {
+        awaitStatus(north, status -> status.protection() == Protection.PROTECTED && status.lagSeconds() == 0);
+    }
+
+    Status awaitStatus(Site site, Predicate<Status> condition) {
+        long deadlineMillis = scheduler.getTimeMillis() + Site.RECOVERY_TIMEOUT.toMillis();
+        while (true) {
+            Status status = site.awaitStatus(GROUP_NAME);
+            if (condition.test(status)) {
+                return status;
+            }
+            assertThat(scheduler.getTimeMillis()).as("time while at %s", status).isLessThan(deadlineMillis);
+            scheduler.runFor(POLL_INTERVAL);
+        }
+    }
+}

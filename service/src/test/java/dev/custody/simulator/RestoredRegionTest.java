@@ -1,0 +1,63 @@
+package dev.custody.simulator;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.GroupReply.Status;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.JobAction;
+import dev.custody.model.Protection;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Restores all the nodes of a region from old media. */
+class RestoredRegionTest {
+    private final PairFixture pair = new PairFixture();
+
+    /** The block count decides whether the restored standby's log ends before, at or after its former index. */
+    @ParameterizedTest
+    @CsvSource({"true, 1", "false, 1", "false, 3", "false, 5", "false, 7", "false, 20"})
+    void reseedsStandbyWithoutCommonSnapshot(boolean restoresSender, int blockCount) {
+        Site restored = restoresSender ? pair.north : pair.south;
+        saveDisks(restored);
+        pair.writeBytes(pair.north, blockCount * BLOCK_BYTES);
+        pair.awaitMirrored();
+
+        pair.restartRegion(restored, SimulatedNode::rollBackDisk);
+
+        Status status = pair.awaitStatus(pair.north, each -> each.protection() == Protection.NO_COMMON_SNAPSHOT);
+        assertThat(status.lagSeconds()).isNull();
+        pair.runJob(pair.south, JobAction.RESEED);
+        pair.awaitMirrored();
+        assertThat(pair.south.awaitStatus(GROUP_NAME).backups()).hasSize(1);
+    }
+
+    @Test
+    void replacesStagedDeltaThatSenderHasForgotten() {
+        saveDisks(pair.north);
+        pair.link.setDropFilter(message -> message instanceof DeltaChunk);
+        for (int remaining = 20; remaining > 0; remaining--) {
+            pair.writeBytes(pair.north, 8 * BLOCK_BYTES);
+        }
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        // The new primary overtakes the first snapshot with one from further on in the log.
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.restartRegion(pair.north, _ -> {});
+        pair.link.setDropFilter(message -> message instanceof DeltaChunk chunk && chunk.completed() != null);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        pair.restartRegion(pair.north, SimulatedNode::rollBackDisk);
+        pair.link.setDropFilter(_ -> false);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+
+        pair.awaitMirrored();
+    }
+
+    private void saveDisks(Site site) {
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        site.region().listNodes().forEach(SimulatedNode::saveDisk);
+    }
+}
