@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param atFork whether it has stood down and not yet received the survivor's delta
  */
 public record PeerRecord(long logIndex, CustodyRecord custody, List<UUID> snapshotIds, boolean atFork) {
-    /** Returns whether this record is later than {@code known} and says something else. */
+    /**
+     * Returns whether this record is not earlier than {@code known} and says something else. Two records differ at one
+     * index if the sender was restored from old media, and its log has since grown back to that index.
+     */
     public boolean supersedes(@Nullable PeerRecord known) {
         return known == null
-                || (logIndex > known.logIndex
+                || (logIndex >= known.logIndex
                         && !known.equals(new PeerRecord(known.logIndex, custody, snapshotIds, atFork)));
     }
 
