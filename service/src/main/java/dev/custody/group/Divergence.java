@@ -34,8 +34,10 @@ final class Divergence {
         GroupState state = context.getCommitted();
         if (countedLogIndex != state.getLogIndex()) {
             countedLogIndex = state.getLogIndex();
+            SnapshotChain.Retained fork = state.findLikelyFork();
             divergedBytes = countChangedBytes(
-                    state.findLikelyFork().layerId(), state.getChain().getHeadLayerId());
+                    fork == null ? Layers.EMPTY : fork.layerId(),
+                    state.getChain().getHeadLayerId());
         }
         return divergedBytes;
     }
@@ -68,13 +70,13 @@ final class Divergence {
             GroupState state = context.getCommitted();
             SnapshotChain.Retained fork = state.findLikelyFork();
             Layout layout = state.getChain().getLayout();
-            if (layout == null) {
+            if (fork == null || layout == null) {
                 respond.accept(new GroupReply.Diff(null, null, List.of()));
                 return;
             }
             LayerComparison comparison = new LayerComparison(context.getLayers(), layout, fork.layerId());
             context.startScan(() -> {
-                if (state.findLikelyFork().layerId() != fork.layerId()) {
+                if (!fork.equals(state.findLikelyFork())) {
                     diffWithFork(respond);
                     return false;
                 }

@@ -20,7 +20,6 @@ import dev.custody.model.Protection;
 import dev.custody.storage.Layers;
 import dev.custody.transport.Network;
 import java.time.Duration;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -186,13 +185,8 @@ final class GroupMirror {
 
     /** A standby does not know its lag, and write times are not kept from before the oldest retained snapshot. */
     private boolean isLagKnown() {
-        RegionCustody custody = context.getCommitted().getCustody();
-        PeerRecord peer = custody.peer();
-        UUID oldestId = context.getCommitted().getChain().getOldest().snapshot().id();
-        return !custody.current().isStandby()
-                && (peer == null
-                        || !peer.custody().isStandby()
-                        || peer.snapshotIds().contains(oldestId));
+        GroupState state = context.getCommitted();
+        return !state.getCustody().current().isStandby() && state.findLikelyFork() != null;
     }
 
     private long measureAgeMillis() {

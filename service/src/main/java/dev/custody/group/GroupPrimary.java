@@ -3,6 +3,7 @@ package dev.custody.group;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.GroupMessage.Call;
 import dev.custody.mirror.Layout;
+import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicatedLog;
 import java.util.HashSet;
@@ -118,7 +119,7 @@ final class GroupPrimary {
         GroupState state = context.getCommitted();
         RegionCustody custody = state.getCustody();
         Layout layout = state.getChain().getLayout();
-        boolean isStandby = custody.current().isStandby();
+        Retained fork = custody.current().isStandby() ? null : state.findLikelyFork();
         return new GroupReply.Status(
                 context.getGroupName(),
                 context.getLog().getTerm(),
@@ -130,7 +131,7 @@ final class GroupPrimary {
                 mirror.computeLagSeconds(),
                 mirror.computeAgeSeconds(),
                 divergence.countDivergedBytes(),
-                isStandby ? null : state.findLikelyFork().snapshot().id(),
+                fork == null ? null : fork.snapshot().id(),
                 mirror.describePeer(),
                 mirror.getRemainingBytes(),
                 context.getShard().context().servers().listRunningServers(context.getGroupId()),

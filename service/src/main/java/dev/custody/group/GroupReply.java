@@ -25,8 +25,8 @@ public sealed interface GroupReply {
      * @param spec null until the group has been created here or its first snapshot has arrived
      * @param lagSeconds like {@code ageSeconds}: 0 only if the standby holds every acknowledged write; null on a standby,
      *     and while the standby holds no snapshot that this region retains
-     * @param divergedBytes the blocks written since the fork or, outside a split, since the standby's snapshot; an
-     *     upper bound once there are tens of thousands of separate ranges
+     * @param divergedBytes the blocks written since the fork or, outside a split, since the standby's snapshot; all
+     *     stored blocks if there is no such snapshot; an upper bound once there are tens of thousands of separate ranges
      * @param peer the last record seen from the peer region
      * @param remainingBytes the data of the current delta that the standby has not confirmed
      * @param runningServers the managed servers last reported as running

@@ -108,11 +108,22 @@ final class GroupState {
         return new PeerRecord(logIndex, custody.current(), chain.listSnapshotIds(), custody.atFork());
     }
 
-    /** Returns the fork by the last peer record or, if that is too old to show it, the oldest candidate. */
+    /**
+     * Returns the fork by the last peer record or, if that may be too old to show it, the oldest candidate. Returns null
+     * if the region holds custody and the peer is known to retain none of its snapshots.
+     */
+    @Nullable
     Retained findLikelyFork() {
         PeerRecord peer = custody.peer();
-        Retained fork = peer == null ? null : chain.findSnapshot(peer.findFork(chain.listSnapshotIds()));
-        return fork != null ? fork : chain.getOldest();
+        Retained oldest = chain.getOldest();
+        if (peer == null || custody.current().isStandby()) {
+            return oldest;
+        }
+        // A sender's record from the epoch of the oldest snapshot may predate that snapshot.
+        boolean mayBeOutdated = !peer.custody().isStandby()
+                && peer.custody().epoch() <= oldest.snapshot().epoch();
+        Retained fork = chain.findSnapshot(peer.findFork(chain.listSnapshotIds()));
+        return fork == null && mayBeOutdated ? oldest : fork;
     }
 
     Set<Long> listRetainedLayerIds() {
