@@ -21,7 +21,7 @@ sealed interface GroupMessage extends Message {
         }
     }
 
-    /** The call had no effect: the node is not the primary or is damaged, or an earlier write is missing. */
+    /** The call had no effect: the node is not the primary, is damaged or has too many calls, or an earlier write is missing. */
     record RetryLater(long callId) implements GroupMessage {}
 
     /** A query that {@code peerNode}, in the peer region, sent to a node that is not the primary. */

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A primary's dealings with the peer region: exchanges custody records, routes deltas, and judges protection. */
 final class GroupMirror {
+    /** A group that cannot commit answers nothing. The peer resends a query that is dropped above this limit. */
+    private static final int MAX_UNANSWERED_QUERY_COUNT = 16;
+
     /** The part of the local report whose change the peer is told of at once. */
     private record Announcement(CustodyRecord custody, boolean isProtected, boolean hasSpace) {}
 
@@ -35,6 +38,7 @@ final class GroupMirror {
     private final DeltaReceiver receiver;
     private @Nullable PeerReport peerReport;
     private @Nullable Announcement announcement;
+    private int unansweredQueryCount;
 
     /** No write was acknowledged after this time. An earlier primary's are bounded by this one's start. */
     private long newestWriteMillis;
@@ -58,12 +62,7 @@ final class GroupMirror {
         switch (message) {
             case CustodyQuery query -> {
                 observeReport(peerNode, query.report(), false);
-                Runnable answer = () -> channel.sendAnswer(peerNode, query.queryId());
-                if (query.confirmTerm()) {
-                    context.getLog().runAfterCommit(() -> context.getLog().confirmTerm(answer));
-                } else {
-                    context.publish(answer);
-                }
+                answerQuery(peerNode, query);
             }
             case CustodyAnswer answer -> {
                 observeReport(peerNode, answer.report(), channel.provesRollback(answer));
@@ -198,6 +197,22 @@ final class GroupMirror {
         long oldestMillis = context.getCommitted().getChain().findOldestUnmirroredWriteMillis();
         // The extra millisecond covers the truncation of both times.
         return oldestMillis == SnapshotChain.NEVER ? 0 : Math.max(0, endMillis - oldestMillis) + 1;
+    }
+
+    private void answerQuery(String peerNode, CustodyQuery query) {
+        if (unansweredQueryCount == MAX_UNANSWERED_QUERY_COUNT) {
+            return;
+        }
+        unansweredQueryCount++;
+        Runnable answer = () -> {
+            unansweredQueryCount--;
+            channel.sendAnswer(peerNode, query.queryId());
+        };
+        if (query.confirmTerm()) {
+            context.getLog().runAfterCommit(() -> context.getLog().confirmTerm(answer));
+        } else {
+            context.publish(answer);
+        }
     }
 
     /** Returns the highest position in the peer's log that a report has shown. */

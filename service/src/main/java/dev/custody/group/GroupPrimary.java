@@ -6,14 +6,10 @@ import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicatedLog;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** A group's primary for one term: routes requests, peer messages, commits and time to its parts. */
 final class GroupPrimary {
-    private record CallKey(NodeId caller, long callId) {}
-
     private final PrimaryContext context;
     private final DiskReader reader;
     private final DiskWriter writer;
@@ -24,8 +20,7 @@ final class GroupPrimary {
     private final Divergence divergence;
     private final SnapshotDigests digests;
 
-    /** The unanswered calls. A resent copy joins the original, so a stall does not queue its payload again. */
-    private final Set<CallKey> runningCalls = new HashSet<>();
+    private final RunningCalls runningCalls = new RunningCalls();
 
     GroupPrimary(PrimaryContext context) {
         this.context = context;
@@ -48,15 +43,18 @@ final class GroupPrimary {
     }
 
     void handleCall(NodeId caller, Call call) {
-        CallKey key = new CallKey(caller, call.callId());
-        if (!runningCalls.add(key)) {
+        if (!runningCalls.addCall(caller, call)) {
             return;
         }
         Consumer<GroupMessage> finish = message -> {
-            runningCalls.remove(key);
+            runningCalls.removeCall(caller, call);
             context.getShard().context().regionNetwork().send(caller.name(), message);
         };
         Runnable retryLater = () -> finish.accept(new GroupMessage.RetryLater(call.callId()));
+        if (runningCalls.exceedsLimit(call.request())) {
+            retryLater.run();
+            return;
+        }
         Consumer<GroupReply> respond = reply -> {
             if (reply.error() == DiskError.CORRUPT_DATA && context.isRepairExpected()) {
                 retryLater.run();

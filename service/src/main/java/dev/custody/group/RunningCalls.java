@@ -1,0 +1,40 @@
+package dev.custody.group;
+
+import dev.custody.group.GroupMessage.Call;
+import dev.custody.model.NodeId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** A primary's unanswered calls. A resent copy joins the original, so a stall does not queue its payload again. */
+final class RunningCalls {
+    /**
+     * A call stays queued after its caller has given up, so polling a stalled group would fill the heap. The limit is per
+     * request type, so that polls never exclude a takeover.
+     */
+    private static final int MAX_CALL_COUNT_PER_TYPE = 32;
+
+    private record CallKey(NodeId caller, long callId) {}
+
+    private final Map<Class<?>, Set<CallKey>> callsByType = new HashMap<>();
+
+    /** Returns false if the call is already running. */
+    boolean addCall(NodeId caller, Call call) {
+        return getCalls(call.request()).add(new CallKey(caller, call.callId()));
+    }
+
+    void removeCall(NodeId caller, Call call) {
+        getCalls(call.request()).remove(new CallKey(caller, call.callId()));
+    }
+
+    /** Reads and writes never time out, so their clients' queue depths already limit them. */
+    boolean exceedsLimit(GroupRequest<?> request) {
+        return !(request instanceof GroupRequest.Write || request instanceof GroupRequest.Read)
+                && getCalls(request).size() > MAX_CALL_COUNT_PER_TYPE;
+    }
+
+    private Set<CallKey> getCalls(GroupRequest<?> request) {
+        return callsByType.computeIfAbsent(request.getClass(), _ -> new HashSet<>());
+    }
+}
