@@ -19,9 +19,14 @@ final class JobCancelCommand extends ClusterCommand {
     @Override
     int runCommand(ClusterClient cluster) {
         JobView job = jobReference.findJob(cluster);
-        if (changeOptions.dryRun) {
+        if (job.finished()) {
+            output.printWarning(
+                    "job %s has already finished; no group is queued or running".formatted(job.requestId()));
+        } else if (changeOptions.dryRun) {
             output.printProgress(
                     "dry run: the queued groups would be cancelled, and the running ones if still possible");
+        }
+        if (changeOptions.dryRun) {
             new JobReport(job).printResult(output);
             return ExitCode.DONE;
         }

@@ -67,7 +67,12 @@ record JobReport(JobView job) {
         boolean retryable = job.results().stream()
                 .anyMatch(result ->
                         result.outcome() == Outcome.INTERRUPTED || result.reason() == RefusalReason.PEER_UNREACHABLE);
-        return retryable && !job.dryRun() ? "To retry, repeat the command with --request-id " + job.requestId() : "";
+        if (retryable && !job.dryRun()) {
+            return "To retry, repeat the command with --request-id " + job.requestId();
+        }
+        return job.results().stream().anyMatch(result -> result.outcome() == Outcome.CANCELLED)
+                ? "A cancelled group needs a new request ID."
+                : "";
     }
 
     private OutcomeReport createOutcomeReport() {

@@ -1,12 +1,14 @@
 package dev.custody.lab.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.cli.ExitCode;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.TestCluster;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +114,35 @@ class CommandLineIT {
                 .isTrue();
         assertError(runCommand("release orders --region north"), "region north did not answer");
         runCommand("takeover orders --region south --force").assertSuccess();
+    }
+
+    @Test
+    void cancelledResyncChangesNothingAndIsFinal() throws IOException {
+        runCommand("takeover orders --region south --force").assertSuccess();
+        // The group cannot pass its point of no return while its region's primary gets no answer from the peer.
+        runCommand("local link cut").assertSuccess();
+        String resync = "resync orders --stand-down north --yes --request-id incident-1";
+
+        // On a slow machine an attempt can be refused with peer_unreachable first. The next round retries it.
+        JsonNode results = await().atMost(Duration.ofMinutes(3))
+                .until(
+                        () -> {
+                            runCommand(resync + " --no-wait").assertSuccess();
+                            return parseJson("job cancel incident-1", ExitCode.DONE)
+                                    .required("results");
+                        },
+                        outcomes -> outcomes.requiredAt("/0/outcome").asText().equals("cancelled"));
+
+        assertThat(parseJson("job watch incident-1", ExitCode.INCOMPLETE).required("results"))
+                .isEqualTo(results);
+        runCommand("local link heal").assertSuccess();
+        assertThat(runCommand(resync).assertExitCode(ExitCode.INCOMPLETE).stdout())
+                .contains("needs a new request ID");
+        assertThat(cluster.getGroupStatus("orders")
+                        .requiredAt("/regions/north/state")
+                        .asText())
+                .isEqualTo("active");
+        assertThat(parseJson("backup list", ExitCode.DONE).required("backups")).isEmpty();
     }
 
     /** Applies a file with a valid new group, followed by {@code secondGroup}. */
