@@ -81,7 +81,7 @@ final class BackupRoutes {
         Attachment attachment = attachDisk(backup, call.getPathParameter("disk"));
         long offset = call.getInteger("offset", 0, attachment.sizeBytes());
         context.contentType(SparseStreamWriter.CONTENT_TYPE);
-        new DiskDownload(calls, backup.group(), attachment)
+        new DiskStreamer(calls, backup.group(), attachment)
                 .writeContent(offset, context.res().getOutputStream());
     }
 

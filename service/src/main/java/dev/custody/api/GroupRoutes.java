@@ -31,7 +31,7 @@ final class GroupRoutes {
     }
 
     List<Route> listRoutes() {
-        GroupApplier applier = new GroupApplier(region, calls);
+        GroupFileApplier applier = new GroupFileApplier(region, calls);
         return List.of(
                 Route.createGet("/v1/groups", _ -> describeGroups(finder.listAllGroups())),
                 Route.createPost(

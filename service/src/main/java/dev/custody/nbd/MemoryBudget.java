@@ -26,14 +26,14 @@ final class MemoryBudget {
     }
 
     private final Map<Client, Long> heldBytesByClient = new LinkedHashMap<>();
-    private final Set<Client> starvedClients = new LinkedHashSet<>();
+    private final Set<Client> waitingClients = new LinkedHashSet<>();
     private long totalHeldBytes;
 
     /** A refused client that holds memory retries when it releases some; any other is told when to retry. */
     boolean tryReserve(Client client, long byteCount) {
         long heldBytes = heldBytesByClient.getOrDefault(client, 0L);
         if (heldBytes == 0 && totalHeldBytes + byteCount > SHARD_LIMIT_BYTES) {
-            starvedClients.add(client);
+            waitingClients.add(client);
             return false;
         }
         if (heldBytes > 0
@@ -48,17 +48,17 @@ final class MemoryBudget {
     void releaseBytes(Client client, long byteCount) {
         heldBytesByClient.computeIfPresent(client, (_, held) -> held == byteCount ? null : held - byteCount);
         totalHeldBytes -= byteCount;
-        starvedClients.forEach(Client::scheduleRetry);
-        starvedClients.clear();
+        waitingClients.forEach(Client::scheduleRetry);
+        waitingClients.clear();
     }
 
     void cancelRetry(Client client) {
-        starvedClients.remove(client);
+        waitingClients.remove(client);
     }
 
     /** A paused client keeps its connection unless others are waiting for the memory that it holds. */
     void evictStalledClients() {
-        if (!starvedClients.isEmpty()) {
+        if (!waitingClients.isEmpty()) {
             List.copyOf(heldBytesByClient.keySet()).forEach(Client::closeIfStalled);
         }
     }

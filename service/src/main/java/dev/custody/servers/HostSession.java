@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /** A primary's exchange with one host during one plan: the current directive, its resending and the last report. */
 final class HostSession {
-    private static final Logger LOGGER = LoggerFactory.getLogger(HostSession.class);
+    private static final Logger LOG = LoggerFactory.getLogger(HostSession.class);
     private static final long RESEND_INTERVAL_MILLIS = 1000;
 
     /** A host keeps no directive across a restart, so even a settled one is repeated. */
@@ -79,7 +79,7 @@ final class HostSession {
         lastSendGeneration = generation;
         if (!unknownHostLogged && !isHostKnown()) {
             unknownHostLogged = true;
-            LOGGER.warn(
+            LOG.warn(
                     "group={}: host={} of servers={} is not a node of this region",
                     directive.groupName(),
                     host,

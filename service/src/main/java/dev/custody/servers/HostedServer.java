@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /** Moves one server toward its target, with at most one driver call in progress and at most one instance. */
 final class HostedServer {
-    private static final Logger LOGGER = LoggerFactory.getLogger(HostedServer.class);
+    private static final Logger LOG = LoggerFactory.getLogger(HostedServer.class);
     private static final long RUNNING_POLL_MILLIS = 1000;
     private static final long STOPPING_POLL_MILLIS = 50;
     private static final long MIN_BACKOFF_MILLIS = 500;
@@ -74,7 +74,7 @@ final class HostedServer {
     void adoptInstance(ServerInstance adoptedInstance) {
         instance = adoptedInstance;
         state = State.RUNNING;
-        LOGGER.info("group={} server={}: adopted at epoch={}", groupName, serverName, adoptedInstance.epoch());
+        LOG.info("group={} server={}: adopted at epoch={}", groupName, serverName, adoptedInstance.epoch());
     }
 
     void setTarget(Target nextTarget) {
@@ -143,7 +143,7 @@ final class HostedServer {
                 },
                 result -> {
                     result.ifPresent(_ ->
-                            LOGGER.info("group={} server={}: started at epoch={}", groupName, serverName, run.epoch()));
+                            LOG.info("group={} server={}: started at epoch={}", groupName, serverName, run.epoch()));
                     recordState(newInstance, result.orElse(State.EXITED));
                 });
     }
@@ -185,12 +185,12 @@ final class HostedServer {
             backoffMillis = MIN_BACKOFF_MILLIS;
         }
         if (isObsolete(current)) {
-            LOGGER.info("group={} server={}: stopped", groupName, serverName);
+            LOG.info("group={} server={}: stopped", groupName, serverName);
             nextCallMillis = nowMillis;
             return;
         }
         if (wasStarted && backoffMillis < MAX_BACKOFF_MILLIS) {
-            LOGGER.warn("group={} server={}: exited; backoffMillis={}", groupName, serverName, backoffMillis);
+            LOG.warn("group={} server={}: exited; backoffMillis={}", groupName, serverName, backoffMillis);
         }
         nextCallMillis = nowMillis + backoffMillis;
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
@@ -203,7 +203,7 @@ final class HostedServer {
             callInProgress = false;
             if (result.state() == null && !result.error().equals(lastError)) {
                 lastError = result.error();
-                LOGGER.warn("group={} server={}: {}", groupName, serverName, lastError);
+                LOG.warn("group={} server={}: {}", groupName, serverName, lastError);
             }
             callback.accept(Optional.ofNullable(result.state()));
             changeListener.run();

@@ -49,7 +49,7 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
         channel.pipeline().get(Frames.Decoder.class).setMaxBodyBytes(Frames.MAX_BODY_BYTES);
         channel.pipeline().replace(HandshakeReader.class, "connection", this);
-        // Part of a frame is a sign of life: a large one can take many seconds on a congested link.
+        // Part of a frame resets the timeout: a large one can take many seconds on a congested link.
         channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object bytes) {

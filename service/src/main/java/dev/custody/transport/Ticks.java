@@ -12,7 +12,7 @@ final class Ticks {
     static final int HEARTBEAT_INTERVAL = 3;
     static final int TIMEOUT = 12;
 
-    /** A bulk connection is closed together with its control connection, so its own timeout is only a backstop. */
+    /** A bulk connection is closed together with its control connection, so its own timeout is only a fallback. */
     static final int BULK_TIMEOUT = 240;
 
     static final int BULK_HEARTBEAT_INTERVAL = 20;

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP API of one region. Methods block, and throw {@link ApiException}. Thread-safe. */
 public final class ApiClient {
-    /** A backstop only: {@link EndpointPool} detects a frozen node within seconds. A diff reads all diverged data. */
+    /** Only an upper bound: {@link EndpointPool} detects a frozen node within seconds. A diff reads all diverged data. */
     private static final Duration RESPONSE_TIMEOUT = Duration.ofHours(1);
 
     private static final Duration STREAM_READ_TIMEOUT = Duration.ofSeconds(20);

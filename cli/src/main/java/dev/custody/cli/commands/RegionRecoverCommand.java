@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "recover",
-        description = "Let a region's ZooKeeper form a quorum without members that are lost for good.")
+        description = "Let a region's ZooKeeper form a quorum without members that are permanently lost.")
 final class RegionRecoverCommand extends MaintenanceCommand {
     @Option(names = "--region", required = true, paramLabel = "REGION", description = "The region without a quorum.")
     private String regionName;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares one disk with a sequence of writes. It reads every block that block status reports as data, and every block
- * that either side of the split wrote. Block status vouches that the rest is zero.
+ * that either side of the split wrote. Block status reports the rest as zero.
  */
 final class DiskComparison {
     private static final int MAX_READ_BLOCK_COUNT = 64;

@@ -30,7 +30,7 @@ final class StormVerifier {
             compareDisks(
                     "survivor",
                     disks,
-                    concatenate(group.mirroredWrites(), group.survivorWrites(), listOngoingWrites(group)),
+                    concatenateWrites(group.mirroredWrites(), group.survivorWrites(), listOngoingWrites(group)),
                     group.loserWrites());
         }
     }
@@ -40,8 +40,8 @@ final class StormVerifier {
             compareDisks(
                     "backup",
                     disks,
-                    concatenate(group.mirroredWrites(), group.loserWrites(), List.of()),
-                    concatenate(group.survivorWrites(), listOngoingWrites(group), List.of()));
+                    concatenateWrites(group.mirroredWrites(), group.loserWrites(), List.of()),
+                    concatenateWrites(group.survivorWrites(), listOngoingWrites(group), List.of()));
         }
     }
 
@@ -63,7 +63,7 @@ final class StormVerifier {
             compareDisks(
                     "standby",
                     disks,
-                    concatenate(group.mirroredWrites(), group.survivorWrites(), ongoing.subList(0, prefixCount)),
+                    concatenateWrites(group.mirroredWrites(), group.survivorWrites(), ongoing.subList(0, prefixCount)),
                     group.loserWrites());
         }
     }
@@ -93,7 +93,8 @@ final class StormVerifier {
                 .toList();
     }
 
-    private static List<DiskWrite> concatenate(List<DiskWrite> first, List<DiskWrite> second, List<DiskWrite> third) {
+    private static List<DiskWrite> concatenateWrites(
+            List<DiskWrite> first, List<DiskWrite> second, List<DiskWrite> third) {
         return Stream.of(first, second, third).flatMap(List::stream).toList();
     }
 }

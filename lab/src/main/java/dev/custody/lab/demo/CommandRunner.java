@@ -25,11 +25,11 @@ final class CommandRunner {
         }
     }
 
-    private final Narrator narrator;
+    private final StepPrinter printer;
     private final ClusterLayout layout;
 
-    CommandRunner(Narrator narrator, ClusterLayout layout) {
-        this.narrator = narrator;
+    CommandRunner(StepPrinter printer, ClusterLayout layout) {
+        this.printer = printer;
         this.layout = layout;
     }
 
@@ -55,9 +55,9 @@ final class CommandRunner {
     }
 
     private Result printAndRun(String commandLine) {
-        narrator.printLine("$ custody " + commandLine);
+        printer.printLine("$ custody " + commandLine);
         Result result = runCommand(commandLine);
-        result.stdout().lines().forEach(line -> narrator.printLine("  " + line));
+        result.stdout().lines().forEach(line -> printer.printLine("  " + line));
         return result;
     }
 

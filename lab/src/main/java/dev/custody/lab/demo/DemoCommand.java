@@ -25,16 +25,16 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         CommandLine commandLine = command.commandLine();
-        var narrator = new Narrator(output.isJson() ? commandLine.getErr() : commandLine.getOut());
-        narrator.printStep("Start regions north and south, 3 node processes each, as `custody local up` does");
-        OrderTally tally;
+        var printer = new StepPrinter(output.isJson() ? commandLine.getErr() : commandLine.getOut());
+        printer.printStep("Start regions north and south, 3 node processes each, as `custody local up` does");
+        OrderReport report;
         try (var scope = ScopedCluster.start(null, ClusterOptions.DEFAULT)) {
-            narrator.printLine("$ export DIR=" + scope.getCluster().getLayout().directory());
-            narrator.printLine("$ export CUSTODY_CONFIG=$DIR/client.yaml");
-            tally = new Incident(narrator, scope.getCluster()).runIncident();
-            narrator.printStep("Stop the cluster and delete its files");
+            printer.printLine("$ export DIR=" + scope.getCluster().getLayout().directory());
+            printer.printLine("$ export CUSTODY_CONFIG=$DIR/client.yaml");
+            report = new Incident(printer, scope.getCluster()).runIncident();
+            printer.printStep("Stop the cluster and delete its files");
         }
-        output.printResult(tally, tally::formatTally);
-        return tally.getExitCode();
+        output.printResult(report, report::formatText);
+        return report.getExitCode();
     }
 }

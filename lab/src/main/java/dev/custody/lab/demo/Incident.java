@@ -7,7 +7,7 @@ import static dev.custody.lab.local.LocalCluster.SOUTH;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
-import dev.custody.lab.demo.OrderTally.RegionTally;
+import dev.custody.lab.demo.OrderReport.RegionCounts;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.Polling;
@@ -33,20 +33,20 @@ final class Incident {
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-    private final Narrator narrator;
+    private final StepPrinter printer;
     private final LocalCluster cluster;
     private final Path directory;
     private final CommandRunner commands;
     private final List<OrderClient> clients = new ArrayList<>();
 
-    Incident(Narrator narrator, LocalCluster cluster) {
-        this.narrator = narrator;
+    Incident(StepPrinter printer, LocalCluster cluster) {
+        this.printer = printer;
         this.cluster = cluster;
         directory = cluster.getLayout().directory();
-        commands = new CommandRunner(narrator, cluster.getLayout());
+        commands = new CommandRunner(printer, cluster.getLayout());
     }
 
-    OrderTally runIncident() throws IOException {
+    OrderReport runIncident() throws IOException {
         try {
             createGroups();
             splitGroups();
@@ -58,7 +58,7 @@ final class Incident {
     }
 
     private void createGroups() throws IOException {
-        narrator.printStep("Create 3 groups in north, each with an order-entry server that writes through NBD");
+        printer.printStep("Create 3 groups in north, each with an order-entry server that writes through NBD");
         String groupFile =
                 GROUP_NAMES.stream().map(Incident::formatGroup).collect(Collectors.joining("", "groups:\n", ""));
         Files.writeString(directory.resolve("groups.yaml"), groupFile);
@@ -79,25 +79,25 @@ final class Incident {
     }
 
     private void splitGroups() throws IOException {
-        narrator.printStep("Cut the link. Each region believes that the other has failed, and takes over");
+        printer.printStep("Cut the link. Each region believes that the other has failed, and takes over");
         commands.showCommand("local link cut --dir $DIR");
-        narrator.printLine("Waiting until south notices the silence ...");
+        printer.printLine("Waiting until south notices the silence ...");
         waitUntil("south accepts a takeover", () -> commands.tryCommand("takeover --all --region south --dry-run"));
         commands.showCommand("takeover --all --region south --yes");
         commands.showCommand("takeover --all --region north --yes");
 
-        narrator.printStep("Split brain: both regions run the servers and acknowledge orders");
+        printer.printStep("Split brain: both regions run the servers and acknowledge orders");
         startClients(SOUTH);
         waitForOrders();
         commands.showCommand("group list");
 
-        narrator.printStep("A resync is refused while the other region's custody cannot be read");
+        printer.printStep("A resync is refused while the other region's custody cannot be read");
         commands.showRefusal("resync --all --stand-down south --yes");
         waitForOrders();
     }
 
     private void resyncGroups() throws IOException {
-        narrator.printStep("Heal the link. The regions see the split, and neither overwrites the other");
+        printer.printStep("Heal the link. The regions see the split, and neither overwrites the other");
         commands.showCommand("local link heal --dir $DIR");
         waitUntil(
                 "the regions exchange their custody records",
@@ -106,10 +106,10 @@ final class Incident {
         commands.showCommand("group list");
         commands.showCommand("group diff " + GROUP_NAMES.getFirst());
 
-        narrator.printStep("North holds the higher epoch, so it refuses to stand down");
+        printer.printStep("North holds the higher epoch, so it refuses to stand down");
         commands.showRefusal("resync --split --stand-down north --yes");
 
-        narrator.printStep(
+        printer.printStep(
                 "Stand south down under load: its servers stop, its writes become backups, mirroring resumes");
         commands.showCommand("resync --split --stand-down south --yes");
         commands.showCommand("group wait --all --for protected --timeout 2m");
@@ -117,8 +117,8 @@ final class Incident {
         commands.showCommand("backup list");
     }
 
-    private OrderTally findOrders() throws IOException {
-        narrator.printStep("Export the backups, read north's disks, and look for every acknowledged order");
+    private OrderReport findOrders() throws IOException {
+        printer.printStep("Export the backups, read north's disks, and look for every acknowledged order");
         Set<String> backupOrders = readBackupOrders();
         Set<String> survivingOrders = new HashSet<>();
         for (String groupName : GROUP_NAMES) {
@@ -128,11 +128,11 @@ final class Incident {
                 survivingOrders.addAll(OrderRecords.readOrders(disk::read, disk.getSizeBytes()));
             }
         }
-        narrator.printLine("Read %d orders from north's disks and %d from the exported images."
+        printer.printLine("Read %d orders from north's disks and %d from the exported images."
                 .formatted(survivingOrders.size(), backupOrders.size()));
-        return new OrderTally(REGIONS.stream()
+        return new OrderReport(REGIONS.stream()
                 .map(region ->
-                        RegionTally.countOrders(region, listAcknowledgedOrders(region), survivingOrders, backupOrders))
+                        RegionCounts.countOrders(region, listAcknowledgedOrders(region), survivingOrders, backupOrders))
                 .toList());
     }
 
@@ -155,7 +155,7 @@ final class Incident {
     /** Returns once every server has acknowledged {@link #ORDER_COUNT_PER_STEP} more orders. */
     private void waitForOrders() throws IOException {
         OrderClient.waitForOrders(clients, ORDER_COUNT_PER_STEP, STEP_TIMEOUT);
-        narrator.printLine("Orders acknowledged so far: north %d, south %d."
+        printer.printLine("Orders acknowledged so far: north %d, south %d."
                 .formatted(
                         listAcknowledgedOrders(NORTH).size(),
                         listAcknowledgedOrders(SOUTH).size()));

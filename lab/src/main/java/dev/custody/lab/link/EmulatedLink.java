@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /** A full-duplex link: accepts connections on each route and relays them through its two directions. */
 final class EmulatedLink implements Closeable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(EmulatedLink.class);
+    private static final Logger LOG = LoggerFactory.getLogger(EmulatedLink.class);
 
     /** During a cut new connections wait here, unanswered. Once it is full, the kernel drops their SYNs. */
     private static final int LISTEN_BACKLOG = 256;
@@ -55,7 +55,7 @@ final class EmulatedLink implements Closeable {
     }
 
     synchronized void setCut(boolean newCut) {
-        LOGGER.info("cut={}", newCut);
+        LOG.info("cut={}", newCut);
         cut = newCut;
         northToSouth.setCut(newCut);
         southToNorth.setCut(newCut);
@@ -63,7 +63,7 @@ final class EmulatedLink implements Closeable {
     }
 
     synchronized void updateSettings(LinkSettings newSettings) {
-        LOGGER.info("settings={}", newSettings);
+        LOG.info("settings={}", newSettings);
         settings = newSettings;
         northToSouth.updateSettings(newSettings);
         southToNorth.updateSettings(newSettings);
@@ -121,7 +121,7 @@ final class EmulatedLink implements Closeable {
             (route.targetInNorth() ? southToNorth : northToSouth).addStream(connection, client, target);
             (route.targetInNorth() ? northToSouth : southToNorth).addStream(connection, target, client);
         } catch (IOException | InterruptedException exception) {
-            LOGGER.debug("cannot reach targetPort={}", route.targetPort(), exception);
+            LOG.debug("cannot reach targetPort={}", route.targetPort(), exception);
             RelayedConnection.closeSocket(client);
         }
     }

@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 
 /** Owns the two sockets of a connection, which its two streams share from different threads. */
 final class RelayedConnection {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RelayedConnection.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RelayedConnection.class);
 
     private final SocketChannel client;
     private final SocketChannel target;
@@ -31,7 +31,7 @@ final class RelayedConnection {
         try {
             socket.close();
         } catch (IOException exception) {
-            LOGGER.warn("cannot close socket={}", socket, exception);
+            LOG.warn("cannot close socket={}", socket, exception);
         }
     }
 }

@@ -96,7 +96,7 @@ final class RelayedStream extends FairQueue.Flow {
                 arrivedPackets.remove().release();
             }
         } catch (IOException _) {
-            // The destination is gone. The opposite stream reads that from the same socket and tells the source.
+            // The destination has closed. The opposite stream reads that from the same socket and tells the source.
             closeStream();
             return;
         }

@@ -26,6 +26,8 @@ import java.util.concurrent.TimeoutException;
  * A thread-safe, pipelined connection to one NBD export. It costs one socket and one virtual thread, and never
  * reconnects. A refusal is an {@link NbdException}; after any other {@link IOException} the request's effect is unknown.
  *
+ * <p>It shares no constant or parser with the server, so that a mistake in one cannot hide the same mistake in the other.
+ *
  * <p>Asynchronous methods block only while the socket's send buffer is full. Their futures complete on the connection's
  * reader thread, so callbacks must not block.
  */

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 final class OrderServer implements Closeable {
     static final String ACKNOWLEDGEMENT_PREFIX = "OK ";
-    private static final Logger LOGGER = LoggerFactory.getLogger(OrderServer.class);
+    private static final Logger LOG = LoggerFactory.getLogger(OrderServer.class);
 
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
@@ -83,7 +83,7 @@ final class OrderServer implements Closeable {
                 writeLine(client, storeOrder(order));
             }
         } catch (IOException exception) {
-            LOGGER.debug("client connection ended", exception);
+            LOG.debug("client connection ended", exception);
         } finally {
             clients.remove(client);
         }
@@ -119,7 +119,7 @@ final class OrderServer implements Closeable {
         try {
             client.shutdownInput();
         } catch (IOException exception) {
-            LOGGER.debug("client has already disconnected", exception);
+            LOG.debug("client has already disconnected", exception);
         }
     }
 }

@@ -43,11 +43,11 @@ class LinkEmulatorTest {
 
     @BeforeEach
     void startEmulator(@TempDir Path directory) throws IOException {
-        PortBlock ports = register(PortBlock.reserveBlock());
-        southListener = register(new ServerSocket(ports.allocatePort(), 50, LOOPBACK));
+        PortBlock ports = registerResource(PortBlock.reserveBlock());
+        southListener = registerResource(new ServerSocket(ports.allocatePort(), 50, LOOPBACK));
         routePort = ports.allocatePort();
         int controlPort = ports.allocatePort();
-        register(new LinkEmulator(new LinkConfiguration(
+        registerResource(new LinkEmulator(new LinkConfiguration(
                 controlPort,
                 Files.writeString(directory.resolve("token"), "secret\n"),
                 new LinkSettings(2, 10_000_000_000L),
@@ -126,7 +126,7 @@ class LinkEmulatorTest {
 
         connection.north().getOutputStream().write(7);
         connection.north().close();
-        Socket newClient = register(new Socket(LOOPBACK, routePort));
+        Socket newClient = registerResource(new Socket(LOOPBACK, routePort));
         assertSilence(connection.south());
         assertSilence(newClient);
         southListener.setSoTimeout(SILENCE_MILLIS);
@@ -136,7 +136,7 @@ class LinkEmulatorTest {
         control.healLink();
         southListener.setSoTimeout(0);
         assertThat(connection.south().getInputStream().readAllBytes()).containsExactly(7);
-        exchangeByte(new Connection(newClient, register(southListener.accept())));
+        exchangeByte(new Connection(newClient, registerResource(southListener.accept())));
     }
 
     @Test
@@ -164,7 +164,9 @@ class LinkEmulatorTest {
     void closesAConnectionToANodeThatIsDown() throws IOException {
         southListener.close();
 
-        assertThat(register(new Socket(LOOPBACK, routePort)).getInputStream().read())
+        assertThat(registerResource(new Socket(LOOPBACK, routePort))
+                        .getInputStream()
+                        .read())
                 .isEqualTo(-1);
     }
 
@@ -177,10 +179,11 @@ class LinkEmulatorTest {
     }
 
     private Connection openConnection() throws IOException {
-        return new Connection(register(new Socket(LOOPBACK, routePort)), register(southListener.accept()));
+        return new Connection(
+                registerResource(new Socket(LOOPBACK, routePort)), registerResource(southListener.accept()));
     }
 
-    private <T extends Closeable> T register(T resource) {
+    private <T extends Closeable> T registerResource(T resource) {
         resources.add(resource);
         return resource;
     }

@@ -42,7 +42,7 @@ sealed interface Admission {
                 .filter(name -> orders.stream().noneMatch(excluded -> excluded.contains(name)))
                 .toList();
         if (!awaitedNames.isEmpty() || electing.size() < ensemble.getQuorumSize()) {
-            return new Wait("waiting for members %s; if one is lost for good, run `custody region recover`"
+            return new Wait("waiting for members %s; if one is permanently lost, run `custody region recover`"
                     .formatted(awaitedNames));
         }
         List<History> histories = electing.stream()

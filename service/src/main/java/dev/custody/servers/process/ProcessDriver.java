@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * node, and receives no signal sent to the node's process group.
  */
 public final class ProcessDriver implements ServerDriver {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ProcessDriver.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ProcessDriver.class);
 
     private final ProcessRecordStore store;
     private final String region;
@@ -102,8 +102,7 @@ public final class ProcessDriver implements ServerDriver {
             }
         } catch (IOException exception) {
             // The process runs, so the start has succeeded. The first record still finds it by its instance ID.
-            LOGGER.warn(
-                    "group={} server={}: cannot record pid={}", instance.groupName(), server.name(), pid, exception);
+            LOG.warn("group={} server={}: cannot record pid={}", instance.groupName(), server.name(), pid, exception);
         }
     }
 

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * machine, which could lose or tear one, also ends the process that it describes.
  */
 final class ProcessRecordStore {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ProcessRecordStore.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ProcessRecordStore.class);
     private static final Cbor CODEC = new Cbor(List.of());
     private static final String RECORD_SUFFIX = ".process";
 
@@ -69,9 +69,9 @@ final class ProcessRecordStore {
             }
             records.add(record);
         } catch (NoSuchFileException _) {
-            LOGGER.debug("{} was deleted by the running node", file);
+            LOG.debug("{} was deleted by the running node", file);
         } catch (UncheckedIOException exception) {
-            LOGGER.warn("ignoring the torn process record {}: {}", file, exception.getMessage());
+            LOG.warn("ignoring the torn process record {}: {}", file, exception.getMessage());
         }
     }
 

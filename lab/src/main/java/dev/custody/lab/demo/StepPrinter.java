@@ -4,12 +4,12 @@ import java.io.PrintWriter;
 import java.time.Duration;
 
 /** Prints the numbered steps of the demo. */
-final class Narrator {
+final class StepPrinter {
     private final PrintWriter writer;
     private final long startNanos = System.nanoTime();
     private int stepCount;
 
-    Narrator(PrintWriter writer) {
+    StepPrinter(PrintWriter writer) {
         this.writer = writer;
     }
 

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
 /** Streams the allocated ranges of one disk. The next batches are read while the current one is sent. */
-final class DiskDownload {
+final class DiskStreamer {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(25);
     private static final int READ_AHEAD_COUNT = 4;
 
@@ -31,7 +31,7 @@ final class DiskDownload {
     private final Attachment attachment;
     private final Map<Long, CompletableFuture<GroupReply.AllocatedData>> reads = new HashMap<>();
 
-    DiskDownload(GroupCalls calls, String groupName, Attachment attachment) {
+    DiskStreamer(GroupCalls calls, String groupName, Attachment attachment) {
         this.calls = calls;
         this.groupName = groupName;
         this.attachment = attachment;

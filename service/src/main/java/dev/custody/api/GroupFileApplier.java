@@ -30,14 +30,14 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a group file to this region. Every group is checked before any is changed. */
-final class GroupApplier {
+final class GroupFileApplier {
     /** Covers the election of a new group's first primary. */
     private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
 
     private final Region region;
     private final GroupCalls calls;
 
-    GroupApplier(Region region, GroupCalls calls) {
+    GroupFileApplier(Region region, GroupCalls calls) {
         this.region = region;
         this.calls = calls;
     }

@@ -6,18 +6,18 @@ import java.util.List;
 import java.util.Set;
 
 /** Where the orders that each region acknowledged were found after the resync. */
-record OrderTally(List<RegionTally> regions) {
-    /** An order that is in both places counts as on the surviving disks. */
-    record RegionTally(
+record OrderReport(List<RegionCounts> regions) {
+    /** An order that is on the surviving disks and in a backup counts as on the surviving disks. */
+    record RegionCounts(
             String region, int acknowledgedCount, int onSurvivingDisksCount, int inBackupsCount, int missingCount) {
-        static RegionTally countOrders(
+        static RegionCounts countOrders(
                 String region, List<String> acknowledged, Set<String> onSurvivingDisks, Set<String> inBackups) {
             List<String> absent = acknowledged.stream()
                     .filter(order -> !onSurvivingDisks.contains(order))
                     .toList();
             int inBackupsCount =
                     (int) absent.stream().filter(inBackups::contains).count();
-            return new RegionTally(
+            return new RegionCounts(
                     region,
                     acknowledged.size(),
                     acknowledged.size() - absent.size(),
@@ -30,18 +30,18 @@ record OrderTally(List<RegionTally> regions) {
         return countMissingOrders() == 0 ? ExitCode.DONE : ExitCode.ERROR;
     }
 
-    String formatTally() {
+    String formatText() {
         var table = new Table("REGION", "ACKNOWLEDGED", "ON SURVIVING DISKS", "IN BACKUPS", "MISSING");
-        for (RegionTally tally : regions) {
+        for (RegionCounts counts : regions) {
             table.addRow(
-                    tally.region(),
-                    tally.acknowledgedCount(),
-                    tally.onSurvivingDisksCount(),
-                    tally.inBackupsCount(),
-                    tally.missingCount());
+                    counts.region(),
+                    counts.acknowledgedCount(),
+                    counts.onSurvivingDisksCount(),
+                    counts.inBackupsCount(),
+                    counts.missingCount());
         }
         int acknowledgedCount =
-                regions.stream().mapToInt(RegionTally::acknowledgedCount).sum();
+                regions.stream().mapToInt(RegionCounts::acknowledgedCount).sum();
         String verdict = countMissingOrders() == 0
                 ? "PASS: all %d acknowledged orders were found.".formatted(acknowledgedCount)
                 : "FAIL: %d of %d acknowledged orders are missing.".formatted(countMissingOrders(), acknowledgedCount);
@@ -49,6 +49,6 @@ record OrderTally(List<RegionTally> regions) {
     }
 
     private int countMissingOrders() {
-        return regions.stream().mapToInt(RegionTally::missingCount).sum();
+        return regions.stream().mapToInt(RegionCounts::missingCount).sum();
     }
 }
