@@ -5,7 +5,7 @@
 Scripts run `custody` many times, and the time from `custody resync` to protection includes the command's own start.
 In the first run by hand, a query of an empty cluster took 1.5 to 1.8 s.
 
-All figures are measured on Temurin 25 and a 32-vCPU AMD EPYC VM that other builds kept at a load average of 35 to 75.
+All figures are measured on Temurin 25 and a 32-vCPU AMD EPYC VM that was shared, at a load average of 35 to 75.
 Wall times are therefore noisy and high; CPU time is the steadier figure. Variants ran alternately, and each cell is the
 median with the range.
 

@@ -15,12 +15,13 @@ One list of 40,000 names of 63 characters is 2.7 MB, against ZooKeeper's 1 MiB r
 
 | Write | Form | Reason |
 |---|---|---|
-| New groups | Transactions of 500 | The spike measured batches of 100 and more at 3 to 20 times the pipelined rate. A conflict only means planning again. |
+| New groups | Transactions of 500 | A prototype measured batches of 100 and more at 3 to 20 times the pipelined rate. A conflict only means planning again. |
 | Replication's proposals | One each, pipelined | One failed compare-and-set would fail a whole transaction, and conflicts are normal in a failover. |
 
 Any node creates placements, not only the controller: creating a znode succeeds once, and a group can then be created
 during an election. The expected cost was imbalance from concurrent creators on the standby side. With 4,000 groups on
-4 + 4 nodes, every node of both regions had exactly 3,000 replicas and 1,000 primaries (one run).
+4 + 4 nodes, every node of both regions had exactly 3,000 replicas and 1,000 primaries. That `group apply` took 6.2 s
+(one run, load average about 55).
 
 ## Policy
 

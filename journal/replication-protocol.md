@@ -8,7 +8,7 @@ model, not benchmarked against each other.
 
 ## Decisions
 
-**Compare-and-set first, fence second.** The starting design fenced the old term on every proposed member before the
+**Compare-and-set first, fence second.** The first plan fenced the old term on every proposed member before the
 update. A commit needs every member, so the new primary alone is a fence. Failover and planned handover then become one
 path: a node that sees itself named in a new term leads it.
 

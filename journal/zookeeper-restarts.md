@@ -2,7 +2,7 @@
 
 ## Problem
 
-ZooKeeper trusts a member's directory. In a spike with three members, A and B committed while C was down; B's directory
+ZooKeeper trusts a member's directory. In an experiment with three members, A and B committed while C was down; B's directory
 was emptied or rolled back; B and C then elected a leader without the commit, and A later served a different tree.
 `zookeeper.db.autocreate=false` closes only the empty case. A lost commit here can be an in-sync set, and so lead to lost
 writes.
