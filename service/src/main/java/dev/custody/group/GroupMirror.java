@@ -32,6 +32,7 @@ final class GroupMirror {
     private record Announcement(CustodyRecord custody, boolean isProtected, boolean hasSpace) {}
 
     private final PrimaryContext context;
+    private final WriteTimes writeTimes;
     private final Network link;
     private final PeerChannel channel;
     private final DeltaSender sender;
@@ -40,11 +41,12 @@ final class GroupMirror {
     private @Nullable Announcement announcement;
     private int unansweredQueryCount;
 
-    /** No write was acknowledged after this time. An earlier primary's are bounded by this one's start. */
+    /** No write was acknowledged after this monotonic time. An earlier primary's are bounded by this one's start. */
     private long newestWriteMillis;
 
-    GroupMirror(PrimaryContext context) {
+    GroupMirror(PrimaryContext context, WriteTimes writeTimes) {
         this.context = context;
+        this.writeTimes = writeTimes;
         this.link = context.getShard().context().linkNetwork();
         this.channel = new PeerChannel(
                 context.getGroupId(),
@@ -55,7 +57,7 @@ final class GroupMirror {
                 this::getPeerLogIndex);
         this.sender = new DeltaSender(context, channel);
         this.receiver = new DeltaReceiver(context, channel);
-        this.newestWriteMillis = context.getLoop().getWallClockMillis();
+        this.newestWriteMillis = context.getLoop().getMonotonicMillis();
     }
 
     void handleMessage(String peerNode, MirrorMessage message) {
@@ -74,7 +76,7 @@ final class GroupMirror {
     }
 
     void handleWriteCommit() {
-        newestWriteMillis = Math.max(newestWriteMillis, context.getLoop().getWallClockMillis());
+        newestWriteMillis = context.getLoop().getMonotonicMillis();
     }
 
     void dropOutdatedTransfer() {
@@ -125,7 +127,7 @@ final class GroupMirror {
     /** From the oldest acknowledged write that the standby lacks to the newest one; 0 only if it lacks none. */
     @Nullable
     Double computeLagSeconds() {
-        return isLagKnown() ? measureFromOldestUnmirroredWrite(newestWriteMillis) / 1000.0 : null;
+        return isLagKnown() ? writeTimes.measureFromOldestWrite(newestWriteMillis) / 1000.0 : null;
     }
 
     /** From the oldest acknowledged write that the standby lacks to now; 0 only if it lacks none. */
@@ -189,14 +191,7 @@ final class GroupMirror {
     }
 
     private long measureAgeMillis() {
-        return measureFromOldestUnmirroredWrite(
-                Math.max(newestWriteMillis, context.getLoop().getWallClockMillis()));
-    }
-
-    private long measureFromOldestUnmirroredWrite(long endMillis) {
-        long oldestMillis = context.getCommitted().getChain().findOldestUnmirroredWriteMillis();
-        // The extra millisecond covers the truncation of both times.
-        return oldestMillis == SnapshotChain.NEVER ? 0 : Math.max(0, endMillis - oldestMillis) + 1;
+        return writeTimes.measureFromOldestWrite(context.getLoop().getMonotonicMillis());
     }
 
     private void answerQuery(String peerNode, CustodyQuery query) {

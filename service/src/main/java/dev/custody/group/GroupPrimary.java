@@ -22,11 +22,11 @@ final class GroupPrimary {
 
     private final RunningCalls runningCalls = new RunningCalls();
 
-    GroupPrimary(PrimaryContext context) {
+    GroupPrimary(PrimaryContext context, WriteTimes writeTimes) {
         this.context = context;
         this.reader = new DiskReader(context);
         this.writer = new DiskWriter(context);
-        this.mirror = new GroupMirror(context);
+        this.mirror = new GroupMirror(context, writeTimes);
         this.servers = new ServerControl(context);
         this.commands = new CustodyCommands(context, mirror, servers);
         this.specs = new SpecChanges(context);

@@ -16,6 +16,7 @@ final class GroupReplica implements StateMachine {
     private final UUID groupId;
     private final Layers layers;
     private final GroupState state;
+    private final WriteTimes writeTimes;
     private final ShardServices shard;
     private @Nullable GroupPrimary primary;
 
@@ -23,6 +24,7 @@ final class GroupReplica implements StateMachine {
         this.groupId = groupId;
         this.layers = layers;
         this.state = GroupState.decode(encodedState);
+        this.writeTimes = new WriteTimes(shard.context().loop(), state.getChain());
         this.shard = shard;
     }
 
@@ -30,7 +32,10 @@ final class GroupReplica implements StateMachine {
     public void apply(LogEntry entry) {
         GroupCommand command = GroupState.CODEC.decode(entry.command(), GroupCommand.class);
         state.apply(entry.index(), command, new EntryEditor(layers, entry));
-        if (!(command instanceof GroupCommand.WriteBlocks)) {
+        if (command instanceof GroupCommand.WriteBlocks) {
+            writeTimes.recordWrite();
+        } else {
+            writeTimes.recordChain();
             layers.retainLayers(state.listRetainedLayerIds());
         }
         if (primary != null) {
@@ -47,7 +52,7 @@ final class GroupReplica implements StateMachine {
     public void startPrimary(ReplicatedLog log) {
         Placement placement =
                 requireNonNull(shard.context().catalog().findPlacement(groupId), "primary without a placement");
-        primary = new GroupPrimary(new PrimaryContext(placement, log, state, layers, shard));
+        primary = new GroupPrimary(new PrimaryContext(placement, log, state, layers, shard), writeTimes);
         shard.primaries().put(groupId, primary);
     }
 

@@ -5,7 +5,9 @@ import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
 import dev.custody.model.GroupSpec;
 import dev.custody.storage.Layers;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -93,13 +95,15 @@ public final class SnapshotChain {
         return oldestHeadWriteMillis;
     }
 
-    /** Returns the time of the oldest write that the peer has not acknowledged, or {@link #NEVER}. */
-    public long findOldestUnmirroredWriteMillis() {
-        long oldestMillis = oldestHeadWriteMillis;
-        for (int index = 1; index < snapshots.size(); index++) {
-            oldestMillis = Math.min(oldestMillis, snapshots.get(index).oldestWriteMillis());
+    /** Returns, by layer ID, the time of the oldest write in each layer that the peer has not acknowledged. */
+    public Map<Long, Long> listUnmirroredWriteTimes() {
+        Map<Long, Long> writeTimes = new HashMap<>();
+        writeTimes.put(headLayerId, oldestHeadWriteMillis);
+        for (Retained retained : snapshots.subList(1, snapshots.size())) {
+            writeTimes.put(retained.layerId(), retained.oldestWriteMillis());
         }
-        return oldestMillis;
+        writeTimes.values().removeIf(timeMillis -> timeMillis == NEVER);
+        return writeTimes;
     }
 
     public void collectLayerIds(Set<Long> layerIds) {

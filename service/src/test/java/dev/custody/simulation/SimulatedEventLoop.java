@@ -21,6 +21,7 @@ public final class SimulatedEventLoop implements EventLoop {
     private final long monotonicOriginMillis;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private Duration maxBackgroundDelay = Duration.ofMillis(2);
+    private long wallClockOffsetMillis;
     private boolean killed;
     private boolean paused;
     private boolean dispatchScheduled;
@@ -61,6 +62,11 @@ public final class SimulatedEventLoop implements EventLoop {
         maxBackgroundDelay = delay;
     }
 
+    /** Moves the wall clock, backwards if {@code step} is negative. The monotonic clock is unaffected. */
+    public void stepWallClock(Duration step) {
+        wallClockOffsetMillis += step.toMillis();
+    }
+
     @Override
     public void execute(Runnable task) {
         if (!killed) {
@@ -89,7 +95,7 @@ public final class SimulatedEventLoop implements EventLoop {
 
     @Override
     public long getWallClockMillis() {
-        return WALL_CLOCK_ORIGIN_MILLIS + scheduler.getTimeMillis();
+        return WALL_CLOCK_ORIGIN_MILLIS + wallClockOffsetMillis + scheduler.getTimeMillis();
     }
 
     @Override

@@ -1,0 +1,57 @@
+package dev.custody.group;
+
+import dev.custody.mirror.SnapshotChain;
+import dev.custody.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Places a replica's unmirrored writes on its node's monotonic clock. The log holds wall-clock times, which alone would
+ * understate the age after a backward step, or after a failover to a node whose clock is behind. Every replica
+ * therefore also notes when it first saw each layer written, and the earlier of the two times counts.
+ */
+final class WriteTimes {
+    private record FirstWrite(long wallClockMillis, long monotonicMillis) {}
+
+    private final EventLoop loop;
+    private final SnapshotChain chain;
+    private final Map<Long, FirstWrite> firstWritesByLayerId = new HashMap<>();
+
+    WriteTimes(EventLoop loop, SnapshotChain chain) {
+        this.loop = loop;
+        this.chain = chain;
+        recordChain();
+    }
+
+    /** Call it after a write has been applied. */
+    void recordWrite() {
+        if (!firstWritesByLayerId.containsKey(chain.getHeadLayerId())) {
+            recordChain();
+        }
+    }
+
+    /** Call it after any other entry has been applied. */
+    void recordChain() {
+        Map<Long, Long> loggedTimes = chain.listUnmirroredWriteTimes();
+        firstWritesByLayerId.keySet().retainAll(loggedTimes.keySet());
+        loggedTimes.forEach((layerId, wallClockMillis) -> firstWritesByLayerId.putIfAbsent(
+                layerId,
+                new FirstWrite(
+                        wallClockMillis, Math.min(loop.getMonotonicMillis(), toMonotonicMillis(wallClockMillis)))));
+    }
+
+    /** Returns the time from the oldest unmirrored write to {@code endMillis}, a monotonic time; 0 only without one. */
+    long measureFromOldestWrite(long endMillis) {
+        long elapsedMillis = 0;
+        for (FirstWrite write : firstWritesByLayerId.values()) {
+            long startMillis = Math.min(write.monotonicMillis(), toMonotonicMillis(write.wallClockMillis()));
+            // The extra millisecond covers the truncation of both times.
+            elapsedMillis = Math.max(elapsedMillis, Math.max(0, endMillis - startMillis) + 1);
+        }
+        return elapsedMillis;
+    }
+
+    private long toMonotonicMillis(long wallClockMillis) {
+        return loop.getMonotonicMillis() - (loop.getWallClockMillis() - wallClockMillis);
+    }
+}

@@ -1,0 +1,67 @@
+package dev.custody.simulator;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.GroupReply.Status;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.Protection;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The peer stays reachable but receives no delta, so the age of one write grows past the RPO of 60 s. */
+class WallClockTest {
+    private static final Duration BACKWARD_STEP = Duration.ofHours(-1);
+    private static final Duration OUTAGE = Duration.ofSeconds(70);
+
+    private final PairFixture pair = new PairFixture();
+
+    @BeforeEach
+    void dropDeltas() {
+        pair.link.setDropFilter(message -> message instanceof DeltaChunk);
+    }
+
+    @Test
+    void measuresAgeAcrossBackwardStep() {
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.findPrimary(pair.north).getProcess().loop().stepWallClock(BACKWARD_STEP);
+
+        pair.scheduler.runFor(OUTAGE);
+        checkAgeCoversOutage();
+    }
+
+    @Test
+    void measuresAgeAfterFailoverToSlowerClock() {
+        SimulatedNode primary = pair.findPrimary(pair.north);
+        pair.north.region().listNodes().stream()
+                .filter(node -> !node.equals(primary))
+                .forEach(node -> node.getProcess().loop().stepWallClock(BACKWARD_STEP));
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        primary.crash();
+
+        pair.scheduler.runFor(OUTAGE.minusSeconds(20));
+        checkAgeCoversOutage();
+    }
+
+    @Test
+    void measuresAgeAcrossBackwardStepAfterRestart() {
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        pair.restartRegion(pair.north, _ -> {});
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        pair.north.region().listNodes().forEach(node -> node.getProcess().loop().stepWallClock(BACKWARD_STEP));
+
+        pair.scheduler.runFor(OUTAGE.minusSeconds(25));
+        checkAgeCoversOutage();
+    }
+
+    /** A follower learns of a commit a few milliseconds after the client, which the rounding allows for. */
+    private void checkAgeCoversOutage() {
+        Status status = pair.north.awaitStatus(GROUP_NAME);
+        assertThat(Math.round(status.ageSeconds())).isGreaterThanOrEqualTo(OUTAGE.toSeconds());
+        assertThat(status.protection()).isEqualTo(Protection.CATCHING_UP);
+    }
+}
