@@ -14,12 +14,14 @@ import dev.custody.model.RegionPair;
 import dev.custody.model.ServerSpec;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
+import dev.custody.transport.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -57,26 +59,47 @@ final class Simulation {
         return trace;
     }
 
+    /** Passes every message that a node sends to {@code observer}. */
+    void observeMessages(Consumer<Message> observer) {
+        for (NetworkFabric network :
+                List.of(link, north.region().getNetwork(), south.region().getNetwork())) {
+            network.setDropFilter(message -> {
+                observer.accept(message);
+                return false;
+            });
+        }
+    }
+
     void run() {
         GROUP_NAMES.forEach(this::createGroup);
         GROUP_NAMES.forEach(this::resolveGroup);
+        String splitGroupName = chooseGroup();
+        int initialBackupCount = countBackups(splitGroupName);
         if (random.nextInt(4) > 0) {
             link.setFaultProbabilities(random.nextDouble(0.1), random.nextDouble(0.2), random.nextDouble(0.2));
         }
         Duration maxFaultInterval = Duration.ofSeconds(4 + random.nextInt(30));
         sites.forEach(site -> site.faults().start(maxFaultInterval));
-        String splitGroupName = chooseGroup();
+        Administrator administrator = new Administrator(scheduler, sites, GROUP_NAMES);
+        administrator.start();
         runIncident(splitGroupName);
         for (int remaining = 5 + random.nextInt(30); remaining > 0; remaining--) {
             runRandomStep();
             runUpTo(random.nextBoolean() ? 200 : 3_000);
         }
+        administrator.stop();
         stopFaults();
         GROUP_NAMES.forEach(this::resolveGroup);
         checkFinalState();
-        assertThat(sites.stream().flatMap(site -> site.awaitStatus(splitGroupName).backups().stream()))
-                .as("backups left by the resync of the split")
-                .isNotEmpty();
+        assertThat(countBackups(splitGroupName))
+                .as("backups after the resync of the split")
+                .isGreaterThan(initialBackupCount);
+    }
+
+    private int countBackups(String groupName) {
+        return sites.stream()
+                .mapToInt(site -> site.awaitStatus(groupName).backups().size())
+                .sum();
     }
 
     private void createGroup(String groupName) {
@@ -86,9 +109,31 @@ final class Simulation {
         ServerSpec server =
                 new ServerSpec("db", 1, groupName.equals("managed") ? "process" : null, Map.of(), Map.of(), disks);
         GroupSpec spec = new GroupSpec(groupName, 5, 6_000, GroupSpec.RpoPolicy.REPORT, Map.of(), List.of(server));
-        Site site = chooseSite();
-        site.region().placeGroup(groupName);
-        assertThat(site.awaitReply(groupName, new GroupRequest.ApplySpec(spec, false))
+        if (random.nextInt(3) > 0) {
+            applySpec(chooseSite(), spec);
+        } else {
+            createGroupDuringCut(spec);
+        }
+    }
+
+    /** Creates the group in one region or in both, and changes its custody before any snapshot has crossed the link. */
+    private void createGroupDuringCut(GroupSpec spec) {
+        cutLink();
+        for (Site site : random.nextBoolean() ? sites : List.of(chooseSite())) {
+            applySpec(site, spec);
+            runUpTo(2_000);
+            if (random.nextBoolean()) {
+                submitWhenAnswered(site, spec.name(), random.nextBoolean() ? JobAction.TAKEOVER : JobAction.RELEASE);
+            }
+        }
+        runUpTo(2_000);
+        healLink();
+    }
+
+    private void applySpec(Site site, GroupSpec spec) {
+        record("create %s in %s".formatted(spec.name(), site.region().getName()));
+        site.region().placeGroup(spec.name());
+        assertThat(site.awaitReply(spec.name(), new GroupRequest.ApplySpec(spec, false))
                         .result()
                         .outcome())
                 .isEqualTo(Outcome.DONE);
