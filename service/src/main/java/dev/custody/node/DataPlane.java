@@ -1,6 +1,5 @@
 package dev.custody.node;
 
-import dev.custody.control.PeerDirectoryMessage;
 import dev.custody.control.Worker;
 import dev.custody.control.ZooKeeperRegion;
 import dev.custody.gateway.Gateway;
@@ -17,7 +16,6 @@ import dev.custody.nbd.NbdServer;
 import dev.custody.replication.Catalog;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.ShardLoops;
-import dev.custody.servers.ServerMessage;
 import dev.custody.servers.ShardSupervisor;
 import dev.custody.servers.process.ProcessDefinition;
 import dev.custody.servers.process.ProcessDriver;
@@ -35,14 +33,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The part of a node that runs on the shards' event loops: stores, groups, server supervisors, gateways and sockets. */
 final class DataPlane implements GroupClient {
-    private static final List<Class<?>> MESSAGE_TYPES = Stream.<Class<?>>concat(
-                    Shard.MESSAGE_TYPES.stream(), Stream.of(ServerMessage.class, PeerDirectoryMessage.class))
-            .toList();
-
     private record StartedShard(GroupClient client, Gateway gateway) {}
 
     private final NodeConfiguration configuration;
@@ -67,8 +60,8 @@ final class DataPlane implements GroupClient {
                                 loops.getLoop(index), directory.getShardPath(index), scrubInterval),
                         loops.getLoop(index)))
                 .toList();
-        regionTransport = new Transport(loops, Transport.Scope.REGION, nodeId, MESSAGE_TYPES);
-        linkTransport = new Transport(loops, Transport.Scope.LINK, nodeId, MESSAGE_TYPES);
+        regionTransport = new Transport(loops, Transport.Scope.REGION, nodeId, NodeMessages.TYPES);
+        linkTransport = new Transport(loops, Transport.Scope.LINK, nodeId, NodeMessages.TYPES);
         regionTransport.start(getBindAddress(configuration.nodePort()));
         linkTransport.start(getBindAddress(configuration.linkPort()));
         serverDriver = ProcessDriver.open(

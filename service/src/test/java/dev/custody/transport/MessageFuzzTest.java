@@ -1,0 +1,86 @@
+package dev.custody.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.control.PeerDirectoryMessage;
+import dev.custody.control.RegionIdentity;
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Blocks;
+import dev.custody.model.Cbor;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.Extent;
+import dev.custody.model.ServerSpec;
+import dev.custody.node.NodeMessages;
+import dev.custody.replication.ReplicationMessage;
+import dev.custody.servers.DirectiveVersion;
+import dev.custody.servers.ServerMessage;
+import dev.custody.simulator.MessageSamples;
+import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Decodes mutations of real messages with the production codec, which must refuse them without exhausting memory. */
+@Tag("fuzz")
+final class MessageFuzzTest {
+    private static final Cbor CODEC = new Cbor(NodeMessages.TYPES);
+    private static final Map<String, Message> SAMPLES = collectSamples();
+
+    @Test
+    void decodesEverySampleToTheSameMessage() {
+        SAMPLES.forEach((recordNames, message) -> {
+            byte[] bytes = CODEC.encode(message);
+            assertThat(CODEC.encode(CODEC.decode(bytes, Message.class)))
+                    .as(recordNames)
+                    .isEqualTo(bytes);
+        });
+    }
+
+    @Test
+    void decodesOrRefusesEveryMutation() {
+        SAMPLES.forEach((recordNames, message) -> {
+            byte[] bytes = CODEC.encode(message);
+            int refusalCount = 0;
+            for (int seed = 0; seed < ByteMutator.CASE_COUNT; seed++) {
+                try {
+                    CODEC.decode(ByteMutator.mutateBytes(bytes, new SplittableRandom(seed)), Message.class);
+                } catch (UncheckedIOException _) {
+                    refusalCount++;
+                } catch (RuntimeException exception) {
+                    throw new AssertionError("sample=%s, seed=%d".formatted(recordNames, seed), exception);
+                }
+            }
+            assertThat(refusalCount).as("refusals of %s", recordNames).isPositive();
+        });
+    }
+
+    /** The simulator has no server supervisor, pairing or damaged block, so their messages are built here. */
+    private static Map<String, Message> collectSamples() {
+        UUID id = new UUID(1, 2);
+        var version = new DirectiveVersion(1, 2, 0);
+        var server = new ServerSpec(
+                "db",
+                1,
+                "process",
+                Map.of("port", "1"),
+                Map.of("north", "north-1"),
+                List.of(new DiskSpec("data", 512)));
+        var assignments = List.of(new ServerMessage.Assignment(server, ServerMessage.Action.RUN));
+        var range = new DamagedBlocks(1, 0, 1);
+        var blocks = BlockBatch.create(List.of(new Extent(0, 1, false)), new byte[Blocks.BLOCK_BYTES]);
+        return MessageSamples.captureMessages(
+                NodeMessages.TYPES,
+                List.of(
+                        new ReplicationMessage.RepairRequest(id, range),
+                        new ReplicationMessage.RepairRefusal(id, range),
+                        new ReplicationMessage.RepairBlocks(id, range, 1, blocks),
+                        new ServerMessage.ServerDirective(
+                                id, "orders", version, 1, assignments, ServerMessage.Action.STOP),
+                        new ServerMessage.ServerReport(id, version, true, List.of("db")),
+                        new PeerDirectoryMessage(new RegionIdentity("north", id, Map.of("north-1", "127.0.0.1:1")))));
+    }
+}
