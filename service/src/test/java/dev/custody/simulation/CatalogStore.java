@@ -24,7 +24,6 @@ public final class CatalogStore {
     private final Set<String> disconnectedNodes = new HashSet<>();
     private Consumer<String> placementRequestHandler = _ -> {};
     private Duration maxDelay = Duration.ofMillis(10);
-    private long updateCount;
 
     public CatalogStore(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -71,10 +70,6 @@ public final class CatalogStore {
         return List.copyOf(placements.values());
     }
 
-    public long getUpdateCount() {
-        return updateCount;
-    }
-
     /** Sets the controller's reaction to {@link Catalog#requestPlacement}; it receives the group's name. */
     public void setPlacementRequestHandler(Consumer<String> handler) {
         placementRequestHandler = handler;
@@ -95,7 +90,6 @@ public final class CatalogStore {
     }
 
     private void storePlacement(Placement placement) {
-        updateCount++;
         placements.put(placement.groupId(), placement);
         views.forEach(view -> view.scheduleRefresh(placement.groupId()));
     }

@@ -44,7 +44,6 @@ public final class NetworkFabric {
     private Predicate<Message> dropFilter = _ -> false;
     private Cbor codec;
     private long sentMessageCount;
-    private long sentByteCount;
 
     public NetworkFabric(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -112,10 +111,6 @@ public final class NetworkFabric {
         return sentMessageCount;
     }
 
-    public long getSentByteCount() {
-        return sentByteCount;
-    }
-
     private void resetConnection(String nodeName, String peerName) {
         if (endpoints.containsKey(nodeName)) {
             endpoints.get(nodeName).connectedBootIds.remove(peerName);
@@ -150,7 +145,6 @@ public final class NetworkFabric {
             return message;
         }
         byte[] bytes = codec.encode(message);
-        sentByteCount += bytes.length;
         return codec.decode(bytes, Message.class);
     }
 

@@ -4,11 +4,8 @@ import java.io.IOException;
 
 /** A server's refusal of a request or an export, as opposed to a broken connection. */
 public final class NbdException extends IOException {
-    public static final int EPERM = 1;
-    public static final int EIO = 5;
     public static final int EINVAL = 22;
     public static final int ENOSPC = 28;
-    public static final int ESHUTDOWN = 108;
 
     private final int errorCode;
 
