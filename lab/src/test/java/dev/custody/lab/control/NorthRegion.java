@@ -1,15 +1,16 @@
 package dev.custody.lab.control;
 
+import static dev.custody.lab.acceptance.Payloads.createPayload;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.NodeList.NodeView;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ApiException;
+import dev.custody.lab.acceptance.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.nbd.NbdClient;
@@ -18,18 +19,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 
 /** Region north of a test cluster, with groups whose disks hold seeded random data. */
 record NorthRegion(TestCluster cluster, int groupCount) {
-    private static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final int DATA_BYTES = 256 << 10;
 
     static ConditionFactory awaitCondition() {
-        return await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(250)).ignoreException(ApiException.class);
+        return Operator.awaitCondition("region north reaches the expected state")
+                .pollInterval(Duration.ofMillis(250))
+                .ignoreException(ApiException.class);
     }
 
     void createGroups() throws IOException {
@@ -109,8 +110,6 @@ record NorthRegion(TestCluster cluster, int groupCount) {
     }
 
     private static byte[] generateData(int groupIndex, int generation) {
-        byte[] data = new byte[DATA_BYTES];
-        new SplittableRandom(generation * 1000L + groupIndex).nextBytes(data);
-        return data;
+        return createPayload(generation * 1000L + groupIndex, DATA_BYTES);
     }
 }

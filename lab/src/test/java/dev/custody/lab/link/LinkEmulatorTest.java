@@ -1,5 +1,6 @@
 package dev.custody.lab.link;
 
+import static dev.custody.lab.acceptance.Payloads.createPayload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -18,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
@@ -66,8 +66,8 @@ class LinkEmulatorTest {
     @Test
     void relaysBothDirectionsWithHalfCloseAndCountsTheirBytes() throws Exception {
         Connection connection = openConnection();
-        byte[] request = createRandomBytes(20_000_000);
-        byte[] response = createRandomBytes(12_345);
+        byte[] request = createPayload(1, 20_000_000);
+        byte[] response = createPayload(2, 12_345);
 
         sendAndShutDown(connection.north(), request);
         assertThat(connection.south().getInputStream().readAllBytes()).isEqualTo(request);
@@ -106,7 +106,7 @@ class LinkEmulatorTest {
     @Test
     void appliesBackpressureFromAStalledReceiverWithoutBlockingOtherConnections() throws Exception {
         Connection stalled = openConnection();
-        byte[] data = createRandomBytes(100_000_000);
+        byte[] data = createPayload(1, 100_000_000);
         Future<?> sender = sendAndShutDown(stalled.north(), data);
         await().until(() -> control.getStatus().northToSouthBytes() > 0);
 
@@ -143,7 +143,7 @@ class LinkEmulatorTest {
     void leavesNoHoleInAStreamAcrossCuts() throws Exception {
         control.updateSettings(new LinkSettings(20, 400_000_000));
         Connection connection = openConnection();
-        byte[] data = createRandomBytes(20_000_000);
+        byte[] data = createPayload(1, 20_000_000);
         sendAndShutDown(connection.north(), data);
         FutureTask<byte[]> receiver =
                 new FutureTask<>(() -> connection.south().getInputStream().readAllBytes());
@@ -209,11 +209,5 @@ class LinkEmulatorTest {
         });
         Thread.startVirtualThread(sender);
         return sender;
-    }
-
-    private static byte[] createRandomBytes(int byteCount) {
-        byte[] bytes = new byte[byteCount];
-        new Random(byteCount).nextBytes(bytes);
-        return bytes;
     }
 }

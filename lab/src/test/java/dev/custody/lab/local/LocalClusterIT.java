@@ -1,5 +1,6 @@
 package dev.custody.lab.local;
 
+import static dev.custody.lab.acceptance.Payloads.createPayload;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -17,7 +18,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -124,8 +124,7 @@ class LocalClusterIT {
     }
 
     private byte[] writeRandomData() throws IOException {
-        byte[] data = new byte[1 << 20];
-        new Random(1).nextBytes(data);
+        byte[] data = createPayload(1, 1 << 20);
         try (NbdClient disk = cluster.connectExport(NORTH, "orders/data")) {
             disk.write(0, data);
         }

@@ -1,5 +1,6 @@
 package dev.custody.lab.nbd;
 
+import static dev.custody.lab.acceptance.Payloads.createPayload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -15,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,8 +64,7 @@ class NbdClientIT {
 
     @Test
     void readsBackPipelinedWritesAndZeroes() throws IOException {
-        byte[] expected = new byte[1 << 20];
-        new Random(1).nextBytes(expected);
+        byte[] expected = createPayload(1, 1 << 20);
         List<CompletableFuture<Void>> writes = new ArrayList<>();
         for (int offset = 0; offset < expected.length; offset += 4096) {
             writes.add(client.writeAsync(offset, Arrays.copyOfRange(expected, offset, offset + 4096)));

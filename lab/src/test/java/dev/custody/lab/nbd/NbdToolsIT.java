@@ -1,5 +1,6 @@
 package dev.custody.lab.nbd;
 
+import static dev.custody.lab.acceptance.Payloads.createPayload;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,8 +110,7 @@ class NbdToolsIT {
     }
 
     private void checkImageCopy(String url, long seed) throws Exception {
-        byte[] content = new byte[48 << 20];
-        new Random(seed).nextBytes(content);
+        byte[] content = createPayload(seed, 48 << 20);
         Path image = Files.write(cluster.getWorkingDirectory().resolve("image.raw"), content);
 
         runTool("nbdcopy", "--flush", "--connections=4", image.toString(), url);
