@@ -206,7 +206,9 @@ final class CustodyCommands {
         CommandResult result = attempt.dryRun()
                 ? new CommandResult(Outcome.DONE, null, message, demotion.peerEpoch(), peerTakeoverId, null)
                 : new CommandResult(Outcome.RUNNING, null, message, epoch, peerTakeoverId, demotion.backupId());
-        reservedBytes = requiredBytes;
+        if (!attempt.dryRun()) {
+            reservedBytes = requiredBytes;
+        }
         run.finish(result, entry -> new GroupCommand.BeginStandDown(entry, demotion));
     }
 
