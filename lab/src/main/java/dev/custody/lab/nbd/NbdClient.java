@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import jdk.net.ExtendedSocketOptions;
 
 /**
  * A thread-safe, pipelined connection to one NBD export. It costs one socket and one virtual thread, and never
@@ -32,6 +33,7 @@ import java.util.concurrent.TimeoutException;
  * reader thread, so callbacks must not block.
  */
 public final class NbdClient implements Closeable {
+    private static final int KEEPALIVE_SECONDS = 5;
     private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
     private static final int REQUEST_MAGIC = 0x25609513;
     private static final int SIMPLE_REPLY_MAGIC = 0x67446698;
@@ -78,6 +80,10 @@ public final class NbdClient implements Closeable {
         try {
             int timeoutMillis = Math.toIntExact(timeout.toMillis());
             socket.setTcpNoDelay(true);
+            // A server that loses power closes nothing. Once it is back, it answers a keepalive probe with a reset.
+            socket.setKeepAlive(true);
+            socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
+            socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS);
             socket.setSoTimeout(timeoutMillis);
             socket.connect(new InetSocketAddress(server.getHost(), server.getPort()), timeoutMillis);
             NbdClient client = new NbdClient(socket, exportName, timeout);
