@@ -34,6 +34,7 @@ public final class InMemoryVolume implements Volume {
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
     private long capacityBytes = 1L << 40;
     private long remainingChangeCount = Long.MAX_VALUE;
+    private Runnable writeListener = () -> {};
     private long readByteCount;
 
     /** Models a power loss: each unsynced sector and directory change independently survives or is lost. */
@@ -79,6 +80,11 @@ public final class InMemoryVolume implements Volume {
     /** Sets the size from which the free space is computed. Writes beyond it still succeed. */
     public void setCapacityBytes(long byteCount) {
         capacityBytes = byteCount;
+    }
+
+    /** Runs {@code listener} before each write. */
+    public void setWriteListener(Runnable listener) {
+        writeListener = listener;
     }
 
     public long getAllocatedBytes() {
@@ -127,6 +133,7 @@ public final class InMemoryVolume implements Volume {
 
     @Override
     public void write(String name, long position, ByteBuffer source) {
+        writeListener.run();
         countChange();
         getFile(name).write(position, source);
     }

@@ -68,6 +68,31 @@ class FullVolumeTest {
         assertThat(fixture.readVersions(CHILD).values()).hasSize(BLOCK_COUNT).containsOnly(2L);
     }
 
+    @Test
+    void stopsFoldWhoseSpaceIsTakenWhileItRuns() {
+        fixture.write(ROOT, TestBlocks.createData(0, 1, 1));
+        fixture.finishBackgroundWork();
+        storeRunInChild();
+        long limitBytes = volume.getAllocatedBytes() + BLOCK_COUNT / 2 * BLOCK_BYTES;
+        volume.setWriteListener(() -> {
+            if (volume.getAllocatedBytes() >= limitBytes) {
+                volume.setCapacityBytes(limitBytes);
+            }
+        });
+
+        fixture.retainLayers(CHILD);
+        fixture.finishBackgroundWork();
+        assertThat(volume.getAllocatedBytes()).isBetween(limitBytes - 10 * BLOCK_BYTES, limitBytes + 10 * BLOCK_BYTES);
+        assertThat(fixture.readVersions(CHILD).values()).hasSize(BLOCK_COUNT).containsOnly(2L);
+
+        volume.setWriteListener(() -> {});
+        leaveFreeBlocks(2 * BLOCK_COUNT);
+        fixture.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
+        assertThat(fixture.getLayers().estimateChanges(Layers.EMPTY, CHILD).dataBlockCount())
+                .isGreaterThanOrEqualTo(BLOCK_COUNT);
+    }
+
     private void storeRunInChild() {
         fixture.createLayer(CHILD, ROOT);
         fixture.write(CHILD, TestBlocks.createData(0, BLOCK_COUNT, 2));
