@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.PeerRecord;
@@ -10,6 +11,7 @@ import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.mirror.WriteThrottle;
 import dev.custody.model.GroupSpec;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class DeltaSender {
     private static final long MAX_SNAPSHOT_INTERVAL_MILLIS = 5_000;
     private static final int SNAPSHOTS_PER_RPO = 6;
+
+    /** This much data is sent after a fifth of the interval, so that the throttle learns early of a slow link. */
+    private static final long EARLY_SNAPSHOT_BYTES = 16 << 20;
+
+    private static final int EARLY_SNAPSHOTS_PER_INTERVAL = 5;
+
+    private static final double MIN_SHRINK_RATIO = 0.8;
 
     /** Added to a resync's priority, so that groups that never split go first. */
     private static final int RESYNC_RANK = 1 << 20;
@@ -29,6 +38,15 @@ final class DeltaSender {
     /** The snapshot taken for the next transfer. */
     private @Nullable UUID preparedSnapshotId;
 
+    private long transferStartMillis;
+    private long transferBytes;
+
+    /** Of the last transfer that completed; 0 if the mirror has been idle or interrupted since. */
+    private long previousTransferMillis;
+
+    private long previousTransferBytes;
+    private long completedBytes;
+
     DeltaSender(PrimaryContext context, PeerChannel channel) {
         this.context = context;
         this.channel = channel;
@@ -36,6 +54,28 @@ final class DeltaSender {
 
     long getRemainingBytes() {
         return transfer == null ? 0 : transfer.getRemainingBytes();
+    }
+
+    /** Returns whether the current delta is no smaller than the one before it, so that catching up does not converge. */
+    boolean isFallingBehind() {
+        return transfer != null
+                && previousTransferBytes > 0
+                && transferBytes >= previousTransferBytes * MIN_SHRINK_RATIO;
+    }
+
+    WriteThrottle.Sample sampleProgress(long nowMillis, long rpoMillis) {
+        if (transfer == null) {
+            return new WriteThrottle.Sample(
+                    rpoMillis,
+                    previousTransferMillis == 0 ? 0 : estimateUnsentBytes(),
+                    completedBytes,
+                    previousTransferMillis);
+        }
+        return new WriteThrottle.Sample(
+                rpoMillis,
+                getRemainingBytes() + estimateUnsentBytes(),
+                completedBytes + transferBytes - getRemainingBytes(),
+                Math.max(previousTransferMillis, nowMillis - transferStartMillis + 1));
     }
 
     void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
@@ -63,6 +103,7 @@ final class DeltaSender {
         String peerNode = channel.findReachablePeer();
         if (report == null || peerNode == null || !canMirror(report)) {
             closeTransfer();
+            forgetPreviousTransfer();
             return;
         }
         Retained staged = context.getCommitted().getChain().findSnapshot(report.stagedTargetId());
@@ -81,14 +122,19 @@ final class DeltaSender {
         }
     }
 
-    /** Closes a transfer whose custody has changed or whose layers are no longer retained. */
+    /** Closes a transfer that is complete, whose custody has changed or whose layers are no longer retained. */
     void dropOutdatedTransfer() {
         if (transfer == null) {
             return;
         }
         GroupState state = context.getCommitted();
         DeltaTransfer.Plan plan = transfer.getPlan();
-        if (!holdsCustody(state)
+        if (plan.target().equals(findBase())) {
+            previousTransferMillis = context.getLoop().getMonotonicMillis() - transferStartMillis + 1;
+            previousTransferBytes = transferBytes;
+            completedBytes += getRemainingBytes();
+            closeTransfer();
+        } else if (!holdsCustody(state)
                 || plan.epoch() != state.getCustody().current().epoch()
                 || !plan.base().equals(findBase())
                 || state.getChain().findSnapshot(plan.target().snapshot().id()) == null) {
@@ -98,6 +144,7 @@ final class DeltaSender {
 
     void closeTransfer() {
         if (transfer != null) {
+            completedBytes += transferBytes - getRemainingBytes();
             transfer.close();
             transfer = null;
         }
@@ -118,6 +165,8 @@ final class DeltaSender {
                     preparedSnapshotId, context.getLoop().getWallClockMillis()));
         } else if (!chain.getNewest().equals(base)) {
             startTransfer(chain.getNewest(), 0, report, peerNode);
+        } else {
+            forgetPreviousTransfer();
         }
     }
 
@@ -136,9 +185,28 @@ final class DeltaSender {
         }
         // A snapshot whose transfer never began is overtaken, so that blocks rewritten since cross the link once.
         long intervalMillis = Math.min(MAX_SNAPSHOT_INTERVAL_MILLIS, getSpec().rpoMillis() / SNAPSHOTS_PER_RPO);
+        long waitedMillis = Math.abs(context.getLoop().getWallClockMillis() - chain.getOldestHeadWriteMillis());
         return chain.hasUnacknowledgedSnapshot()
-                || Math.abs(context.getLoop().getWallClockMillis() - chain.getOldestHeadWriteMillis())
-                        >= intervalMillis;
+                || waitedMillis >= intervalMillis
+                || (waitedMillis * EARLY_SNAPSHOTS_PER_INTERVAL >= intervalMillis
+                        && (previousTransferMillis * EARLY_SNAPSHOTS_PER_INTERVAL >= intervalMillis
+                                || estimateUnsentBytes() >= EARLY_SNAPSHOT_BYTES));
+    }
+
+    /** Returns an upper bound on the data written since the snapshot that is being sent or was sent last. */
+    private long estimateUnsentBytes() {
+        SnapshotChain chain = context.getCommitted().getChain();
+        Retained sent =
+                transfer == null ? chain.getOldest() : transfer.getPlan().target();
+        return context.getLayers()
+                        .estimateChanges(sent.layerId(), chain.getHeadLayerId())
+                        .dataBlockCount()
+                * BLOCK_BYTES;
+    }
+
+    private void forgetPreviousTransfer() {
+        previousTransferMillis = 0;
+        previousTransferBytes = 0;
     }
 
     private void startTransfer(Retained target, long startAddress, PeerReport report, String peerNode) {
@@ -150,10 +218,19 @@ final class DeltaSender {
                 requireNonNull(findBase()),
                 target,
                 peerNode,
-                getSpec().priority() + (report.record().atFork() ? RESYNC_RANK : 0));
+                computeRank(report));
         transfer = context.getShard()
                 .transfers()
                 .startTransfer(plan, startAddress, context.getLayers(), context::reportCorruption);
+        transferStartMillis = context.getLoop().getMonotonicMillis();
+        transferBytes = getRemainingBytes();
+    }
+
+    private int computeRank(PeerReport report) {
+        if (context.getProposed().isEnforcing()) {
+            return DeltaTransfer.PROTECTED_RANK;
+        }
+        return getSpec().priority() + (report.record().atFork() ? RESYNC_RANK : 0);
     }
 
     /** Returns the standby's snapshot, or null if no delta can start from it. */

@@ -18,12 +18,14 @@ final class DiskWriter {
     private static final Written SUCCESS = new Written(null);
 
     private final PrimaryContext context;
+    private final LagControl lag;
 
     /** The writes proposed and not yet applied, oldest first. */
     private final Deque<BlockBatch> uncommittedWrites = new ArrayDeque<>();
 
-    DiskWriter(PrimaryContext context) {
+    DiskWriter(PrimaryContext context, LagControl lag) {
         this.context = context;
+        this.lag = lag;
     }
 
     void openWriter(GroupRequest.OpenWriter request, Consumer<GroupReply> respond) {
@@ -39,25 +41,30 @@ final class DiskWriter {
 
     /** Calls {@code retryLater} instead of responding if an earlier write of the session is missing. */
     void write(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {
-        context.runWhenAdmitted(() -> {
-            Writer writer = context.getProposed().getWriter(request.attachment().diskNumber());
-            boolean isCurrentSession = writer.sessionId() == request.sessionId();
-            boolean isDuplicate = isCurrentSession && request.sequence() <= writer.sequence();
-            DiskError error = isDuplicate ? null : checkWrite(request, isCurrentSession);
-            if (error == null && request.sequence() > writer.sequence() + 1) {
-                retryLater.run();
-                return;
-            }
-            if (error == null && !isDuplicate) {
-                error = proposeWrite(request);
-            }
-            if (error == null) {
-                context.getLog().runAfterCommit(() -> respond.accept(SUCCESS));
-            } else {
-                Written failure = new Written(error);
-                context.publish(() -> respond.accept(failure));
-            }
-        });
+        // Zeroes cross the link as a range, and a smaller write as a whole block.
+        long mirroredBytes = request.data() == null ? 0 : Math.max(BLOCK_BYTES, request.length());
+        lag.runWhenAllowed(
+                mirroredBytes, () -> context.runWhenAdmitted(() -> writeAdmitted(request, respond, retryLater)));
+    }
+
+    private void writeAdmitted(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {
+        Writer writer = context.getProposed().getWriter(request.attachment().diskNumber());
+        boolean isCurrentSession = writer.sessionId() == request.sessionId();
+        boolean isDuplicate = isCurrentSession && request.sequence() <= writer.sequence();
+        DiskError error = isDuplicate ? null : checkWrite(request, isCurrentSession);
+        if (error == null && request.sequence() > writer.sequence() + 1) {
+            retryLater.run();
+            return;
+        }
+        if (error == null && !isDuplicate) {
+            error = proposeWrite(request);
+        }
+        if (error == null) {
+            context.getLog().runAfterCommit(() -> lag.acknowledgeWrite(() -> respond.accept(SUCCESS)));
+        } else {
+            Written failure = new Written(error);
+            context.publish(() -> respond.accept(failure));
+        }
     }
 
     void handleWriteCommit() {

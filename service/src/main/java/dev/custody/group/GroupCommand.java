@@ -39,6 +39,8 @@ sealed interface GroupCommand {
 
     record ObservePeer(PeerRecord peer) implements GroupCommand {}
 
+    record SetEnforcement(boolean enforcing) implements GroupCommand {}
+
     record TakeSnapshot(UUID snapshotId, long timeMillis) implements GroupCommand {}
 
     /** Stages the entry's blocks and, with {@code completed}, commits the delta. */

@@ -75,12 +75,16 @@ final class GroupMirror {
         }
     }
 
-    void handleWriteCommit() {
-        newestWriteMillis = context.getLoop().getMonotonicMillis();
+    DeltaSender getSender() {
+        return sender;
     }
 
-    void dropOutdatedTransfer() {
-        sender.dropOutdatedTransfer();
+    boolean canSendDeltas() {
+        return sender.canMirror(peerReport);
+    }
+
+    void recordAcknowledgement() {
+        newestWriteMillis = context.getLoop().getMonotonicMillis();
     }
 
     void advance(long nowMillis) {
@@ -117,11 +121,7 @@ final class GroupMirror {
         GroupState state = context.getCommitted();
         return state.getCustody().current().isReleased()
                 && state.getChain().hasUnacknowledgedSnapshot()
-                && sender.canMirror(peerReport);
-    }
-
-    long getRemainingBytes() {
-        return sender.getRemainingBytes();
+                && canSendDeltas();
     }
 
     /** From the oldest acknowledged write that the standby lacks to the newest one; 0 only if it lacks none. */
@@ -190,7 +190,7 @@ final class GroupMirror {
         return !state.getCustody().current().isStandby() && state.findLikelyFork() != null;
     }
 
-    private long measureAgeMillis() {
+    long measureAgeMillis() {
         return writeTimes.measureFromOldestWrite(context.getLoop().getMonotonicMillis());
     }
 

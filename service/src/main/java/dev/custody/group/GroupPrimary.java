@@ -14,6 +14,7 @@ final class GroupPrimary {
     private final DiskReader reader;
     private final DiskWriter writer;
     private final GroupMirror mirror;
+    private final LagControl lag;
     private final ServerControl servers;
     private final CustodyCommands commands;
     private final SpecChanges specs;
@@ -25,8 +26,9 @@ final class GroupPrimary {
     GroupPrimary(PrimaryContext context, WriteTimes writeTimes) {
         this.context = context;
         this.reader = new DiskReader(context);
-        this.writer = new DiskWriter(context);
         this.mirror = new GroupMirror(context, writeTimes);
+        this.lag = new LagControl(context, mirror);
+        this.writer = new DiskWriter(context, lag);
         this.servers = new ServerControl(context);
         this.commands = new CustodyCommands(context, mirror, servers);
         this.specs = new SpecChanges(context);
@@ -87,10 +89,10 @@ final class GroupPrimary {
     void handleCommit(GroupCommand command) {
         if (command instanceof GroupCommand.WriteBlocks) {
             writer.handleWriteCommit();
-            mirror.handleWriteCommit();
+
             return;
         }
-        mirror.dropOutdatedTransfer();
+        mirror.getSender().dropOutdatedTransfer();
         context.getLoop().execute(() -> {
             if (context.getShard().primaries().get(context.getGroupId()) == this) {
                 advance(context.getLoop().getMonotonicMillis());
@@ -101,6 +103,7 @@ final class GroupPrimary {
     /** Does whatever the committed state and the time call for. A new primary resumes unfinished work through it. */
     void advance(long nowMillis) {
         mirror.advance(nowMillis);
+        lag.advance(nowMillis);
         servers.advance(nowMillis, mirror.isPeerReachable());
         commands.advance();
         divergence.compareNewBackups();
@@ -131,7 +134,7 @@ final class GroupPrimary {
                 divergence.countDivergedBytes(),
                 fork == null ? null : fork.snapshot().id(),
                 mirror.describePeer(),
-                mirror.getRemainingBytes(),
+                mirror.getSender().getRemainingBytes(),
                 context.getShard().context().servers().listRunningServers(context.getGroupId()),
                 divergence.listBackups(),
                 state.listHistory());

@@ -40,6 +40,7 @@ final class GroupState {
 
     private int formatVersion = FORMAT_VERSION;
     private long logIndex;
+    private boolean enforcing;
     private RegionCustody custody = RegionCustody.UNCREATED;
     private @Nullable HistoryEvent creation;
     private final SnapshotChain chain = new SnapshotChain();
@@ -63,6 +64,11 @@ final class GroupState {
 
     long getLogIndex() {
         return logIndex;
+    }
+
+    /** Returns whether writes wait rather than take the lag past the recovery point objective. */
+    boolean isEnforcing() {
+        return enforcing;
     }
 
     RegionCustody getCustody() {
@@ -177,6 +183,7 @@ final class GroupState {
             case GroupCommand.Seal seal -> applySeal(seal, editor);
             case GroupCommand.CloseAttempt(RequestTable.Entry request) -> requests.putEntry(request);
             case GroupCommand.ObservePeer(PeerRecord peer) -> applyPeerRecord(peer);
+            case GroupCommand.SetEnforcement enforcement -> enforcing = enforcement.enforcing();
             case GroupCommand.TakeSnapshot(UUID snapshotId, long timeMillis) -> {
                 chain.freezeHead(snapshotId, custody.current().epoch(), timeMillis);
                 chain.openHead(index, editor);

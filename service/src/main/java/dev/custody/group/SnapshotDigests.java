@@ -8,6 +8,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
+import dev.custody.model.Digests;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Extent;
 import dev.custody.storage.CorruptDataException;
@@ -15,7 +16,6 @@ import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.BlockSlice;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +73,7 @@ final class SnapshotDigests {
     private final class RangeScan {
         private final GroupRequest.DigestRange request;
         private final Consumer<GroupReply> respond;
-        private final MessageDigest digest;
+        private final MessageDigest digest = Digests.createSha256();
         private long offset;
         private int blockCount;
 
@@ -81,11 +81,6 @@ final class SnapshotDigests {
             this.request = request;
             this.respond = respond;
             this.offset = request.offset();
-            try {
-                this.digest = MessageDigest.getInstance("SHA-256");
-            } catch (NoSuchAlgorithmException exception) {
-                throw new IllegalStateException("every JDK provides SHA-256", exception);
-            }
         }
 
         boolean runStep() {

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one delta to one node in address order, rewinding to the standby's checkpoint when a chunk was lost. */
 public final class DeltaTransfer {
+    /** The rank of a transfer that keeps a protected group within its recovery point objective. */
+    public static final int PROTECTED_RANK = -1;
+
     private static final long PROBE_INTERVAL_MILLIS = 2_000;
 
     /** What to send. {@code rank} orders transfers, lowest first, before their size does. */

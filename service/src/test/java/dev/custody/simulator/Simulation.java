@@ -108,7 +108,7 @@ final class Simulation {
                 .toList();
         ServerSpec server =
                 new ServerSpec("db", 1, groupName.equals("managed") ? "process" : null, Map.of(), Map.of(), disks);
-        GroupSpec spec = new GroupSpec(groupName, 5, 6_000, GroupSpec.RpoPolicy.REPORT, Map.of(), List.of(server));
+        GroupSpec spec = new GroupSpec(groupName, 5, 6_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server));
         if (random.nextInt(3) > 0) {
             applySpec(chooseSite(), spec);
         } else {

@@ -1,0 +1,111 @@
+package dev.custody.group;
+
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.WriteThrottle;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.Protection;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a group's recovery point objective. While the group is in enforcement, a logged mode, the throttle slows heavy
+ * writers well before the objective is at risk, and no write is acknowledged that would take the lag past it.
+ */
+final class LagControl {
+    /** Contact is lost for a few seconds in any failover, in either region, and enforcement outlasts that. */
+    private static final long CONTACT_GRACE_MILLIS = 15_000;
+
+    /** A node that has just started has not heard the peer's heartbeats yet. */
+    private static final long START_GRACE_MILLIS = 3_000;
+
+    /** Covers the time from the decision until the client has the reply. */
+    private static final int ACKNOWLEDGEMENT_MARGINS_PER_RPO = 30;
+
+    private final PrimaryContext context;
+    private final GroupMirror mirror;
+    private final WriteThrottle throttle;
+    private final Queue<Runnable> heldAcknowledgements = new ArrayDeque<>();
+    private final long startMillis;
+    private long lastContactMillis;
+
+    LagControl(PrimaryContext context, GroupMirror mirror) {
+        this.context = context;
+        this.mirror = mirror;
+        this.startMillis = context.getLoop().getMonotonicMillis();
+        this.lastContactMillis = startMillis;
+        this.throttle = new WriteThrottle(startMillis);
+    }
+
+    /** Runs {@code write}, which adds {@code byteCount} to the mirror's backlog, when the link can afford it. */
+    void runWhenAllowed(long byteCount, Runnable write) {
+        throttle.runWhenAllowed(byteCount, write);
+    }
+
+    /** Acknowledges a committed write, once doing so keeps the lag within the objective. */
+    void acknowledgeWrite(Runnable acknowledgement) {
+        heldAcknowledgements.add(acknowledgement);
+        releaseAcknowledgements();
+    }
+
+    void advance(long nowMillis) {
+        if (mirror.isPeerReachable()) {
+            lastContactMillis = nowMillis;
+        }
+        GroupSpec spec = findEnforcedSpec();
+        boolean isEnforcing = context.getProposed().isEnforcing();
+        boolean shouldEnforce = spec != null && (isEnforcing ? mayKeepEnforcing(nowMillis) : mayStartEnforcing());
+        if (shouldEnforce != isEnforcing) {
+            context.propose(new GroupCommand.SetEnforcement(shouldEnforce));
+        }
+        // A group that is still catching up is slowed only if it would otherwise never get there.
+        boolean isThrottled =
+                spec != null && (shouldEnforce || mirror.getSender().isFallingBehind());
+        throttle.advance(
+                nowMillis,
+                spec != null && isThrottled ? mirror.getSender().sampleProgress(nowMillis, spec.rpoMillis()) : null);
+        releaseAcknowledgements();
+    }
+
+    /** Returns the spec if the region is active and the group's policy is to enforce. */
+    private @Nullable GroupSpec findEnforcedSpec() {
+        GroupState state = context.getProposed();
+        Layout layout = state.getChain().getLayout();
+        return layout != null
+                        && state.getCustody().current().isActive()
+                        && layout.spec().rpoPolicy() == GroupSpec.RpoPolicy.ENFORCE
+                ? layout.spec()
+                : null;
+    }
+
+    private boolean mayStartEnforcing() {
+        return mirror.computeProtection() == Protection.PROTECTED && mirror.canSendDeltas();
+    }
+
+    private boolean mayKeepEnforcing(long nowMillis) {
+        return switch (mirror.computeProtection()) {
+            case PROTECTED, CATCHING_UP -> mirror.canSendDeltas();
+            case PEER_UNREACHABLE ->
+                nowMillis - startMillis < START_GRACE_MILLIS
+                        || (mirror.isLinkUp() && nowMillis - lastContactMillis < CONTACT_GRACE_MILLIS);
+            default -> false;
+        };
+    }
+
+    private void releaseAcknowledgements() {
+        while (!heldAcknowledgements.isEmpty() && isWithinObjective()) {
+            mirror.recordAcknowledgement();
+            heldAcknowledgements.remove().run();
+        }
+    }
+
+    private boolean isWithinObjective() {
+        GroupState state = context.getCommitted();
+        Layout layout = state.getChain().getLayout();
+        if (!state.isEnforcing() || layout == null) {
+            return true;
+        }
+        long rpoMillis = layout.spec().rpoMillis();
+        return mirror.measureAgeMillis() <= rpoMillis - rpoMillis / ACKNOWLEDGEMENT_MARGINS_PER_RPO;
+    }
+}
