@@ -43,6 +43,11 @@ public record ClusterLayout(Path directory) {
         return directory.resolve("config");
     }
 
+    /** An argument file of the {@code java} launcher. */
+    Path getNodeJvmOptionsFile() {
+        return getConfigurationDirectory().resolve("node-jvm.options");
+    }
+
     Path getLockFile() {
         return directory.resolve("cluster.lock");
     }

@@ -2,6 +2,7 @@ package dev.custody.lab.local;
 
 import dev.custody.lab.link.LinkSettings;
 import dev.custody.node.NodeConfiguration;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -9,8 +10,13 @@ import java.util.Map;
  *
  * @param nodeCount nodes per region
  * @param extraDrivers server drivers for every node, in addition to {@link #ORDER_ENTRY_DRIVER}
+ * @param nodeJvmOptions further options for every node's JVM, each without whitespace
  */
-public record ClusterOptions(int nodeCount, LinkSettings link, Map<String, NodeConfiguration.Driver> extraDrivers) {
+public record ClusterOptions(
+        int nodeCount,
+        LinkSettings link,
+        Map<String, NodeConfiguration.Driver> extraDrivers,
+        List<String> nodeJvmOptions) {
     public static final String ORDER_ENTRY_DRIVER = "order-entry";
     public static final int MIN_NODE_COUNT = 3;
 
@@ -26,11 +32,19 @@ public record ClusterOptions(int nodeCount, LinkSettings link, Map<String, NodeC
         }
     }
 
+    public ClusterOptions(int nodeCount, LinkSettings link, Map<String, NodeConfiguration.Driver> extraDrivers) {
+        this(nodeCount, link, extraDrivers, List.of());
+    }
+
     public ClusterOptions withLink(LinkSettings newLink) {
-        return new ClusterOptions(nodeCount, newLink, extraDrivers);
+        return new ClusterOptions(nodeCount, newLink, extraDrivers, nodeJvmOptions);
     }
 
     public ClusterOptions withExtraDrivers(Map<String, NodeConfiguration.Driver> newDrivers) {
-        return new ClusterOptions(nodeCount, link, newDrivers);
+        return new ClusterOptions(nodeCount, link, newDrivers, nodeJvmOptions);
+    }
+
+    public ClusterOptions withNodeJvmOptions(List<String> newOptions) {
+        return new ClusterOptions(nodeCount, link, extraDrivers, newOptions);
     }
 }

@@ -44,6 +44,7 @@ final class ClusterProvisioner {
         Files.createDirectory(layout.getConfigurationDirectory());
         Files.createDirectories(layout.getLogDirectory());
         writeToken();
+        Files.write(layout.getNodeJvmOptionsFile(), options.nodeJvmOptions());
         int controlPort = ports.allocatePort();
         Map<String, ClientConfiguration.Region> clientRegions = new LinkedHashMap<>();
         for (String region : LocalCluster.REGIONS) {

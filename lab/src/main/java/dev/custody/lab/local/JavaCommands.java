@@ -36,7 +36,7 @@ public final class JavaCommands {
         return buildCommand(options, Main.class, arguments);
     }
 
-    static List<String> buildNodeCommand(Path configurationFile) {
+    static List<String> buildNodeCommand(Path configurationFile, Path jvmOptionsFile) {
         int processorCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_NODE_PROCESSOR_COUNT);
         List<String> options = new ArrayList<>(List.of(
                 "-Xms256m",
@@ -48,6 +48,7 @@ public final class JavaCommands {
         if (processorCount < MIN_OPTIMIZING_PROCESSOR_COUNT) {
             options.add("-XX:TieredStopAtLevel=1");
         }
+        options.add("@" + jvmOptionsFile);
         return buildCommand(options, Main.class, "node", "run", "--config", configurationFile.toString());
     }
 

@@ -55,7 +55,7 @@ final class ProcessTable {
         Path configurationFile = layout.getConfigurationFile(processName);
         List<String> command = processName.equals(ClusterLayout.LINK_NAME)
                 ? JavaCommands.buildLinkCommand(configurationFile)
-                : JavaCommands.buildNodeCommand(configurationFile);
+                : JavaCommands.buildNodeCommand(configurationFile, layout.getNodeJvmOptionsFile());
         updateState(state -> findLiveProcess(processName) != null
                 ? state
                 : state.withProcess(
