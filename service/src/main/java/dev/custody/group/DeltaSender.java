@@ -157,6 +157,12 @@ final class DeltaSender {
             return;
         }
         Retained base = requireNonNull(findBase());
+        // An acknowledgement is not committed yet, and the committed base would repeat the delta that it is for.
+        PeerRecord proposedPeer =
+                requireNonNull(context.getProposed().getCustody().peer());
+        if (!proposedPeer.snapshotIds().getLast().equals(base.snapshot().id())) {
+            return;
+        }
         if (staged != null && !staged.equals(base)) {
             startTransfer(staged, report.stagedAddress(), report, peerNode);
         } else if (isSnapshotDue()) {
