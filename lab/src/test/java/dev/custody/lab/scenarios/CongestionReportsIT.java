@@ -1,0 +1,150 @@
+package dev.custody.lab.scenarios;
+
+import static dev.custody.lab.local.LocalCluster.NORTH;
+import static dev.custody.lab.local.LocalCluster.REGIONS;
+import static dev.custody.lab.local.LocalCluster.SOUTH;
+import static dev.custody.lab.scenarios.Scenario.KIB;
+import static dev.custody.lab.scenarios.Scenario.MIB;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.GroupView;
+import dev.custody.lab.harness.TestCluster;
+import dev.custody.lab.local.Polling;
+import dev.custody.model.CustodyState;
+import dev.custody.model.Protection;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.assertj.core.groups.Tuple;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Reports 9, 10 and 12 of docs/field-reports.md: a resync on a link that is too slow. */
+class CongestionReportsIT {
+    private static final String GROUP_NAME = "orders";
+    private static final List<String> GROUP_NAMES = List.of(GROUP_NAME);
+    private static final int LINK_BYTES_PER_SECOND = 2 * MIB;
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster();
+
+    private final Scenario scenario = new Scenario(cluster);
+
+    @Test
+    void finishesResyncUnderWritesAndReportsWritersThatOutrunLink() throws IOException {
+        GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
+        scenario.takeOver(SOUTH, List.of(group));
+        scenario.applyGroups(SOUTH, List.of(GroupModel.defineGroup(GROUP_NAME, "1GiB", "6s")));
+        group.appendWrites(SOUTH, 8, MIB);
+        scenario.limitLink(LINK_BYTES_PER_SECOND);
+
+        try (var _ = startLoad(group, 70)) {
+            scenario.standDown(NORTH, List.of(group));
+            scenario.waitForStatuses(SOUTH, GROUP_NAMES, status -> status.protection() == Protection.PROTECTED);
+        }
+        try (var _ = startLoad(group, 120)) {
+            scenario.waitForStatuses(
+                    SOUTH,
+                    GROUP_NAMES,
+                    status -> status.ageSeconds() > 8 && status.protection() == Protection.CATCHING_UP);
+        }
+
+        scenario.restoreLinkRate();
+        scenario.assertConverged(SOUTH, List.of(group));
+    }
+
+    @Test
+    void resyncTrafficCausesNoFailoverAndLeavesHealthyGroupsProtected() throws IOException {
+        List<GroupModel> splitGroups = scenario.createGroups(Scenario.formatNames("split", 600));
+        List<GroupModel> healthyGroups = scenario.createGroups(Scenario.formatNames("healthy", 12));
+        List<String> splitNames = Scenario.listNames(splitGroups);
+        List<String> healthyNames = Scenario.listNames(healthyGroups);
+        // The healthy groups send in the direction that the resync fills.
+        scenario.takeOver(SOUTH, splitGroups);
+        scenario.raiseEpochs(NORTH, splitNames);
+        Scenario.runForEach(splitGroups, group -> group.appendWrites(NORTH, 2, 48 * KIB));
+        scenario.limitLink(2L * LINK_BYTES_PER_SECOND);
+        List<Tuple> initialTerms = listTerms();
+
+        try (var _ = new WriteLoad(NORTH, healthyGroups, 1_000, Duration.ofMillis(100))) {
+            scenario.standDown(SOUTH, splitGroups);
+            assertThat(Polling.waitUntil(Scenario.TIMEOUT, Duration.ofMillis(500), () -> {
+                        assertThat(scenario.readStatuses(NORTH, healthyNames).values())
+                                .allMatch(status ->
+                                        status.protection() == Protection.PROTECTED && status.ageSeconds() <= 60);
+                        return scenario.readStatuses(NORTH, splitNames).values().stream()
+                                .allMatch(status -> status.protection() == Protection.PROTECTED);
+                    }))
+                    .as("the resync finishes")
+                    .isTrue();
+        }
+
+        assertThat(listTerms()).isEqualTo(initialTerms);
+        scenario.assertConverged(
+                NORTH,
+                Stream.concat(splitGroups.stream(), healthyGroups.stream()).toList());
+    }
+
+    @Test
+    void reportsNoProtectionAndNoShorterLagUntilPeerHoldsNewEpoch() throws IOException {
+        GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
+        scenario.takeOver(SOUTH, List.of(group));
+        assertThat(scenario.readStatus(SOUTH, GROUP_NAME).protection()).isNotEqualTo(Protection.PROTECTED);
+        group.appendWrites(SOUTH, 1, 1_000);
+        long firstAcknowledgedNanos = System.nanoTime();
+        group.appendWrites(SOUTH, 24, MIB);
+        long lastSentNanos = System.nanoTime();
+        group.appendWrites(SOUTH, 1, 1_000);
+        scenario.limitLink(LINK_BYTES_PER_SECOND);
+
+        var sampleCount = new AtomicInteger();
+        var resync =
+                CompletableFuture.runAsync(() -> scenario.standDown(NORTH, List.of(group)), Thread::startVirtualThread);
+        Polling.waitUntil(Scenario.TIMEOUT, () -> {
+            long queryNanos = System.nanoTime();
+            GroupView.Status south = scenario.readStatus(SOUTH, GROUP_NAME);
+            // North is read second, so what it lacks now it also lacked when south answered.
+            GroupView.Status north = scenario.readStatus(NORTH, GROUP_NAME);
+            if (north.state() == CustodyState.STANDBY && north.protection() == Protection.UNKNOWN) {
+                return true;
+            }
+            if (north.protection() != Protection.PEER_UNREACHABLE) {
+                assertThat(south.protection()).isNotEqualTo(Protection.PROTECTED);
+                assertThat(south.lagSeconds()).isGreaterThanOrEqualTo((lastSentNanos - firstAcknowledgedNanos) / 1e9);
+                assertThat(south.ageSeconds()).isGreaterThanOrEqualTo((queryNanos - firstAcknowledgedNanos) / 1e9);
+            }
+            // The next primary knows the write times only from the log.
+            if (north.protection() == Protection.RESYNCING && sampleCount.incrementAndGet() == 10) {
+                scenario.getLocalCluster().killNodes(List.of(scenario.getPrimary(SOUTH, GROUP_NAME)));
+            }
+            return false;
+        });
+        resync.join();
+        assertThat(sampleCount).as("samples during the transfer").hasValueGreaterThan(10);
+
+        scenario.getLocalCluster().startAllProcesses();
+        scenario.assertConverged(SOUTH, List.of(group));
+    }
+
+    private static WriteLoad startLoad(GroupModel group, int linkPercent) {
+        int writesPerSecond = 5;
+        return new WriteLoad(
+                SOUTH,
+                List.of(group),
+                LINK_BYTES_PER_SECOND / writesPerSecond * linkPercent / 100,
+                Duration.ofSeconds(1).dividedBy(writesPerSecond));
+    }
+
+    /** A failover raises a group's term. */
+    private List<Tuple> listTerms() {
+        return REGIONS.stream()
+                .flatMap(region -> scenario.getApi(region).queryGroups(GroupSelection.ALL).groups().stream())
+                .map(group -> tuple(group.name(), group.term(), group.primary()))
+                .toList();
+    }
+}

@@ -1,0 +1,110 @@
+package dev.custody.lab.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.model.Blocks;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+
+/**
+ * The writes behind one region's copy of a group. They alternate between the disks, one at a time, and each is appended
+ * to its disk. So none hides another, and a crash-consistent copy is exactly a prefix of the history.
+ */
+final class WriteHistory {
+    static final int DISK_COUNT = 2;
+
+    /** {@code seed} is unique in a group. */
+    record Write(int diskIndex, int offset, int length, long seed) {
+        /** No byte is zero, so that even a short write differs from an unwritten range. */
+        byte[] generateData() {
+            byte[] data = new byte[length];
+            new SplittableRandom(seed).nextBytes(data);
+            for (int index = 0; index < length; index++) {
+                data[index] |= 1;
+            }
+            return data;
+        }
+
+        int getEndOffset() {
+            return offset + length;
+        }
+    }
+
+    private final List<Write> writes;
+
+    /** All writes but the last, which may be in flight or have an unknown outcome. */
+    private int acknowledgedCount;
+
+    WriteHistory(List<Write> acknowledgedWrites) {
+        writes = new ArrayList<>(acknowledgedWrites);
+        acknowledgedCount = writes.size();
+    }
+
+    /** Returns the unacknowledged write, which must be repeated, or else appends a new one. */
+    synchronized Write beginWrite(int length, long seed) {
+        if (acknowledgedCount == writes.size()) {
+            int offset = writes.size() < DISK_COUNT
+                    ? 0
+                    : writes.get(writes.size() - DISK_COUNT).getEndOffset();
+            writes.add(new Write(writes.size() % DISK_COUNT, offset, length, seed));
+        }
+        return writes.getLast();
+    }
+
+    synchronized void acknowledgeWrite() {
+        acknowledgedCount = writes.size();
+    }
+
+    synchronized int getAcknowledgedCount() {
+        return acknowledgedCount;
+    }
+
+    synchronized List<Write> listWrites() {
+        return List.copyOf(writes);
+    }
+
+    /** Returns the prefix that {@code images} hold, and asserts that they hold nothing else. It overwrites them. */
+    List<Write> matchPrefix(List<byte[]> images, String description) {
+        List<Write> prefix = new ArrayList<>();
+        for (Write write : listWrites()) {
+            byte[] image = images.get(write.diskIndex());
+            if (write.getEndOffset() > image.length
+                    || !Arrays.equals(
+                            image, write.offset(), write.getEndOffset(), write.generateData(), 0, write.length())) {
+                break;
+            }
+            Arrays.fill(image, write.offset(), write.getEndOffset(), (byte) 0);
+            prefix.add(write);
+        }
+        for (byte[] image : images) {
+            assertThat(Arrays.mismatch(image, new byte[image.length]))
+                    .as("%s: first offset with data other than the first %d writes", description, prefix.size())
+                    .isEqualTo(-1);
+        }
+        return prefix;
+    }
+
+    /** Like {@link #matchPrefix}, and asserts that the prefix has every acknowledged write. */
+    List<Write> matchAcknowledged(List<byte[]> images, String description) {
+        List<Write> prefix = matchPrefix(images, description);
+        assertThat(prefix.size()).as("%s: write count", description).isGreaterThanOrEqualTo(getAcknowledgedCount());
+        return prefix;
+    }
+
+    /** Returns the size of the 4 KiB blocks touched by those of {@code writes} that {@code otherWrites} lacks. */
+    static long countDivergedBytes(List<Write> writes, List<Write> otherWrites) {
+        Set<Write> sharedWrites = Set.copyOf(otherWrites);
+        return Blocks.BLOCK_BYTES
+                * writes.stream()
+                        .filter(write -> !sharedWrites.contains(write))
+                        .flatMapToLong(write -> LongStream.range(
+                                Blocks.toAddress(write.diskIndex(), write.offset()),
+                                Blocks.toEndAddress(write.diskIndex(), write.getEndOffset())))
+                        .distinct()
+                        .count();
+    }
+}
