@@ -50,19 +50,23 @@ public record RegionCustody(
         return peerEpoch > current.epoch() || (current.isStandby() && peerEpoch == current.epoch());
     }
 
+    /** Returns whether this region is the standby of a released peer, and has all its writes. */
+    public boolean holdsFinalSnapshot(UUID newestSnapshotId) {
+        return current.isStandby()
+                && peer != null
+                && peer.custody().isReleased()
+                && peer.snapshotIds().getLast().equals(newestSnapshotId);
+    }
+
     public RegionCustody create(long epoch, UUID takeoverId) {
         return activate(new CustodyRecord(CustodyState.ACTIVE, epoch, takeoverId, null, ""), false);
     }
 
     public RegionCustody takeOver(long epoch, UUID takeoverId, String requestId, UUID newestSnapshotId) {
-        boolean recoversFromFinalSnapshot = current.isStandby()
-                && peer != null
-                && peer.custody().isReleased()
-                && peer.snapshotIds().getLast().equals(newestSnapshotId);
         UUID recoveredFrom = current.isStandby() ? newestSnapshotId : current.recoveredFrom();
         return activate(
                 new CustodyRecord(CustodyState.ACTIVE, epoch, takeoverId, recoveredFrom, requestId),
-                !recoversFromFinalSnapshot);
+                !holdsFinalSnapshot(newestSnapshotId));
     }
 
     public RegionCustody release(String requestId) {

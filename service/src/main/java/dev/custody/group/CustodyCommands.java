@@ -143,7 +143,9 @@ final class CustodyCommands {
         }
         long epoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
         String message = "active at epoch " + epoch;
-        if (custody.current().isStandby()) {
+        if (custody.holdsFinalSnapshot(newest.id())) {
+            message += ", recovered from the final snapshot of the release, which holds every write";
+        } else if (custody.current().isStandby()) {
             long ageMillis = Math.max(0, context.getLoop().getWallClockMillis() - newest.timeMillis());
             message +=
                     String.format(Locale.ROOT, ", recovered from a snapshot taken %.1f s earlier", ageMillis / 1000.0);
