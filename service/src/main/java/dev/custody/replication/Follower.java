@@ -7,6 +7,7 @@ import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
 import dev.custody.replication.ReplicationMessage.RejectSession;
+import dev.custody.runtime.CoalescedTask;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaImport;
@@ -87,7 +88,7 @@ final class Follower implements Role {
         boolean awaitsRepair = copy.isDamaged() && copyReceiver == null && damageAckTick != context.getTickCount();
         if (awaitsAdmission || awaitsRepair) {
             damageAckTick = context.getTickCount();
-            ackTask.schedule();
+            ackTask.scheduleRun();
         }
     }
 
@@ -126,7 +127,7 @@ final class Follower implements Role {
         if (append.ackRequested()) {
             acknowledgeAfterSync(matchIndex);
         }
-        applyTask.schedule();
+        applyTask.scheduleRun();
     }
 
     private boolean holdsEntry(long index, long entryTerm) {
@@ -167,8 +168,8 @@ final class Follower implements Role {
     private void acknowledgeAfterSync(long index) {
         context.store().sync(() -> {
             durableMatchIndex = index;
-            ackTask.schedule();
-            applyTask.schedule();
+            ackTask.scheduleRun();
+            applyTask.scheduleRun();
         });
     }
 
@@ -188,7 +189,7 @@ final class Follower implements Role {
 
     private void applyEntries() {
         if (copy.applyEntries(Math.min(commitIndex, durableMatchIndex), () -> {})) {
-            applyTask.schedule();
+            applyTask.scheduleRun();
         }
     }
 

@@ -3,6 +3,7 @@ package dev.custody.replication;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.LogReport;
+import dev.custody.runtime.CoalescedTask;
 import dev.custody.storage.GroupLog;
 import java.util.Collection;
 import java.util.Collections;
@@ -54,7 +55,7 @@ final class LogComparison {
         }
         context.store().sync(() -> {
             synced = true;
-            reconcileTask.schedule();
+            reconcileTask.scheduleRun();
         });
     }
 
@@ -86,7 +87,7 @@ final class LogComparison {
             // The sender dropped any report that reached it before the placement did.
             reportTicks.remove(sender);
         }
-        reconcileTask.schedule();
+        reconcileTask.scheduleRun();
     }
 
     void close() {

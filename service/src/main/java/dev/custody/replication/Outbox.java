@@ -4,6 +4,7 @@ import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
 import dev.custody.replication.ReplicationMessage.ReplicaMessage;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
+import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ShardStore;
@@ -128,7 +129,7 @@ final class Outbox {
                     creditNeeded = true;
                 }
             }
-            flushTask.schedule();
+            flushTask.scheduleRun();
         }
 
         long countUncreditedBytes() {
@@ -149,7 +150,7 @@ final class Outbox {
 
         void returnCredit(long byteCount) {
             returnedByteCount = Math.max(returnedByteCount, byteCount);
-            flushTask.schedule();
+            flushTask.scheduleRun();
         }
 
         void handleTick() {
@@ -158,7 +159,7 @@ final class Outbox {
                 catchUpSenders.clear();
             } else if (creditedByteCount < sentByteCount) {
                 creditNeeded = true;
-                flushTask.schedule();
+                flushTask.scheduleRun();
             }
         }
 

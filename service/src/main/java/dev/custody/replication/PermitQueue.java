@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -25,7 +26,7 @@ final class PermitQueue {
             if (granted) {
                 granted = false;
                 availableCount++;
-                grantTask.schedule();
+                grantTask.scheduleRun();
             }
         }
     }
@@ -43,7 +44,7 @@ final class PermitQueue {
     Permit requestPermit(Runnable onGranted) {
         var permit = new Permit(onGranted);
         waiting.add(permit);
-        grantTask.schedule();
+        grantTask.scheduleRun();
         return permit;
     }
 

@@ -4,6 +4,7 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
+import dev.custody.runtime.CoalescedTask;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
@@ -51,7 +52,7 @@ final class Primary implements Role, ReplicatedLog {
         progressTask = new CoalescedTask(context.loop(), this::makeProgress);
         copy.markComplete();
         log.append(new LogEntry(term, termStartIndex, new byte[0], null));
-        progressTask.schedule();
+        progressTask.scheduleRun();
     }
 
     @Override
@@ -75,7 +76,7 @@ final class Primary implements Role, ReplicatedLog {
             throw new IllegalStateException("groupId=%s: append after term=%d ended".formatted(getGroupId(), term));
         }
         log.append(new LogEntry(term, log.getLastIndex() + 1, command, blocks));
-        progressTask.schedule();
+        progressTask.scheduleRun();
     }
 
     @Override
@@ -115,7 +116,7 @@ final class Primary implements Role, ReplicatedLog {
         if (copy.getAppliedIndex() < log.getLastIndex()
                 || !leaseCallbacks.isEmpty()
                 || !confirmationCallbacks.isEmpty()) {
-            progressTask.schedule();
+            progressTask.scheduleRun();
         }
     }
 
@@ -133,7 +134,7 @@ final class Primary implements Role, ReplicatedLog {
         if (followers.receive(sender, message)) {
             followers.reconcileState(exclusive);
         }
-        progressTask.schedule();
+        progressTask.scheduleRun();
     }
 
     UUID getGroupId() {
@@ -177,14 +178,14 @@ final class Primary implements Role, ReplicatedLog {
     /** Returns a round that no follower has been sent yet, so its acknowledgements are newer than this call. */
     private long requestConfirmationRound() {
         requestedConfirmationRound = confirmationRound + 1;
-        progressTask.schedule();
+        progressTask.scheduleRun();
         return requestedConfirmationRound;
     }
 
     private void makeProgress() {
         advanceCommitIndex();
         if (copy.applyEntries(commitIndex, this::handleAppliedEntry)) {
-            progressTask.schedule();
+            progressTask.scheduleRun();
         }
         confirmationRound = requestedConfirmationRound;
         long confirmedRound = Math.min(confirmationRound, followers.findConfirmedRound());
@@ -218,7 +219,7 @@ final class Primary implements Role, ReplicatedLog {
             syncRequestedIndex = lastIndex;
             context.store().sync(() -> {
                 durableIndex = lastIndex;
-                progressTask.schedule();
+                progressTask.scheduleRun();
             });
         }
     }

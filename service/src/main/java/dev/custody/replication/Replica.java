@@ -5,6 +5,7 @@ import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.replication.ReplicationMessage.LogReport;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
+import dev.custody.runtime.CoalescedTask;
 import dev.custody.storage.ReplicaImport;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,10 @@ final class Replica {
         this.placement = placement;
         reconcileTask = new CoalescedTask(context.loop(), this::reconcileState);
         copy = new LocalCopy(
-                placement.groupId(), context.store().openGroup(placement.groupId()), factory, reconcileTask::schedule);
+                placement.groupId(),
+                context.store().openGroup(placement.groupId()),
+                factory,
+                reconcileTask::scheduleRun);
         failover = new Failover(context, this);
         repairer = new BlockRepairer(context, this);
     }

@@ -14,6 +14,7 @@ import dev.custody.replication.ReplicationMessage.RepairRequest;
 import dev.custody.replication.ReplicationMessage.ReplicaMessage;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import dev.custody.replication.ReplicationMessage.RevokeLease;
+import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.ShardStore;
@@ -53,7 +54,7 @@ public final class ReplicaManager {
         this.network = network;
         this.factory = factory;
         var reconcileTask = new CoalescedTask(loop, () -> replicas.values().forEach(Replica::reconcileState));
-        var detector = new FailureDetector(loop, network, reconcileTask::schedule);
+        var detector = new FailureDetector(loop, network, reconcileTask::scheduleRun);
         var outbox = new Outbox(loop, network, store, detector);
         context = new ReplicationContext(
                 network.getLocalNode(),

@@ -1,23 +1,33 @@
 package dev.custody.runtime;
 
-/** Runs an action once after the tasks already queued, however often it is requested before that. Confined to its loop. */
+/** A task that runs once for all the requests made before it starts, which batches the work of one loop turn. */
 public final class CoalescedTask {
     private final EventLoop loop;
-    private final Runnable action;
+    private final Runnable task;
     private boolean scheduled;
+    private boolean closed;
 
-    public CoalescedTask(EventLoop loop, Runnable action) {
+    public CoalescedTask(EventLoop loop, Runnable task) {
         this.loop = loop;
-        this.action = action;
+        this.task = task;
     }
 
     public void scheduleRun() {
         if (!scheduled) {
             scheduled = true;
-            loop.execute(() -> {
-                scheduled = false;
-                action.run();
-            });
+            loop.execute(this::runTask);
+        }
+    }
+
+    /** The task never starts after this call. */
+    public void close() {
+        closed = true;
+    }
+
+    private void runTask() {
+        scheduled = false;
+        if (!closed) {
+            task.run();
         }
     }
 }
