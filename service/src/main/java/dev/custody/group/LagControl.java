@@ -16,8 +16,11 @@ final class LagControl {
     /** Contact is lost for a few seconds in any failover, in either region, and enforcement outlasts that. */
     private static final long CONTACT_GRACE_MILLIS = 15_000;
 
-    /** A node that has just started has not heard the peer's heartbeats yet. */
+    /** A node that has just started or resumed has not heard the peer's heartbeats yet. */
     private static final long START_GRACE_MILLIS = 3_000;
+
+    /** A longer interval between two ticks means that this process was paused, so silence proves nothing. */
+    private static final long PAUSE_MILLIS = 2_000;
 
     /** Covers the time from the decision until the client has the reply. */
     private static final int ACKNOWLEDGEMENT_MARGINS_PER_RPO = 30;
@@ -26,13 +29,15 @@ final class LagControl {
     private final GroupMirror mirror;
     private final WriteThrottle throttle;
     private final Queue<Runnable> heldAcknowledgements = new ArrayDeque<>();
-    private final long startMillis;
+    private long startMillis;
+    private long lastAdvanceMillis;
     private long lastContactMillis;
 
     LagControl(PrimaryContext context, GroupMirror mirror) {
         this.context = context;
         this.mirror = mirror;
         this.startMillis = context.getLoop().getMonotonicMillis();
+        this.lastAdvanceMillis = startMillis;
         this.lastContactMillis = startMillis;
         this.throttle = new WriteThrottle(startMillis);
     }
@@ -49,6 +54,11 @@ final class LagControl {
     }
 
     void advance(long nowMillis) {
+        if (nowMillis - lastAdvanceMillis > PAUSE_MILLIS) {
+            startMillis = nowMillis;
+            lastContactMillis = nowMillis;
+        }
+        lastAdvanceMillis = nowMillis;
         if (mirror.isPeerReachable()) {
             lastContactMillis = nowMillis;
         }
