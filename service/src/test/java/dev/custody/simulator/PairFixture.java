@@ -55,6 +55,10 @@ final class PairFixture {
 
     /** Writes random bytes to the start of the first disk, and returns once they are acknowledged. */
     void writeBytes(Site site, int byteCount) {
+        awaitWrite(startWrite(site, byteCount));
+    }
+
+    CompletableFuture<Void> startWrite(Site site, int byteCount) {
         byte[] data = new byte[byteCount];
         scheduler.getRandom().nextBytes(data);
         CompletableFuture<Void> written = new CompletableFuture<>();
@@ -63,9 +67,12 @@ final class PairFixture {
                 () -> written.completeExceptionally(new AssertionError("the write failed")));
         disks.attachDisks(
                 GROUP_NAME, null, null, () -> disks.write(0, 0, byteCount, data, () -> written.complete(null)));
+        return written.thenRun(disks::close);
+    }
+
+    void awaitWrite(CompletableFuture<Void> written) {
         scheduler.runUntil("the write is answered", written::isDone, Site.RECOVERY_TIMEOUT);
         written.join();
-        disks.close();
     }
 
     void runJob(Site site, JobAction action) {
