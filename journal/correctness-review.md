@@ -16,6 +16,7 @@ answers, halts and stuck groups. No way to lose an acknowledged write was found.
 | Age used the wall clock alone | Age 0 s after 70 s, following a backward step or a failover to a slower clock | `WriteTimes` (`WallClockTest`) |
 | Without a common snapshot, the oldest local one was reported as the fork | 0 diverged bytes instead of 12,288 | No fork, all stored blocks, unknown lag (`DivergenceTest`) |
 | A primary without followers kept every poll and every query of the peer | 1,002 and 541 queued in 1,000 s, per group | Limits of 32 per request type and 16 queries (`StalledGroupTest`) |
+| A primary that resumed from a pause took the missing heartbeats for a cut, and left enforcement | A write was acknowledged 81 s after the oldest unmirrored one, with an RPO of 60 s | A pause restarts the grace periods (`LagEnforcementTest`) |
 | `in_sync_replicas` listed members that must still catch up | Reading | They are omitted (`GroupRoutesTest`) |
 | A dry run overwrote the space reserved for a resync | Reading; no test | It no longer does |
 
@@ -30,7 +31,7 @@ unchanged. The time before a replica applies a write, as across a restart, still
 
 The simulator now grows disks, adds disks of the maximum size (differently on each side of a split) and writes to their last
 bytes, digests pinned snapshots across seals and reseeds, makes dry runs, and creates a group in one or both regions during a
-cut, with a takeover or release before seeding. None of that failed in 3,200 seeds.
+cut, with a takeover or release before seeding. None of that failed in 3,200 seeds, nor in 3,000 with enforcement.
 
 - A reused disk number shows no old data: the seal returns the blocks and the layout to the fork together.
 - No command was found that can throw while it is applied. The primary applies each to its proposed state first.
@@ -51,6 +52,8 @@ its repair. The phase therefore cannot show that the scrub alone finds damage, b
 
 - Handlers trust a message that has a valid checksum and decodes. One with a missing component, from a defective or hostile
   node, can halt the receiver. The fuzz test covers the codec, not the handlers.
+- A delta that needs a block lost on every replica never completes, and enforcement then holds the group's writes until the
+  policy is changed to `report`. Found by reading.
 - A standby without space is reported as `catching_up`, which does not say why.
 - A status reply holds every backup's spec. By estimate, some twenty backups of a spec at all its size limits would exceed the
   40 MiB frame, and the encoder throws on that. The request table also grows by one entry per request, for good.
