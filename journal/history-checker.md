@@ -75,3 +75,8 @@ No run violated a promise. The machine's load average was between 35 and 125.
 | 11 | 32 | 3 | 16 | All 6 kinds, twice | 201,221 | 205 |
 | 12 | 32 | 4 | 16 | All 6 kinds, twice | 198,866 | 198 |
 | 1, on 2 cores | 32 | 3 | 8 | The default 5 | 40,281 | 96 |
+| 1, with lag enforcement | 32 | 3 | 8 | The default 5 | 46,519 | 38 |
+| 13, with lag enforcement | 32 | 3 | 16 | All 6 kinds | 96,953 | 116 |
+
+The planted bugs were run before lag enforcement existed. With it, `lag-omits-unacknowledged-snapshots` and
+`takeover-exposes-staged-delta` were run again, and gave 11 and 5 violations.
