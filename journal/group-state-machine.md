@@ -41,3 +41,13 @@ uncommitted tail can be truncated after a failover.
 - Seed 2477 stalled after a disk was lost while the in-sync set had two members and the other one restarted. That is the
   designed wait for `group recover --accept-data-loss`, so the expectation was wrong: the simulated operator now runs that
   command, and the checks for lost writes still apply.
+- After `resync --reseed` of a standby, the sender still reported `protected` for a round trip, or for a whole cut (2 of
+  1,500 seeds). The first fix only made the CLI and the simulated operator wait for the standby's own status, which a review
+  called a weaker test and an incomplete fix. Now the reseeded region announces the erasure at its point of no return, and
+  seals only after the peer has logged it; the simulator's original condition is back.
+
+## Planted bugs
+
+`scripts/planted-bugs/simulator` holds 14. The default 300 seeds caught 13 at first. A read without a lease was missed,
+because the only reader was the writer, which always follows the newest primary. With reads through random nodes, and an
+isolated node also losing its catalog half of the time, seeds 2, 72 and 199 caught it.

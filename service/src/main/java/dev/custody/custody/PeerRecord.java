@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logIndex the position in the sender's log, which orders its records
  * @param snapshotIds the snapshots retained on its live history, oldest first; after a release the last is final
- * @param atFork whether it has stood down and not yet received the survivor's delta
+ * @param atFork whether it has stood down, or is being reseeded, and has not yet received the survivor's delta
  */
 public record PeerRecord(long logIndex, CustodyRecord custody, List<UUID> snapshotIds, boolean atFork) {
     /**

@@ -126,7 +126,7 @@ final class CustodyCommands {
                 && getCustody().demotion() != null
                 && !isStoppingForSeal) {
             isStoppingForSeal = true;
-            servers.stopServers(this::seal);
+            servers.stopServers(this::sealWhenPeerKnows);
         }
         if (!waitingCallers.isEmpty()) {
             waitingCallers.removeIf(this::answerIfFinished);
@@ -199,7 +199,8 @@ final class CustodyCommands {
                 Names.formatBackupId(
                         context.getGroupName(),
                         epoch,
-                        context.getLoop().getRandom().nextInt()));
+                        context.getLoop().getRandom().nextInt()),
+                request.reseed());
         String message = "epoch %d yields to epoch %d %s"
                 .formatted(
                         epoch,
@@ -212,6 +213,24 @@ final class CustodyCommands {
             reservedBytes = requiredBytes;
         }
         run.finish(result, entry -> new GroupCommand.BeginStandDown(entry, demotion));
+    }
+
+    /**
+     * A reseed erases what the peer counts as mirrored. The peer must log that first, or it would understate its lag
+     * for as long as a link cut lasted. It answers a query only after logging the report that the query carries.
+     */
+    private void sealWhenPeerKnows(List<String> unstoppedServers) {
+        if (!requireNonNull(getCustody().demotion()).reseed()) {
+            seal(unstoppedServers);
+            return;
+        }
+        mirror.readFreshReport(STAND_DOWN_CHECK_TIMEOUT, report -> {
+            if (report == null) {
+                sealWhenPeerKnows(unstoppedServers);
+            } else {
+                seal(unstoppedServers);
+            }
+        });
     }
 
     private void seal(List<String> unstoppedServers) {

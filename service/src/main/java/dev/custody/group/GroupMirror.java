@@ -170,7 +170,10 @@ final class GroupMirror {
                 && latestPeer.custody().isStandby()
                 && acknowledged.epoch() == custody.current().epoch()
                 && measureAgeMillis() <= layout.spec().rpoMillis();
-        return isProtected ? Protection.PROTECTED : Protection.CATCHING_UP;
+        if (isProtected) {
+            return Protection.PROTECTED;
+        }
+        return peerReport != null && !peerReport.hasSpace() ? Protection.STANDBY_FULL : Protection.CATCHING_UP;
     }
 
     GroupReply.@Nullable PeerStatus describePeer() {

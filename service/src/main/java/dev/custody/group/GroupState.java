@@ -7,6 +7,7 @@ import dev.custody.custody.PeerRecord;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.GroupReply.HistoryEvent;
 import dev.custody.mirror.Layout;
+import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.mirror.SnapshotChain.Retained;
@@ -111,6 +112,10 @@ final class GroupState {
     }
 
     PeerRecord toPeerRecord() {
+        Demotion demotion = custody.demotion();
+        if (demotion != null && demotion.reseed()) {
+            return new PeerRecord(logIndex, custody.current(), List.of(Snapshot.INITIAL.id()), true);
+        }
         return new PeerRecord(logIndex, custody.current(), chain.listSnapshotIds(), custody.atFork());
     }
 
@@ -127,6 +132,7 @@ final class GroupState {
         }
         // A sender's record from the epoch of the oldest snapshot may predate that snapshot.
         boolean mayBeOutdated = !peer.custody().isStandby()
+                && !peer.atFork()
                 && peer.custody().epoch() <= oldest.snapshot().epoch();
         Retained fork = chain.findSnapshot(peer.findFork(chain.listSnapshotIds()));
         return fork == null && mayBeOutdated ? oldest : fork;

@@ -9,6 +9,8 @@ public enum Protection {
     SPLIT,
     PEER_UNREACHABLE,
     PAUSED,
+    /** The standby has no space for further deltas. */
+    STANDBY_FULL,
     /** The standby's snapshot is not in the sender's history, as after a region was restored from old media. */
     NO_COMMON_SNAPSHOT,
     /** Reported by a standby: only the sending side knows which writes the standby lacks. */

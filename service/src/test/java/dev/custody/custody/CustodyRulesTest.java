@@ -81,7 +81,7 @@ class CustodyRulesTest {
     @Test
     void refusesEveryCustodyChangeAfterPointOfNoReturn() {
         RegionCustody local = createLocal(CustodyState.ACTIVE, 7)
-                .beginDemotion(new Demotion("request", "operator", 8, FIRST, "backup"));
+                .beginDemotion(new Demotion("request", "operator", 8, FIRST, "backup", false));
 
         assertReason(rules.checkTakeover(local, 7, true, null, true), RefusalReason.STAND_DOWN_IN_PROGRESS);
         assertReason(rules.checkRelease(local, 7), RefusalReason.STAND_DOWN_IN_PROGRESS);

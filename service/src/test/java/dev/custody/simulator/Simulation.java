@@ -219,9 +219,7 @@ final class Simulation {
                 leader.operator().submitJob(JobAction.TAKEOVER, false, leading);
             } else if (following.state() != CustodyState.STANDBY && following.splitBrainRisk()) {
                 getPeer(leader).operator().submitJob(JobAction.RESYNC, false, following);
-            } else if (leading.protection() == Protection.PROTECTED
-                    && following.state() == CustodyState.STANDBY
-                    && following.protection() == Protection.UNKNOWN) {
+            } else if (leading.protection() == Protection.PROTECTED && following.state() == CustodyState.STANDBY) {
                 assertThat(leading.splitBrainRisk() || following.splitBrainRisk())
                         .as("flag of a protected group")
                         .isFalse();

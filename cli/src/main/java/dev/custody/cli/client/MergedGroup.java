@@ -69,11 +69,6 @@ public record MergedGroup(
         }
         // Two senders without a flag are a handover from a release, in which the higher epoch holds custody.
         GroupView.Status sender = senders.getLast();
-        if (sender.protection() == Protection.PROTECTED
-                && statuses.stream().anyMatch(status -> status.protection() == Protection.RESYNCING)) {
-            // The standby has begun a reseed that the sender has not heard of yet.
-            return new MergedGroup(name, Protection.RESYNCING, null, null, 0, sides);
-        }
         return new MergedGroup(
                 name, sender.protection(), sender.lagSeconds(), sender.ageSeconds(), sender.remainingBytes(), sides);
     }
