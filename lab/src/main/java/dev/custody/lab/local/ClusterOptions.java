@@ -36,10 +36,6 @@ public record ClusterOptions(
         this(nodeCount, link, extraDrivers, List.of());
     }
 
-    public ClusterOptions withLink(LinkSettings newLink) {
-        return new ClusterOptions(nodeCount, newLink, extraDrivers, nodeJvmOptions);
-    }
-
     public ClusterOptions withExtraDrivers(Map<String, NodeConfiguration.Driver> newDrivers) {
         return new ClusterOptions(nodeCount, link, newDrivers, nodeJvmOptions);
     }

@@ -8,11 +8,13 @@ import static dev.custody.lab.scenarios.Scenario.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.GroupView;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.Polling;
 import dev.custody.model.CustodyState;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.Protection;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,10 +38,10 @@ class CongestionReportsIT {
     private final Scenario scenario = new Scenario(cluster);
 
     @Test
-    void finishesResyncUnderWritesAndReportsWritersThatOutrunLink() throws IOException {
+    void finishesResyncUnderWritesAndReportsOrSlowsWritersThatOutrunLink() throws IOException {
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         scenario.takeOver(SOUTH, List.of(group));
-        scenario.applyGroups(SOUTH, List.of(GroupModel.defineGroup(GROUP_NAME, "1GiB", "6s")));
+        applyPolicy(GroupSpec.RpoPolicy.REPORT);
         group.appendWrites(SOUTH, 8, MIB);
         scenario.limitLink(LINK_BYTES_PER_SECOND);
 
@@ -52,6 +54,8 @@ class CongestionReportsIT {
                     SOUTH,
                     GROUP_NAMES,
                     status -> status.ageSeconds() > 8 && status.protection() == Protection.CATCHING_UP);
+            applyPolicy(GroupSpec.RpoPolicy.ENFORCE);
+            scenario.waitForStatuses(SOUTH, GROUP_NAMES, status -> status.protection() == Protection.PROTECTED);
         }
 
         scenario.restoreLinkRate();
@@ -129,6 +133,13 @@ class CongestionReportsIT {
 
         scenario.getLocalCluster().startAllProcesses();
         scenario.assertConverged(SOUTH, List.of(group));
+    }
+
+    private void applyPolicy(GroupSpec.RpoPolicy policy) {
+        scenario.applyGroups(
+                SOUTH,
+                List.of(new GroupFile.Group(
+                        GROUP_NAME, NORTH, null, "6s", policy, null, List.of(GroupModel.defineServer("1GiB")))));
     }
 
     private static WriteLoad startLoad(GroupModel group, int linkPercent) {

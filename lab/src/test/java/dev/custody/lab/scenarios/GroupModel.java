@@ -27,7 +27,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What clients know about one group, which starts active in north: each region's writes, and the backups that must
@@ -54,8 +53,8 @@ final class GroupModel {
         activeRegions.add(NORTH);
     }
 
-    static GroupFile.Group defineGroup(String name, String diskSize, @Nullable String rpo) {
-        return new GroupFile.Group(name, NORTH, null, rpo, null, null, List.of(defineServer(diskSize)));
+    static GroupFile.Group defineGroup(String name, String diskSize) {
+        return new GroupFile.Group(name, NORTH, null, null, null, null, List.of(defineServer(diskSize)));
     }
 
     /** Defines the unmanaged server that has the model's disks. */

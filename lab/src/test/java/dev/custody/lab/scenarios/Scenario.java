@@ -129,7 +129,7 @@ final class Scenario {
         applyGroups(
                 NORTH,
                 groupNames.stream()
-                        .map(name -> GroupModel.defineGroup(name, "1GiB", null))
+                        .map(name -> GroupModel.defineGroup(name, "1GiB"))
                         .toList());
         waitUntilMirrored(NORTH, groupNames);
         return groupNames.stream().map(name -> new GroupModel(this, name)).toList();
