@@ -5,11 +5,16 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.concurrent.ThreadLocalRandom;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * An aligned block of loopback ports for one cluster, below Linux's ephemeral range so that no outgoing connection
+ * An aligned block of loopback ports for one cluster, outside the host's ephemeral range so that no outgoing connection
  * takes the port of a node that is down.
  *
  * <p>A block is only chosen if all its ports are free. This object binds the first one, which excludes a concurrent
@@ -17,7 +22,8 @@ import java.util.stream.IntStream;
  * search stops there, and never probes the port of a node that is about to restart.
  */
 public final class PortBlock implements Closeable {
-    private static final int FIRST_PORT = 10_240;
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+    private static final int FIRST_PORT = 5_120;
     private static final int END_PORT = 32_768;
     private static final int PORT_COUNT = 256;
     private static final int BLOCK_COUNT = (END_PORT - FIRST_PORT) / PORT_COUNT;
@@ -30,10 +36,7 @@ public final class PortBlock implements Closeable {
     }
 
     public static PortBlock reserveBlock() throws IOException {
-        // A random start makes it unlikely that a stopped cluster finds its block taken.
-        int firstBlockIndex = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
-        for (int attempt = 0; attempt < BLOCK_COUNT; attempt++) {
-            int basePort = FIRST_PORT + (firstBlockIndex + attempt) % BLOCK_COUNT * PORT_COUNT;
+        for (int basePort : listBasePorts()) {
             ServerSocket reservation;
             try {
                 reservation = bindPort(basePort);
@@ -59,6 +62,20 @@ public final class PortBlock implements Closeable {
     @Override
     public void close() throws IOException {
         reservation.close();
+    }
+
+    /** Random order makes it unlikely that a stopped cluster finds its block taken. Ephemeral blocks come last. */
+    private static List<Integer> listBasePorts() throws IOException {
+        String[] range = Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s", 2);
+        int firstEphemeralPort = Integer.parseInt(range[0]);
+        int lastEphemeralPort = Integer.parseInt(range[1]);
+        List<Integer> basePorts = new ArrayList<>(IntStream.range(0, BLOCK_COUNT)
+                .mapToObj(index -> FIRST_PORT + index * PORT_COUNT)
+                .toList());
+        Collections.shuffle(basePorts);
+        basePorts.sort(
+                Comparator.comparing(port -> port + PORT_COUNT > firstEphemeralPort && port <= lastEphemeralPort));
+        return basePorts;
     }
 
     private static boolean isPortFree(int port) {

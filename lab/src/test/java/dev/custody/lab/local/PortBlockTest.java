@@ -14,7 +14,7 @@ class PortBlockTest {
     void neverReservesOneBlockTwice() throws IOException {
         List<PortBlock> blocks = new ArrayList<>();
         try {
-            // 30 independent choices among 88 blocks collide with a probability above 99%.
+            // 30 independent choices among 108 blocks collide with a probability above 98%.
             while (blocks.size() < 30) {
                 blocks.add(PortBlock.reserveBlock());
             }
