@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import dev.custody.custody.PeerRecord;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.mirror.TransferScheduler;
@@ -89,7 +90,9 @@ public final class Shard {
         }
         Placement placement = context.catalog().findPlacement(query.groupId());
         if (placement == null) {
-            if (!query.report().record().custody().isStandby()) {
+            PeerRecord peer = query.report().record();
+            // A standby that is being reseeded needs an answer before it can seal its backup.
+            if (!peer.custody().isStandby() || (query.confirmTerm() && peer.atFork())) {
                 context.catalog().requestPlacement(query.groupName());
             }
         } else if (placement.primary() != null) {
