@@ -50,10 +50,11 @@ class CongestionReportsIT {
             scenario.waitForStatuses(SOUTH, GROUP_NAMES, status -> status.protection() == Protection.PROTECTED);
         }
         try (var _ = startLoad(group, 120)) {
+            // The age spans two growing transfers. Above twice the RPO, one alone exceeds it unless writes are slowed.
             scenario.waitForStatuses(
                     SOUTH,
                     GROUP_NAMES,
-                    status -> status.ageSeconds() > 8 && status.protection() == Protection.CATCHING_UP);
+                    status -> status.ageSeconds() > 14 && status.protection() == Protection.CATCHING_UP);
             applyPolicy(GroupSpec.RpoPolicy.ENFORCE);
             scenario.waitForStatuses(SOUTH, GROUP_NAMES, status -> status.protection() == Protection.PROTECTED);
         }
