@@ -80,3 +80,35 @@ No run violated a promise. The machine's load average was between 35 and 125.
 
 The planted bugs were run before lag enforcement existed. With it, `lag-omits-unacknowledged-snapshots` and
 `takeover-exposes-staged-delta` were run again, and gave 11 and 5 violations.
+
+## Independent rerun and review
+
+A second reviewer, who wrote none of the code, ran new seeds once each at a load average of up to 190. None violated a promise.
+
+| Seed | Nodes per region | Groups | Node faults | Acknowledged writes | Backups |
+|---|---|---|---|---|---|
+| 101 | 4 | 16 | The default 5, twice | 152,243 | 244 |
+| 102 | 3 | 16 | The default 5, and 3 isolations | 114,305 | 199 |
+| 103, after the reseed fix below | 3 | 8 | The default 5 | 61,104 | 55 |
+
+These promises rest on other tests, because the checker does not test them:
+
+- The 60 s bound on lag. It tests only that the reported lag is true.
+- That a crash before the point of no return leaves servers running and the group flagged. It has no servers, and requires
+  the flag only when the status itself shows an active peer.
+- Power loss, full volumes and damaged blocks.
+
+| Change to a fault test | Verdict |
+|---|---|
+| `LogRetentionTest`: 100 ms instead of 2 s | Stricter. The time is simulated, the full volume must be noticed sooner, and an assertion was added |
+| `RepairTest`: the real exception | At least as strict. The assertion is the same, and the read must now fail too |
+| `NbdClient`: TCP keepalive | As strict. A hung server's kernel answers the probes, so the request still times out. The cause of the 25 stalls remains an inference |
+| `diverged_bytes` includes the order server's disk | Still an exact equality, but that term comes from the product's own allocation map |
+| Report 8: a stalled follower | As strict. With the sender's fix removed it fails, at 2,346,672 bytes against 1 MiB |
+| Report 9: lag enforcement | The old half is as strict. The new half also passed with `rpo_policy: report`, because the age falls below the RPO after each transfer. It now starts at an age of 14 s instead of 8 s, passes with `enforce` and fails with `report` |
+| `Simulation.resolveGroup` | The original condition is back. `ReseedTest` fails if the seal does not wait for the peer |
+
+The wait for the peer had a defect. If the sender was lost just after a standby's point of no return, the standby could
+neither seal nor take over, and an empty replacement region ignored a standby's queries. The last copy was intact but
+unreachable for good. The replacement now answers that query, and `ReseedTest` has the case. A reseed still has no backup
+while its peer is silent; creating the backup first and deferring only the erasure would remove that limit.
