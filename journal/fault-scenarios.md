@@ -48,6 +48,20 @@ All 16 steps were reached and killed for each of the 4 victims, but not in one r
 
 A kill took 7 to 91 s from the start of the load to the end of the retries.
 
+## The full runs, repeated with lag enforcement
+
+On separate 8-core machines, at commit `e48290f`:
+
+| Run | Result |
+|---|---|
+| Crashed resync, 16 steps for each of the 4 victims, as 8 runs of 8 kills with all final checks | All passed, in 205 to 320 s each |
+| Flapping link, 600 s of rounds | Passed: 27 cuts, 6,000 takeovers, 598,774 acknowledged writes; the last resync sent 17,673 KiB for 15,416 KiB of deltas |
+| Planted bugs | The simulator caught 14 of 14, and the history checker 13 of 13 |
+
+Every test class also passed pinned to 2 cores, spread over 11 machines; the sum of their times is about two hours. The first
+attempt failed in six classes with "Address already in use": those hosts' ephemeral ports start at 16384, inside the range
+that `custody local` assumed to be safe. It now reads the host's range.
+
 ## The bug found: a delta sent again
 
 Field report 8 drops the acknowledgement of a 32 MiB reverse delta and restarts both regions. After the heal the survivor
