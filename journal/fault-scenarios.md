@@ -58,7 +58,7 @@ On separate 8-core machines, at commit `e48290f`:
 | Flapping link, 600 s of rounds | Passed: 27 cuts, 6,000 takeovers, 598,774 acknowledged writes; the last resync sent 17,673 KiB for 15,416 KiB of deltas |
 | Planted bugs | The simulator caught 14 of 14, and the history checker 13 of 13 |
 
-Every test class also passed pinned to 2 cores, spread over 11 machines; the sum of their times is about two hours. The first
+Every test class also passed pinned to 2 cores, spread over 11 machines; the sum of their times is about 100 minutes. The first
 attempt failed in six classes with "Address already in use": those hosts' ephemeral ports start at 16384, inside the range
 that `custody local` assumed to be safe. It now reads the host's range.
 
