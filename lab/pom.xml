@@ -25,6 +25,20 @@
   </dependencies>
 
   <build>
+    <!-- ./custody names this file, and must not depend on the version. -->
+    <finalName>custody-lab</finalName>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../packaging/libexec</directory>
+        <targetPath>dev/custody/lab/local</targetPath>
+        <includes>
+          <include>node.options</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

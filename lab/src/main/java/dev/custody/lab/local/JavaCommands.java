@@ -3,6 +3,10 @@ package dev.custody.lab.local;
 import dev.custody.cli.Main;
 import dev.custody.lab.link.LinkEmulator;
 import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,13 +42,8 @@ public final class JavaCommands {
 
     static List<String> buildNodeCommand(Path configurationFile, Path jvmOptionsFile) {
         int processorCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_NODE_PROCESSOR_COUNT);
-        List<String> options = new ArrayList<>(List.of(
-                "-Xms256m",
-                "-Xmx2g",
-                "-XX:+UseG1GC",
-                // With the default of 1 MiB, every large block batch would be a humongous allocation.
-                "-XX:G1HeapRegionSize=8m",
-                "-XX:ActiveProcessorCount=" + processorCount));
+        List<String> options = new ArrayList<>(readNodeOptions());
+        options.addAll(List.of("-Xms256m", "-Xmx2g", "-XX:ActiveProcessorCount=" + processorCount));
         if (processorCount < MIN_OPTIMIZING_PROCESSOR_COUNT) {
             options.add("-XX:TieredStopAtLevel=1");
         }
@@ -55,6 +54,18 @@ public final class JavaCommands {
     static List<String> buildLinkCommand(Path configurationFile) {
         List<String> options = List.of("-Xms64m", "-Xmx256m", "-XX:MaxDirectMemorySize=2g", "-XX:+UseSerialGC");
         return buildCommand(options, LinkEmulator.class, configurationFile.toString());
+    }
+
+    /** Returns the options that the launcher gives to {@code custody node run}. */
+    private static List<String> readNodeOptions() {
+        try (InputStream stream = JavaCommands.class.getResourceAsStream("node.options")) {
+            return new String(stream.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("#"))
+                    .toList();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read the resource node.options", exception);
+        }
     }
 
     private static List<String> buildCommand(List<String> options, Class<?> mainClass, String... arguments) {
