@@ -10,8 +10,12 @@ one client may use several connections.
 - **Whose first write may fence.** A connection attaches, another gateway opens a session, and then the connection's
   first write arrives. It may be a new writer, or the old request of a client that has moved on. Always refusing fails a
   user who opens two connections and writes through each in turn; always retrying the compare-and-set can overwrite
-  newer data. The gateway retries once, only while the connection is open and the write has waited under 3 s. A gap
-  remains: a first write that is delayed before the gateway reads it, with its client's FIN lost too, looks new.
+  newer data. The gateway retries once, only while the connection is open and the write has waited under 3 s. The first
+  version counted from when the gateway read the write, so a write that lay in the socket of a frozen node, whose client
+  host had died without a FIN, looked new. `PauseDetector` now dates input read within 3 s of a pause from the pause's
+  start. Ordering sessions by attach time would also have closed this, but refuses an older connection's deliberate
+  first write. What remains is a live client that leaves a write outstanding on an open connection, which is a
+  concurrent write on any disk.
 - **A stale cached session.** An attach reply that names another session does not prove a fence, since it may predate
   the gateway's own session. The gateway attaches again, and only the second reply counts.
 - **Errors are reported late.** After `NO_SPACE` a delayed copy of the write could still succeed, so the client hears of

@@ -24,6 +24,7 @@ final class DiskWriter {
 
     private final GroupCaller group;
     private final Attachment attachment;
+    private final PauseDetector pauses;
     private final Consumer<DiskWriter> onFinished;
     private final Set<DiskHandle> handles = new LinkedHashSet<>();
     private final List<PendingWrite> unsentWrites = new ArrayList<>();
@@ -36,9 +37,10 @@ final class DiskWriter {
     private boolean finished;
 
     /** {@code onFinished} runs when the writer must accept no more handles. */
-    DiskWriter(GroupCaller group, Attachment attachment, Consumer<DiskWriter> onFinished) {
+    DiskWriter(GroupCaller group, Attachment attachment, PauseDetector pauses, Consumer<DiskWriter> onFinished) {
         this.group = group;
         this.attachment = attachment;
+        this.pauses = pauses;
         this.onFinished = onFinished;
     }
 
@@ -88,9 +90,9 @@ final class DiskWriter {
 
     /** The first write through a gateway fences the previous one, even if that opened its session after the attach. */
     private void openFirstSession() {
-        long startMillis = group.loop().getMonotonicMillis();
+        long arrivalMillis = pauses.estimateArrivalMillis();
         proposeSession(lastSeenSessionId, reply -> {
-            boolean isRecent = group.loop().getMonotonicMillis() - startMillis <= MAX_REPLACEMENT_DELAY_MILLIS;
+            boolean isRecent = group.loop().getMonotonicMillis() - arrivalMillis <= MAX_REPLACEMENT_DELAY_MILLIS;
             if (reply.error() != null || reply.currentSessionId() == proposedSessionId) {
                 finishProposal(reply);
             } else if (unsentWrites.isEmpty()) {

@@ -26,6 +26,7 @@ public final class Gateway {
     private final EventLoop loop;
     private final GroupClient client;
     private final Catalog catalog;
+    private final PauseDetector pauses;
     private final Map<WriterKey, DiskWriter> writers = new HashMap<>();
 
     /** With the epoch in the key, a handle from an earlier custody cannot fail the writes of a current one. */
@@ -35,6 +36,7 @@ public final class Gateway {
         this.loop = loop;
         this.client = client;
         this.catalog = catalog;
+        this.pauses = new PauseDetector(loop);
     }
 
     public void attachDisk(ExportName export, Consumer<AttachResult> callback) {
@@ -101,7 +103,7 @@ public final class Gateway {
             existing.handleFence();
         }
         DiskWriter writer = writers.computeIfAbsent(
-                key, _ -> new DiskWriter(group, attachment, finished -> writers.remove(key, finished)));
+                key, _ -> new DiskWriter(group, attachment, pauses, finished -> writers.remove(key, finished)));
         var handle = new DiskHandle(group, attachment, writer);
         writer.addHandle(handle, reply.writerSessionId());
         callback.accept(new AttachResult.Attached(handle));

@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class GatewayTest {
     private static final int DISK_BYTES = 8192;
@@ -28,10 +30,11 @@ final class GatewayTest {
 
     private final class GatewayNode {
         final ManualGroupClient client = new ManualGroupClient();
+        final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
         final Gateway gateway;
 
         GatewayNode(List<String> groupNames) {
-            gateway = new Gateway(new SimulatedEventLoop(scheduler), client, InMemoryGroup.createCatalog(groupNames));
+            gateway = new Gateway(loop, client, InMemoryGroup.createCatalog(groupNames));
         }
 
         void deliverCalls() {
@@ -162,6 +165,31 @@ final class GatewayTest {
         assertThat(delayed.resultNow()).isEqualTo(DiskError.WRITER_FENCED);
         assertThat(group.readContent(0, 1)).containsExactly(2);
         assertThat(second.writeByte(current, 0, 3)).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, WRITER_FENCED, 2", "2999, WRITER_FENCED, 2", "3001, , 1"})
+    void dropsAFirstWriteThatMayHaveWaitedInTheSocketOfAPausedNode(
+            long millisAfterResume, DiskError expectedError, int expectedValue) {
+        DiskHandle abandoned = first.attachDisk(EXPORT_NAME);
+        first.loop.pause();
+        second.attachAndWrite(2);
+        scheduler.runFor(Duration.ofSeconds(10));
+        first.loop.resume();
+        scheduler.runFor(Duration.ofMillis(millisAfterResume));
+
+        assertThat(first.writeByte(abandoned, 0, 1)).isEqualTo(expectedError);
+        assertThat(group.readContent(0, 1)).containsExactly(expectedValue);
+    }
+
+    @Test
+    void acceptsAFirstWriteAfterAPauseIfNoOtherGatewayHasWritten() {
+        DiskHandle handle = first.attachDisk(EXPORT_NAME);
+        first.loop.pause();
+        scheduler.runFor(Duration.ofSeconds(10));
+        first.loop.resume();
+
+        assertThat(first.writeByte(handle, 0, 1)).isNull();
     }
 
     @Test
