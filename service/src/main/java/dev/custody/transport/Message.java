@@ -12,4 +12,9 @@ public interface Message {
     default boolean isBulk() {
         return false;
     }
+
+    /** Selects the connection of a bulk message, among those that {@link Network#openStripes} has reported. */
+    default int getStripeIndex() {
+        return 0;
+    }
 }

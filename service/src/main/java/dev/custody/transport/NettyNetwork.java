@@ -58,8 +58,14 @@ final class NettyNetwork implements Network {
         if (isLocal(nodeName)) {
             loop.execute(() -> dispatchMessage(localNode, message));
         } else if (addresses.containsKey(nodeName)) {
-            getRemoteNode(nodeName).sendFrame(encodeMessage(message), message.isBulk());
+            getRemoteNode(nodeName).sendFrame(encodeMessage(message), message.isBulk(), message.getStripeIndex());
         }
+    }
+
+    @Override
+    public int openStripes(String nodeName, int stripeCount) {
+        RemoteNode node = remoteNodes.get(nodeName);
+        return node == null ? 1 : node.openStripes(stripeCount);
     }
 
     @Override

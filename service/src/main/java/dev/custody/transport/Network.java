@@ -18,6 +18,14 @@ public interface Network {
     /** Sends without blocking. The local node is a valid destination within a region; an unknown one is ignored. */
     void send(String nodeName, Message message);
 
+    /**
+     * Starts to open up to {@code stripeCount} bulk connections to the node, and returns how many of them can be used
+     * now, which is at least 1. Messages keep their order only within one stripe. Unused stripes close by themselves.
+     */
+    default int openStripes(String nodeName, int stripeCount) {
+        return 1;
+    }
+
     /** Registers the only handler of a protocol's messages. It receives the sender with each message. */
     <T extends Message> void registerHandler(Class<T> protocol, BiConsumer<NodeId, T> handler);
 

@@ -11,18 +11,19 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One shard's connections with one other node: two that it dials (control and bulk) and those that it accepts. */
+/** One shard's connections with one other node: the control and bulk ones that it dials, and those that it accepts. */
 final class RemoteNode {
     private final NettyEventLoop loop;
     private final NodeId localNode;
     private final int shardIndex;
     private final String name;
     private final Dialer controlDialer;
-    private final Dialer bulkDialer;
+    private final List<Dialer> bulkDialers = new ArrayList<>();
     private final List<Connection> acceptedConnections = new ArrayList<>();
     private @Nullable InetSocketAddress address;
     private @Nullable RegionIds regionIds;
     private long generation;
+    private long ticksSinceStripeUse;
     private long ticksSinceReceive = Ticks.TIMEOUT;
 
     RemoteNode(NettyEventLoop loop, NodeId localNode, int shardIndex, String name) {
@@ -31,7 +32,7 @@ final class RemoteNode {
         this.shardIndex = shardIndex;
         this.name = name;
         controlDialer = new Dialer(loop, this::handleControlEstablished, _ -> recordReceive());
-        bulkDialer = new Dialer(loop, this::recordEstablished, _ -> recordReceive());
+        addBulkDialer();
     }
 
     boolean isReachable() {
@@ -42,8 +43,25 @@ final class RemoteNode {
         return generation;
     }
 
-    void sendFrame(ByteBuf frame, boolean bulk) {
-        (bulk ? bulkDialer : controlDialer).sendFrame(frame);
+    void sendFrame(ByteBuf frame, boolean bulk, int stripeIndex) {
+        if (stripeIndex > 0) {
+            ticksSinceStripeUse = 0;
+        }
+        (bulk ? bulkDialers.get(stripeIndex < bulkDialers.size() ? stripeIndex : 0) : controlDialer).sendFrame(frame);
+    }
+
+    /** See {@link Network#openStripes}. */
+    int openStripes(int stripeCount) {
+        while (bulkDialers.size() < stripeCount && controlDialer.isConnected()) {
+            ticksSinceStripeUse = 0;
+            addBulkDialer();
+            startDial(bulkDialers.getLast());
+        }
+        long connectedCount = bulkDialers.stream()
+                .limit(stripeCount)
+                .takeWhile(Dialer::isConnected)
+                .count();
+        return Math.max(1, (int) connectedCount);
     }
 
     void updateRoute(@Nullable InetSocketAddress newAddress, @Nullable RegionIds newRegionIds) {
@@ -87,12 +105,19 @@ final class RemoteNode {
         acceptedConnections.removeIf(connection -> !connection.isOpen());
         acceptedConnections.forEach(Connection::handleTick);
         controlDialer.handleTick();
-        bulkDialer.handleTick();
+        bulkDialers.forEach(Dialer::handleTick);
+        if (++ticksSinceStripeUse > Ticks.STRIPE_IDLE_TIMEOUT && bulkDialers.size() > 1) {
+            bulkDialers.removeLast().closeChannels();
+        }
         if (controlDialer.isDialDue()) {
             dialControl();
-        } else if (controlDialer.isConnected() && bulkDialer.isDialDue()) {
-            startDial(bulkDialer);
+        } else if (controlDialer.isConnected()) {
+            bulkDialers.stream().filter(Dialer::isDialDue).forEach(this::startDial);
         }
+    }
+
+    private void addBulkDialer() {
+        bulkDialers.add(new Dialer(loop, this::recordEstablished, _ -> recordReceive()));
     }
 
     private void handleAcceptedEstablished(NodeId sender) {
@@ -106,20 +131,21 @@ final class RemoteNode {
         }
     }
 
-    /** The control connection is never congested, so its loss is what shows that the bulk connection is dead too. */
+    /** The control connection is never congested, so its loss is what shows that the bulk ones are dead too. */
     private void dialControl() {
-        bulkDialer.closeChannels();
+        bulkDialers.forEach(Dialer::closeChannels);
         startDial(controlDialer);
     }
 
     private void handleControlEstablished() {
         recordEstablished();
-        startDial(bulkDialer);
+        bulkDialers.forEach(this::startDial);
     }
 
     private void startDial(Dialer dialer) {
         if (address != null && regionIds != null) {
-            var handshake = new Handshake(regionIds.local(), localNode, name, shardIndex, dialer.equals(bulkDialer));
+            var handshake =
+                    new Handshake(regionIds.local(), localNode, name, shardIndex, !dialer.equals(controlDialer));
             dialer.dialTarget(new Dialer.Target(address, regionIds, handshake));
         }
     }

@@ -17,5 +17,8 @@ final class Ticks {
 
     static final int BULK_HEARTBEAT_INTERVAL = 20;
 
+    /** How long the bulk connections after the first stay open without a message. */
+    static final int STRIPE_IDLE_TIMEOUT = 120;
+
     private Ticks() {}
 }

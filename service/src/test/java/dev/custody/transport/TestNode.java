@@ -24,6 +24,18 @@ final class TestNode implements AutoCloseable {
         }
     }
 
+    record Striped(int stripeIndex, Payload payload) implements TestMessage {
+        @Override
+        public boolean isBulk() {
+            return true;
+        }
+
+        @Override
+        public int getStripeIndex() {
+            return stripeIndex;
+        }
+    }
+
     record ThrowInHandler() implements TestMessage {}
 
     record Delivery(NodeId sender, Payload payload, boolean onShardLoop) {}
@@ -40,9 +52,8 @@ final class TestNode implements AutoCloseable {
         transport = new Transport(loops, scope, id, List.of(TestMessage.class));
         transport.getNetwork(SHARD_INDEX).registerHandler(TestMessage.class, (sender, message) -> {
             switch (message) {
-                case Payload payload ->
-                    deliveries.add(new Delivery(
-                            sender, payload, loops.getLoop(SHARD_INDEX).isCurrentThread()));
+                case Payload payload -> recordDelivery(sender, payload);
+                case Striped striped -> recordDelivery(sender, striped.payload());
                 case ThrowInHandler _ -> throw new IllegalStateException("handler defect");
             }
         });
@@ -79,5 +90,9 @@ final class TestNode implements AutoCloseable {
     @Override
     public void close() {
         loops.close();
+    }
+
+    private void recordDelivery(NodeId sender, Payload payload) {
+        deliveries.add(new Delivery(sender, payload, loops.getLoop(SHARD_INDEX).isCurrentThread()));
     }
 }

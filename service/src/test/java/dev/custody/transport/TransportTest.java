@@ -1,5 +1,6 @@
 package dev.custody.transport;
 
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -50,6 +51,26 @@ final class TransportTest {
 
         await().until(() -> !receiver.deliveries.isEmpty());
         assertThat(receiver.deliveries.remove().payload().data()).isEqualTo(data);
+    }
+
+    @Test
+    void opensOneConnectionPerStripeAndKeepsTheOrderWithinEach() {
+        int stripeCount = 4;
+        TestNode sender = startRegionNode("a", 1, 0);
+        TestNode receiver = startRegionNode("b", 2, 0);
+        sender.addRoute("b", receiver.address);
+        await().until(() -> sender.queryNetwork(network -> network.openStripes("b", stripeCount)) == stripeCount);
+        await().until(() -> receiver.getGeneration("a") == 1 + stripeCount);
+
+        for (int number = 0; number < 400; number++) {
+            sender.sendMessage(
+                    "b", new TestNode.Striped(number % stripeCount, new Payload(number, true, new byte[9999])));
+        }
+
+        await().until(() -> receiver.deliveries.size() == 400);
+        assertThat(receiver.listReceivedNumbers().stream().collect(groupingBy(number -> number % stripeCount)))
+                .hasSize(stripeCount)
+                .allSatisfy((_, numbers) -> assertThat(numbers).isSorted().doesNotHaveDuplicates());
     }
 
     @Test
