@@ -16,6 +16,8 @@ import java.util.Set;
 
 /** Validates a node's configuration, and reports the first problem with the line of its key. */
 final class ConfigurationChecks {
+    private static final long MIN_LINK_BITS_PER_SECOND = 1_000_000;
+
     private final Path file;
     private final NodeConfiguration configuration;
     private final Map<String, String> keyByAddress = new HashMap<>();
@@ -47,6 +49,11 @@ final class ConfigurationChecks {
                 () -> checkCondition(
                         Units.parseDuration(configuration.scrubInterval()).isPositive(),
                         "expected a duration above 0"));
+        checkKey(
+                "link_rate",
+                () -> checkCondition(
+                        Units.parseBitsPerSecond(configuration.linkRate()) >= MIN_LINK_BITS_PER_SECOND,
+                        "expected at least 1mbit"));
         configuration.drivers().keySet().forEach(name -> checkKey("drivers", () -> Names.checkName("driver", name)));
     }
 

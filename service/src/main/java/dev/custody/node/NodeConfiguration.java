@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param zookeeperMembers the region's ensemble, identical on all its nodes; a node listed by name embeds a member
  * @param repairDelay how long a node may be absent before this node, as the controller, replaces its replicas
  * @param scrubInterval the pause before each pass that verifies all stored blocks
+ * @param linkRate the most that the whole region sends to its peer, such as {@code 10gbit}
  */
 public record NodeConfiguration(
         String name,
@@ -41,9 +42,11 @@ public record NodeConfiguration(
         List<ZooKeeperMember> zookeeperMembers,
         Map<String, Driver> drivers,
         String repairDelay,
-        String scrubInterval) {
+        String scrubInterval,
+        String linkRate) {
     public static final String DEFAULT_REPAIR_DELAY = "5m";
     public static final String DEFAULT_SCRUB_INTERVAL = "6h";
+    public static final String DEFAULT_LINK_RATE = "10gbit";
     private static final String DEFAULT_BIND_HOST = "127.0.0.1";
 
     /** A server driver. {@code type} is {@code process}; {@code stopGrace} is a duration such as {@code 10s}. */
@@ -86,7 +89,8 @@ public record NodeConfiguration(
             @JsonProperty("zookeeper_members") List<ZooKeeperMember> zookeeperMembers,
             @JsonProperty("drivers") @Nullable Map<String, Driver> drivers,
             @JsonProperty("repair_delay") @Nullable String repairDelay,
-            @JsonProperty("scrub_interval") @Nullable String scrubInterval) {
+            @JsonProperty("scrub_interval") @Nullable String scrubInterval,
+            @JsonProperty("link_rate") @Nullable String linkRate) {
         String effectiveBindHost = requireNonNullElse(bindHost, DEFAULT_BIND_HOST);
         String effectiveAdvertisedHost = requireNonNullElse(advertisedHost, effectiveBindHost);
         return new NodeConfiguration(
@@ -105,7 +109,8 @@ public record NodeConfiguration(
                 zookeeperMembers,
                 requireNonNullElse(drivers, Map.of()),
                 requireNonNullElse(repairDelay, DEFAULT_REPAIR_DELAY),
-                requireNonNullElse(scrubInterval, DEFAULT_SCRUB_INTERVAL));
+                requireNonNullElse(scrubInterval, DEFAULT_SCRUB_INTERVAL),
+                requireNonNullElse(linkRate, DEFAULT_LINK_RATE));
     }
 
     String formatAdvertisedAddress(int port) {
@@ -129,6 +134,7 @@ public record NodeConfiguration(
                 zookeeperMembers,
                 drivers,
                 repairDelay,
-                scrubInterval);
+                scrubInterval,
+                linkRate);
     }
 }

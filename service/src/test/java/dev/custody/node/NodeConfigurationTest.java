@@ -56,6 +56,7 @@ class NodeConfigurationTest {
             region: north        | region: north~bind_host: 0.0.0.0     | :1: advertised_host: other nodes cannot connect to 0.0.0.0
             region: north        | region: north~bind_host: 127.0.0.9   | :11: zookeeper_members[0].host: this node listens only on
             region: north        | region: north~repair_delay: 5        | :3: repair_delay: "5" is not a duration
+            region: north        | region: north~link_rate: 0gbit       | :3: link_rate: expected at least 1mbit
             region: north        | region: north~scrub_interval: 0s     | :3: scrub_interval: expected a duration above 0
             region: north        | region: north~storge: false          | :3: storge: unknown key
             region: north        | region: north~advertised_link_address: a | :3: advertised_link_address: address "a" is not

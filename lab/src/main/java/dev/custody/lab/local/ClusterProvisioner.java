@@ -121,7 +121,8 @@ final class ClusterProvisioner {
                 members,
                 createDrivers(),
                 NodeConfiguration.DEFAULT_REPAIR_DELAY,
-                NodeConfiguration.DEFAULT_SCRUB_INTERVAL);
+                NodeConfiguration.DEFAULT_SCRUB_INTERVAL,
+                NodeConfiguration.DEFAULT_LINK_RATE);
         YamlFiles.write(layout.getConfigurationFile(name), configuration);
         return new LocalNode(
                 name,
