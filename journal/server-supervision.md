@@ -20,6 +20,20 @@ The records are not synced: the crash that could lose one also ends its process.
 A first guess was that a zombie leader means the process has ended. A JVM's main thread can be a zombie while its other
 threads still hold sockets and files, so a process now counts as alive until its last thread has gone.
 
+## After the data directory is wiped
+
+The records were the only way to find a server, so a node that came back with an empty or old directory started a second
+process for each.
+
+| Option | Why not, or why |
+|---|---|
+| Records in `/run` | State outside `data_directory`, with its own permissions, and a clean-up that can remove it too |
+| The whole record in the environment | Lost by the same servers that set their process title |
+| A supervising parent process per server | Doubles the process count, and its death orphans the server |
+| **The server inherits its record as an open descriptor** | Chosen. `/proc/PID/fd/9` opens a deleted file. It fails only if every process of the server closes descriptors that it did not open |
+
+The second write of a record now overwrites the file instead of renaming over it, so that the inherited one has the pid.
+
 ## Who times out a stop
 
 The first design had the primary wait `stop_grace` for each boot-order stage. But drivers are defined per node, so the

@@ -91,8 +91,7 @@ public final class ProcessDriver implements ServerDriver {
     @Override
     public void startInstance(ServerInstance instance, ServerSpec server) throws IOException {
         ProcessBuilder builder = createProcessBuilder(instance, server);
-        ProcessRecord record = ProcessRecord.createRecord(instance);
-        store.writeRecord(record);
+        ProcessRecord record = store.createRecord(instance);
         long pid = builder.start().pid();
         records.put(instance.instanceId(), record);
         try {
@@ -153,7 +152,9 @@ public final class ProcessDriver implements ServerDriver {
                     .formatted(instance.driverName(), new TreeSet<>(definitions.keySet())));
         }
         ProcessBuilder builder = ProcessSessions.createProcessBuilder(
-                definition.command(), store.getWorkingDirectory(instance), store.getLogFile(instance));
+                store.wrapCommand(instance, definition.command()),
+                store.getWorkingDirectory(instance),
+                store.getLogFile(instance));
         builder.environment().keySet().removeIf(name -> name.startsWith(ServerEnvironment.PREFIX));
         builder.environment().putAll(ServerEnvironment.createVariables(instance, server, region, gatewayUrl));
         return builder;
@@ -161,7 +162,7 @@ public final class ProcessDriver implements ServerDriver {
 
     private void saveRecord(ProcessRecord record) throws IOException {
         records.put(record.instance().instanceId(), record);
-        store.writeRecord(record);
+        store.updateRecord(record);
     }
 
     private void signalProcesses(ServerInstance instance, Consumer<ProcessHandle> signal) throws IOException {

@@ -11,25 +11,23 @@ import org.jspecify.annotations.Nullable;
  * Identifies the processes of one instance across restarts of the node. It is stored before the process starts, and
  * again with the {@code leader}. If the node dies in between, the instance ID in the process's environment finds it.
  *
+ * @param dataDirectory tells this node's records from those of other nodes on the machine
  * @param leader the process that the driver started, which leads its own session
  */
 record ProcessRecord(
         int formatVersion,
+        String dataDirectory,
         ServerInstance instance,
         String machineBootId,
         @Nullable Leader leader) {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
     /** A pid is reused, but not with the same start time within one boot. */
     record Leader(long pid, long startTicks) {}
 
-    static ProcessRecord createRecord(ServerInstance instance) throws IOException {
-        return new ProcessRecord(FORMAT_VERSION, instance, ProcessStatus.readMachineBootId(), null);
-    }
-
     ProcessRecord withLeader(ProcessStatus process) {
         return new ProcessRecord(
-                formatVersion, instance, machineBootId, new Leader(process.pid(), process.startTicks()));
+                formatVersion, dataDirectory, instance, machineBootId, new Leader(process.pid(), process.startTicks()));
     }
 
     boolean isLeaderAlive() throws IOException {

@@ -9,25 +9,38 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files {@code DATA/servers/GROUP/SERVER.process}. They are renamed into place but never synced: a crash of the
- * machine, which could lose or tear one, also ends the process that it describes.
+ * The files {@code DATA/servers/GROUP/SERVER.process}. They are never synced: a crash of the machine, which could lose
+ * or tear one, also ends the process that it describes.
+ *
+ * <p>A server inherits an open descriptor of its record. If the data directory is wiped or replaced while the server
+ * runs, the record therefore remains readable through {@code /proc}.
  */
 final class ProcessRecordStore {
     private static final Logger LOG = LoggerFactory.getLogger(ProcessRecordStore.class);
     private static final Cbor CODEC = new Cbor(List.of());
     private static final String RECORD_SUFFIX = ".process";
 
+    /** The highest descriptor that a POSIX shell can redirect. */
+    private static final int RECORD_DESCRIPTOR = 9;
+
+    private final Path dataDirectory;
     private final Path rootDirectory;
 
     ProcessRecordStore(Path dataDirectory) {
-        rootDirectory = dataDirectory.toAbsolutePath().resolve("servers");
+        this.dataDirectory = dataDirectory.toAbsolutePath().normalize();
+        rootDirectory = this.dataDirectory.resolve("servers");
     }
 
     Path getWorkingDirectory(ServerInstance instance) {
@@ -38,41 +51,94 @@ final class ProcessRecordStore {
         return getServerFile(instance, ".log");
     }
 
-    void writeRecord(ProcessRecord record) throws IOException {
+    /** Returns a command line that opens the instance's record, and then replaces itself with {@code command}. */
+    List<String> wrapCommand(ServerInstance instance, List<String> command) {
+        String script = "exec \"$@\" %d<\"$0\"".formatted(RECORD_DESCRIPTOR);
+        List<String> wrapped = new ArrayList<>(List.of(
+                "sh", "-c", script, getServerFile(instance, RECORD_SUFFIX).toString()));
+        wrapped.addAll(command);
+        return wrapped;
+    }
+
+    /** Stores a record without a leader in a new file, because a process may still hold the previous one open. */
+    ProcessRecord createRecord(ServerInstance instance) throws IOException {
+        var record = new ProcessRecord(
+                ProcessRecord.FORMAT_VERSION,
+                dataDirectory.toString(),
+                instance,
+                ProcessStatus.readMachineBootId(),
+                null);
+        Files.createDirectories(getWorkingDirectory(instance));
+        Path temporaryFile = Files.write(getServerFile(instance, ".tmp"), CODEC.encode(record));
+        Files.move(temporaryFile, getServerFile(instance, RECORD_SUFFIX), StandardCopyOption.ATOMIC_MOVE);
+        return record;
+    }
+
+    /** Overwrites the file that the server holds open, without truncating it: a record only grows. */
+    void updateRecord(ProcessRecord record) throws IOException {
         Files.createDirectories(getWorkingDirectory(record.instance()));
-        Path temporaryFile = Files.write(getServerFile(record.instance(), ".tmp"), CODEC.encode(record));
-        Files.move(temporaryFile, getServerFile(record.instance(), RECORD_SUFFIX), StandardCopyOption.ATOMIC_MOVE);
+        Files.write(
+                getServerFile(record.instance(), RECORD_SUFFIX),
+                CODEC.encode(record),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
     }
 
     void deleteRecord(ServerInstance instance) throws IOException {
         Files.deleteIfExists(getServerFile(instance, RECORD_SUFFIX));
     }
 
+    /** Returns the records in the directory, followed by those of live instances that only a process still holds. */
     List<ProcessRecord> readRecords() throws IOException {
-        List<ProcessRecord> records = new ArrayList<>();
+        Map<UUID, ProcessRecord> records = new LinkedHashMap<>();
         for (Path groupDirectory : listDirectory(rootDirectory)) {
             for (Path file : listDirectory(groupDirectory)) {
-                if (file.toString().endsWith(RECORD_SUFFIX)) {
-                    readRecord(file, records);
+                ProcessRecord record = file.toString().endsWith(RECORD_SUFFIX) ? readRecord(file) : null;
+                if (record != null) {
+                    records.put(record.instance().instanceId(), record);
                 }
             }
         }
-        return records;
+        for (ProcessStatus process : ProcessStatus.listLiveProcesses()) {
+            ProcessRecord record = findInheritedRecord(process);
+            if (record != null
+                    && record.dataDirectory().equals(dataDirectory.toString())
+                    && !records.containsKey(record.instance().instanceId())
+                    && !record.listProcesses().isEmpty()) {
+                records.put(record.instance().instanceId(), record);
+            }
+        }
+        return List.copyOf(records.values());
     }
 
-    private static void readRecord(Path file, List<ProcessRecord> records) throws IOException {
+    private static @Nullable ProcessRecord findInheritedRecord(ProcessStatus process) {
+        Path descriptor = process.getDescriptorPath(RECORD_DESCRIPTOR);
+        try {
+            // The link's target ends in " (deleted)" once the file has no name. Another user's file is never trusted.
+            boolean isRecord = Files.readSymbolicLink(descriptor).toString().contains(RECORD_SUFFIX)
+                    && Files.isRegularFile(descriptor)
+                    && Files.getOwner(descriptor).equals(ProcessStatus.readCurrentUser());
+            return isRecord ? readRecord(descriptor) : null;
+        } catch (IOException _) {
+            // The process has exited, has no such descriptor, or belongs to another user or release.
+            return null;
+        }
+    }
+
+    private static @Nullable ProcessRecord readRecord(Path file) throws IOException {
         try {
             ProcessRecord record = CODEC.decode(Files.readAllBytes(file), ProcessRecord.class);
             if (record.formatVersion() != ProcessRecord.FORMAT_VERSION) {
                 throw new IOException("%s: formatVersion=%d, expected %d"
                         .formatted(file, record.formatVersion(), ProcessRecord.FORMAT_VERSION));
             }
-            records.add(record);
+            return record;
         } catch (NoSuchFileException _) {
             LOG.debug("{} was deleted by the running node", file);
         } catch (UncheckedIOException exception) {
             LOG.warn("ignoring the torn process record {}: {}", file, exception.getMessage());
         }
+        return null;
     }
 
     private static List<Path> listDirectory(Path directory) throws IOException {

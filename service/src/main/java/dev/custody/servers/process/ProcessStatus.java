@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,15 @@ public record ProcessStatus(long pid, long sessionId, long startTicks, boolean z
     public static String readMachineBootId() throws IOException {
         return Files.readString(PROC_DIRECTORY.resolve("sys/kernel/random/boot_id"))
                 .strip();
+    }
+
+    static UserPrincipal readCurrentUser() throws IOException {
+        return Files.getOwner(PROC_DIRECTORY.resolve("self"));
+    }
+
+    /** Returns a link that opens the file behind one of the process's descriptors, even if it has been deleted. */
+    Path getDescriptorPath(int descriptor) {
+        return PROC_DIRECTORY.resolve(pid + "/fd/" + descriptor);
     }
 
     /** Returns whether the environment that the process started with contains the variable with this value. */

@@ -84,15 +84,43 @@ class ProcessDriverTest {
     @Test
     void adoptsProcessWhosePidWasNeverRecorded() throws IOException {
         long pid = startSessionLeader(openDriver("sleep", "60"));
-        new ProcessRecordStore(dataDirectory).writeRecord(ProcessRecord.createRecord(instance));
+        new ProcessRecordStore(dataDirectory).createRecord(instance);
 
         assertThat(openDriver("false").inspectInstance(instance)).isEqualTo(State.RUNNING);
         assertThat(listPids()).containsExactly(pid);
     }
 
+    /** {@code env -i} stands for a server that overwrites its environment with a process title. */
+    @Test
+    void adoptsAndStopsProcessAfterDataDirectoryWasWiped() throws IOException {
+        long pid = startSessionLeader(openDriver("env", "-i", "sleep", "60"));
+        Files.delete(dataDirectory.resolve("servers/orders/db.process"));
+        Files.delete(dataDirectory.resolve("servers/orders/db.log"));
+        Files.delete(dataDirectory.resolve("servers/orders"));
+
+        assertThat(ProcessDriver.listManagedProcesses(dataDirectory.resolve("other-node")))
+                .isEmpty();
+        ProcessDriver restartedDriver = openDriver("false");
+        assertThat(restartedDriver.listAdoptedInstances()).containsExactly(instance);
+        assertThat(listPids()).containsExactly(pid);
+
+        restartedDriver.requestStop(instance);
+        waitForState(restartedDriver, State.EXITED);
+        assertThat(ProcessStatus.listLiveProcesses()).noneMatch(process -> process.pid() == pid);
+    }
+
+    @Test
+    void adoptsRunningProcessInsteadOfRecordRestoredFromOldMedia() throws IOException {
+        startSessionLeader(openDriver("sleep", "60"));
+        new ProcessRecordStore(dataDirectory)
+                .createRecord(new ServerInstance(UUID.randomUUID(), "orders", "db", "test", 5, instance.version()));
+
+        assertThat(openDriver("false").listAdoptedInstances()).containsExactly(instance);
+    }
+
     @Test
     void forgetsRecordOfProcessThatNeverStarted() throws IOException {
-        new ProcessRecordStore(dataDirectory).writeRecord(ProcessRecord.createRecord(instance));
+        new ProcessRecordStore(dataDirectory).createRecord(instance);
 
         assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
     }
@@ -103,8 +131,8 @@ class ProcessDriverTest {
         try {
             ProcessStatus status = ProcessStatus.findProcess(unrelated.pid());
             var earlierProcess = new ProcessStatus(status.pid(), status.pid(), status.startTicks() - 1, false, false);
-            new ProcessRecordStore(dataDirectory)
-                    .writeRecord(ProcessRecord.createRecord(instance).withLeader(earlierProcess));
+            var store = new ProcessRecordStore(dataDirectory);
+            store.updateRecord(store.createRecord(instance).withLeader(earlierProcess));
 
             assertThat(listPids()).isEmpty();
             assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
