@@ -25,6 +25,7 @@ public final class Shard {
     private final ShardContext context;
     private final ShardServices services;
     private final RoutingGroupClient client;
+    private final ReplicaManager replicaManager;
 
     public Shard(ShardContext context, ShardStore store) {
         this(context, store, DEFAULT_CHUNK_BLOCK_COUNT);
@@ -41,20 +42,24 @@ public final class Shard {
                 new ScanQueue(context.loop()),
                 new LinkedHashMap<>());
         this.client = new RoutingGroupClient(context.loop(), context.regionNetwork(), context.catalog());
+        this.replicaManager = new ReplicaManager(
+                context.loop(),
+                context.regionNetwork(),
+                context.catalog(),
+                services.store(),
+                (groupId, layers, encodedState) -> new GroupReplica(groupId, layers, encodedState, services));
     }
 
     /** Starts serving. Call it on the shard's event loop. */
     public void start() {
         context.regionNetwork().registerHandler(GroupMessage.class, this::handleGroupMessage);
         context.linkNetwork().registerHandler(MirrorMessage.class, this::handleMirrorMessage);
-        new ReplicaManager(
-                        context.loop(),
-                        context.regionNetwork(),
-                        context.catalog(),
-                        services.store(),
-                        (groupId, layers, encodedState) -> new GroupReplica(groupId, layers, encodedState, services))
-                .start();
+        replicaManager.start();
         context.loop().scheduleRepeatedly(TICK_INTERVAL, this::advancePrimaries);
+    }
+
+    public ReplicaManager getReplicaManager() {
+        return replicaManager;
     }
 
     public GroupClient getClient() {

@@ -1,6 +1,7 @@
 package dev.custody.replication;
 
 import dev.custody.model.NodeId;
+import dev.custody.replication.ReplicationMessage.LeaseReply;
 import dev.custody.replication.ReplicationMessage.LeaseRequest;
 import dev.custody.runtime.EventLoop;
 import dev.custody.transport.Network;
@@ -29,6 +30,7 @@ final class FailureDetector {
 
         long lastReplyTick = tickCount;
         boolean replaced;
+        boolean stopping;
 
         boolean isAlive() {
             return !replaced && tickCount - lastReplyTick <= SUSPICION_TICKS;
@@ -48,6 +50,7 @@ final class FailureDetector {
     private final Map<String, Peer> peers = new TreeMap<>();
     private long tickCount;
     private long lastSequence;
+    private boolean localNodeStopping;
 
     /** {@code changeListener} is told when a reply, as opposed to a tick, changes an answer. */
     FailureDetector(EventLoop loop, Network network, Runnable changeListener) {
@@ -71,6 +74,20 @@ final class FailureDetector {
         return getBoot(node).replaced;
     }
 
+    /** Returns whether the boot has announced its exit. The answer never returns to false. */
+    boolean isStopping(NodeId node) {
+        return node.equals(network.getLocalNode()) ? localNodeStopping : node.namesBoot() && getBoot(node).stopping;
+    }
+
+    boolean isLocalNodeStopping() {
+        return localNodeStopping;
+    }
+
+    void markLocalNodeStopping() {
+        localNodeStopping = true;
+        changeListener.run();
+    }
+
     /** Returns the boot of {@code nodeName} that is replying, if any. */
     @Nullable
     NodeId findLiveBoot(String nodeName) {
@@ -85,6 +102,7 @@ final class FailureDetector {
         tickCount++;
         peers.forEach((nodeName, peer) -> {
             if (peer.lastResponder != null
+                    && !isStopping(peer.lastResponder)
                     && tickCount - getBoot(peer.lastResponder).lastReplyTick == SUSPICION_TICKS + 1) {
                 LOG.warn("node={} has not answered {} heartbeats", nodeName, SUSPICION_TICKS);
             }
@@ -92,19 +110,22 @@ final class FailureDetector {
         });
     }
 
-    void recordReply(NodeId sender, LeaseRequest request) {
+    void recordReply(NodeId sender, LeaseReply reply) {
         Boot boot = getBoot(sender);
         if (boot.replaced) {
             return;
         }
         Peer peer = getPeer(sender.name());
-        boolean changed = !boot.isAlive() || !sender.equals(peer.lastResponder);
+        boolean changed = !boot.isAlive() || !sender.equals(peer.lastResponder) || (reply.stopping() && !boot.stopping);
+        boot.stopping |= reply.stopping();
         boot.lastReplyTick = tickCount;
         peer.lastResponder = sender;
         // Boot IDs are unordered. The sender is the later boot if it was running after the other one had started.
         for (Map.Entry<Long, Boot> entry : peer.boots.entrySet()) {
             Boot other = entry.getValue();
-            if (entry.getKey() != sender.bootId() && !other.replaced && other.knownSinceSequence < request.sequence()) {
+            if (entry.getKey() != sender.bootId()
+                    && !other.replaced
+                    && other.knownSinceSequence < reply.request().sequence()) {
                 other.replaced = true;
                 changed = true;
             }

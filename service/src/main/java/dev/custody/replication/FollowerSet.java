@@ -131,13 +131,16 @@ final class FollowerSet {
                 .toList();
     }
 
-    /** Keeps one follower for each live required member, and for the live boot of each other involved node. */
+    /** Keeps one follower for each live required member, and for each other involved boot that is not stopping. */
     private void updateFollowers(Placement placement) {
         List<NodeId> targets = new ArrayList<>(requiredMembers);
         targets.removeIf(member -> !context.detector().isAlive(member));
         for (String nodeName : Placements.listInvolvedNodes(placement)) {
             NodeId node = context.detector().findLiveBoot(nodeName);
-            if (node != null && !node.equals(context.localNode()) && !containsName(targets, nodeName)) {
+            if (node != null
+                    && !node.equals(context.localNode())
+                    && !context.detector().isStopping(node)
+                    && !containsName(targets, nodeName)) {
                 targets.add(node);
             }
         }
@@ -201,6 +204,12 @@ final class FollowerSet {
                     .map(member -> awaitingCopy.contains(member) ? NodeId.createUnverified(member.name()) : member)
                     .toList();
         }
+        List<NodeId> remainingMembers = new ArrayList<>(members);
+        remainingMembers.removeIf(member ->
+                !member.equals(context.localNode()) && context.detector().isStopping(member));
+        if (remainingMembers.size() >= Placements.getMinInSyncCount(placement)) {
+            members.retainAll(remainingMembers);
+        }
         if (Placements.coversReplicas(placement, members)) {
             members.removeIf(member ->
                     !member.equals(context.localNode()) && !placement.replicas().contains(member.name()));
@@ -210,17 +219,20 @@ final class FollowerSet {
 
     /** Returns the member that should take the primary role, or null if it should stay here. */
     private @Nullable NodeId chooseSuccessor(Placement placement) {
-        boolean damaged = primary.getCopy().isDamaged();
-        if (!damaged
+        boolean mustHandOver =
+                primary.getCopy().isDamaged() || context.detector().isLocalNodeStopping();
+        if (!mustHandOver
                 && placement.replicas().getFirst().equals(context.localNode().name())) {
             return null;
         }
-        List<NodeId> successors = listSuccessors();
+        List<NodeId> successors = listSuccessors().stream()
+                .filter(member -> !context.detector().isStopping(member))
+                .toList();
         if (successors.isEmpty()) {
             return null;
         }
         NodeId successor = successors.getFirst();
-        if (damaged) {
+        if (mustHandOver) {
             return successor;
         }
         // A new term would abort the copies in progress.

@@ -49,7 +49,7 @@ final class LeaseTable {
             pair.grantedUntilMillis = loop.getMonotonicMillis() + GRANT_MILLIS;
         }
         pair.revokedTerms.forEach((groupId, term) -> outbox.send(requester, new RevokeLease(groupId, term)));
-        return new LeaseReply(requester.bootId(), request, granted, availableBytes);
+        return new LeaseReply(requester.bootId(), request, granted, availableBytes, detector.isLocalNodeStopping());
     }
 
     void recordReply(NodeId grantor, LeaseReply reply) {

@@ -77,6 +77,30 @@ public final class ReplicaManager {
         context.loop().scheduleRepeatedly(FailureDetector.TICK_INTERVAL, this::handleTick);
     }
 
+    /**
+     * Starts to hand over this node's primaries and to leave the in-sync sets, so that no group has to wait for the
+     * failure detector after the exit. It cannot be undone. Exiting at any point is as safe as a crash.
+     */
+    public void beginShutdown() {
+        context.detector().markLocalNodeStopping();
+    }
+
+    /** Counts the groups that still wait for this node, although they could commit without it. */
+    public int countPendingHandovers() {
+        return (int) replicas.values().stream()
+                .map(Replica::getPlacement)
+                .filter(placement -> placement.inSync().contains(context.localNode()))
+                .filter(placement -> countRemainingMembers(placement) >= Placements.getMinInSyncCount(placement))
+                .count();
+    }
+
+    private long countRemainingMembers(Placement placement) {
+        return placement.inSync().stream()
+                .filter(member -> context.detector().isAlive(member)
+                        && !context.detector().isStopping(member))
+                .count();
+    }
+
     private void updatePlacement(Placement placement) {
         UUID groupId = placement.groupId();
         boolean involved = Placements.listInvolvedNodes(placement)
@@ -137,7 +161,7 @@ public final class ReplicaManager {
         } else if (message instanceof LeaseReply reply && reply.requesterBootId() == bootId) {
             context.leases().recordReply(sender, reply);
             context.outbox().recordAvailableBytes(sender, reply.availableBytes());
-            context.detector().recordReply(sender, reply.request());
+            context.detector().recordReply(sender, reply);
         } else if (message instanceof ReplicationBatch batch && batch.receiverBootId() == bootId) {
             batch.messages().forEach(replicaMessage -> receiveReplicaMessage(sender, replicaMessage));
             context.outbox().recordBatch(sender, batch);

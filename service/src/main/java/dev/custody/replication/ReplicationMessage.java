@@ -15,8 +15,14 @@ public sealed interface ReplicationMessage extends Message {
     /** The heartbeat of a node pair. {@code sequence} and {@code sentMillis} mean something only to the sender. */
     record LeaseRequest(long sequence, long sentMillis) implements ReplicationMessage {}
 
-    /** {@code availableBytes} is the space for block data on the sender, here and in a batch. */
-    record LeaseReply(long requesterBootId, LeaseRequest request, boolean granted, long availableBytes)
+    /**
+     * The answer to a heartbeat.
+     *
+     * @param availableBytes the space for block data on the sender, here and in a batch
+     * @param stopping the sender is about to exit, and asks to be removed from the in-sync sets
+     */
+    record LeaseReply(
+            long requesterBootId, LeaseRequest request, boolean granted, long availableBytes, boolean stopping)
             implements ReplicationMessage {}
 
     /**

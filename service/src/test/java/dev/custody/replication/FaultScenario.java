@@ -35,6 +35,7 @@ final class FaultScenario {
     private ReplicaNode failedDiskNode;
 
     private boolean loadRunning = true;
+    private boolean shutdownsEnabled;
 
     FaultScenario(long seed) {
         int nodeCount = List.of(3, 3, 3, 4, 5, 5, 2, 1).get(Math.floorMod(seed, 8));
@@ -44,6 +45,12 @@ final class FaultScenario {
         replicaCount = Math.min(3, nodeCount);
         maxFaultInterval = Duration.ofMillis(drawElement(List.of(100, 1500, 3000, 6000)));
         maxOperationInterval = Duration.ofMillis(maxFaultInterval.toMillis() / drawElement(List.of(5, 20, 50)));
+    }
+
+    /** Precedes a third of the faults with the graceful shutdown of a node, which exits at an arbitrary point. */
+    FaultScenario enableShutdowns() {
+        shutdownsEnabled = true;
+        return this;
     }
 
     /** Returns the history of each group, which is a function of the seed. */
@@ -94,7 +101,20 @@ final class FaultScenario {
         scheduler.schedule(scheduler.drawDuration(Duration.ZERO, maxOperationInterval), this::submitOperation);
     }
 
+    private void shutDownNode(ReplicaNode node) {
+        NodeId stoppingBoot = node.getNodeId();
+        node.beginShutdown();
+        scheduler.schedule(scheduler.drawDuration(Duration.ZERO, Duration.ofSeconds(1)), () -> {
+            if (node.getNodeId().equals(stoppingBoot)) {
+                stopNode(node, node::kill);
+            }
+        });
+    }
+
     private void injectFault() {
+        if (shutdownsEnabled && random.nextInt(3) == 0) {
+            shutDownNode(drawElement(region.listNodes()));
+        }
         ReplicaNode node = drawElement(region.listNodes());
         switch (random.nextInt(20)) {
             case 0 -> stopNode(node, node::kill);

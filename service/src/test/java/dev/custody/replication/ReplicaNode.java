@@ -21,6 +21,7 @@ final class ReplicaNode {
     private SimulatedEventLoop loop;
     private SyncTrackingStore store;
     private NodeId nodeId;
+    private ReplicaManager manager;
 
     ReplicaNode(ReplicaRegion region, String name, StorageOptions options) {
         this.region = region;
@@ -32,7 +33,7 @@ final class ReplicaNode {
         loop = new SimulatedEventLoop(region.getScheduler());
         nodeId = new NodeId(name, loop.getRandom().nextLong() | 1);
         store = new SyncTrackingStore(openStore());
-        var manager = new ReplicaManager(
+        manager = new ReplicaManager(
                 loop,
                 region.getFabric().attachNode(nodeId, loop, region.listNodeNames()),
                 region.getCatalog().openView(name, loop),
@@ -43,6 +44,14 @@ final class ReplicaNode {
                     return stateMachine;
                 });
         loop.execute(manager::start);
+    }
+
+    void beginShutdown() {
+        loop.execute(manager::beginShutdown);
+    }
+
+    int countPendingHandovers() {
+        return manager.countPendingHandovers();
     }
 
     /** Ends the process. Unsynced data stays in the page cache. */

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -16,10 +17,19 @@ class ReplicationSimulationTest {
 
     @Test
     void losesNoCommittedEntryAndServesNoStaleReadUnderFaults() {
+        runSeeds(FaultScenario::new);
+    }
+
+    @Test
+    void keepsTheSamePromisesWhenGracefulShutdownsOverlapTheFaults() {
+        runSeeds(seed -> new FaultScenario(seed).enableShutdowns());
+    }
+
+    private static void runSeeds(LongFunction<FaultScenario> createScenario) {
         assertAll(LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
                 .parallel()
-                .mapToObj(
-                        seed -> () -> assertDoesNotThrow(() -> new FaultScenario(seed).runScenario(), "seed=" + seed)));
+                .mapToObj(seed -> () ->
+                        assertDoesNotThrow(() -> createScenario.apply(seed).runScenario(), "seed=" + seed)));
     }
 
     @Test
