@@ -13,6 +13,7 @@ import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.WriteThrottle;
 import dev.custody.model.GroupSpec;
+import dev.custody.storage.CorruptDataException;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -56,11 +57,20 @@ final class DeltaSender {
         return transfer == null ? 0 : transfer.getRemainingBytes();
     }
 
-    /** Returns whether the current delta is no smaller than the one before it, so that catching up does not converge. */
+    /** Returns whether the current delta or the next is no smaller than the one before it. */
     boolean isFallingBehind() {
-        return transfer != null
-                && previousTransferBytes > 0
-                && transferBytes >= previousTransferBytes * MIN_SHRINK_RATIO;
+        if (transfer == null) {
+            return false;
+        }
+        // A transfer that still waits for its first turn says nothing about the link.
+        boolean hasProgressed = getRemainingBytes() < transferBytes;
+        return (previousTransferBytes > 0 && transferBytes >= previousTransferBytes * MIN_SHRINK_RATIO)
+                || (hasProgressed && estimateUnsentBytes() >= transferBytes * MIN_SHRINK_RATIO);
+    }
+
+    /** Returns whether the current delta has stopped at a block that no running replica can supply. */
+    boolean isBlockedByDamage() {
+        return transfer != null && transfer.isBlockedByDamage();
     }
 
     WriteThrottle.Sample sampleProgress(long nowMillis, long rpoMillis) {
@@ -227,9 +237,14 @@ final class DeltaSender {
                 computeRank(report));
         transfer = context.getShard()
                 .transfers()
-                .startTransfer(plan, startAddress, context.getLayers(), context::reportCorruption);
+                .startTransfer(plan, startAddress, context.getLayers(), this::reportCorruption);
         transferStartMillis = context.getLoop().getMonotonicMillis();
         transferBytes = getRemainingBytes();
+    }
+
+    private boolean reportCorruption(CorruptDataException exception) {
+        context.reportCorruption(exception);
+        return context.isRepairExpected();
     }
 
     private int computeRank(PeerReport report) {

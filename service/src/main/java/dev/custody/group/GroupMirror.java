@@ -136,7 +136,23 @@ final class GroupMirror {
         return isLagKnown() ? measureAgeMillis() / 1000.0 : null;
     }
 
+    /** Under the enforce policy, protection is claimed only once enforcement is committed and so survives a failover. */
     Protection computeProtection() {
+        GroupState state = context.getCommitted();
+        Protection protection = computeMirrorState();
+        if (protection == Protection.PROTECTED
+                && !state.isEnforcing()
+                && LagControl.findEnforcedSpec(state) != null
+                && canSendDeltas()) {
+            protection = Protection.CATCHING_UP;
+        }
+        return protection != Protection.PROTECTED && sender.isBlockedByDamage()
+                ? Protection.SOURCE_DAMAGED
+                : protection;
+    }
+
+    /** Judges protection from the two regions' records and the age alone. */
+    Protection computeMirrorState() {
         RegionCustody custody = context.getCommitted().getCustody();
         SnapshotChain chain = context.getCommitted().getChain();
         PeerRecord peer = custody.peer();

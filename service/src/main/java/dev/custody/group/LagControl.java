@@ -33,6 +33,9 @@ final class LagControl {
     private long lastAdvanceMillis;
     private long lastContactMillis;
 
+    /** Stays set until enforcement starts, because pacing itself makes the deltas shrink. */
+    private boolean isPacingCatchUp;
+
     LagControl(PrimaryContext context, GroupMirror mirror) {
         this.context = context;
         this.mirror = mirror;
@@ -62,24 +65,27 @@ final class LagControl {
         if (mirror.isPeerReachable()) {
             lastContactMillis = nowMillis;
         }
-        GroupSpec spec = findEnforcedSpec();
+        GroupSpec spec = findEnforcedSpec(context.getProposed());
         boolean isEnforcing = context.getProposed().isEnforcing();
-        boolean shouldEnforce = spec != null && (isEnforcing ? mayKeepEnforcing(nowMillis) : mayStartEnforcing());
+        updateThrottle(nowMillis, spec, isEnforcing);
+        boolean shouldEnforce = spec != null && (isEnforcing ? mayKeepEnforcing(nowMillis) : mayStartEnforcing(spec));
         if (shouldEnforce != isEnforcing) {
             context.propose(new GroupCommand.SetEnforcement(shouldEnforce));
         }
-        // A group that is still catching up is slowed only if it would otherwise never get there.
-        boolean isThrottled =
-                spec != null && (shouldEnforce || mirror.getSender().isFallingBehind());
-        throttle.advance(
-                nowMillis,
-                spec != null && isThrottled ? mirror.getSender().sampleProgress(nowMillis, spec.rpoMillis()) : null);
         releaseAcknowledgements();
     }
 
+    /** A group that is still catching up is slowed only if it would otherwise never get there. */
+    private void updateThrottle(long nowMillis, @Nullable GroupSpec spec, boolean isEnforcing) {
+        DeltaSender sender = mirror.getSender();
+        WriteThrottle.Sample sample = spec == null ? null : sender.sampleProgress(nowMillis, spec.rpoMillis());
+        boolean isCatchingUp = !isEnforcing && sample != null && sample.transferMillis() > 0;
+        isPacingCatchUp = isCatchingUp && (isPacingCatchUp || sender.isFallingBehind());
+        throttle.advance(nowMillis, sample, isEnforcing || isPacingCatchUp);
+    }
+
     /** Returns the spec if the region is active and the group's policy is to enforce. */
-    private @Nullable GroupSpec findEnforcedSpec() {
-        GroupState state = context.getProposed();
+    static @Nullable GroupSpec findEnforcedSpec(GroupState state) {
         Layout layout = state.getChain().getLayout();
         return layout != null
                         && state.getCustody().current().isActive()
@@ -88,12 +94,15 @@ final class LagControl {
                 : null;
     }
 
-    private boolean mayStartEnforcing() {
-        return mirror.computeProtection() == Protection.PROTECTED && mirror.canSendDeltas();
+    /** If the backlog cannot cross the link before the age reaches the RPO, enforcement would begin with a stall. */
+    private boolean mayStartEnforcing(GroupSpec spec) {
+        return mirror.computeMirrorState() == Protection.PROTECTED
+                && mirror.canSendDeltas()
+                && mirror.measureAgeMillis() + throttle.getBacklogMillis() <= spec.rpoMillis();
     }
 
     private boolean mayKeepEnforcing(long nowMillis) {
-        return switch (mirror.computeProtection()) {
+        return switch (mirror.computeMirrorState()) {
             case PROTECTED, CATCHING_UP -> mirror.canSendDeltas();
             case PEER_UNREACHABLE ->
                 nowMillis - startMillis < START_GRACE_MILLIS

@@ -4,6 +4,7 @@ import dev.custody.mirror.SnapshotChain;
 import dev.custody.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places a replica's unmirrored writes on its node's monotonic clock. The log holds wall-clock times, which alone would
@@ -17,6 +18,11 @@ final class WriteTimes {
     private final SnapshotChain chain;
     private final Map<Long, FirstWrite> firstWritesByLayerId = new HashMap<>();
 
+    /** The earliest of those times on each clock. Every write's reply reads it. */
+    private @Nullable FirstWrite oldestWrite;
+
+    private boolean isHeadWritten;
+
     WriteTimes(EventLoop loop, SnapshotChain chain) {
         this.loop = loop;
         this.chain = chain;
@@ -25,7 +31,7 @@ final class WriteTimes {
 
     /** Call it after a write has been applied. */
     void recordWrite() {
-        if (!firstWritesByLayerId.containsKey(chain.getHeadLayerId())) {
+        if (!isHeadWritten) {
             recordChain();
         }
     }
@@ -38,17 +44,22 @@ final class WriteTimes {
                 layerId,
                 new FirstWrite(
                         wallClockMillis, Math.min(loop.getMonotonicMillis(), toMonotonicMillis(wallClockMillis)))));
+        isHeadWritten = firstWritesByLayerId.containsKey(chain.getHeadLayerId());
+        oldestWrite = firstWritesByLayerId.values().stream()
+                .reduce((first, second) -> new FirstWrite(
+                        Math.min(first.wallClockMillis(), second.wallClockMillis()),
+                        Math.min(first.monotonicMillis(), second.monotonicMillis())))
+                .orElse(null);
     }
 
     /** Returns the time from the oldest unmirrored write to {@code endMillis}, a monotonic time; 0 only without one. */
     long measureFromOldestWrite(long endMillis) {
-        long elapsedMillis = 0;
-        for (FirstWrite write : firstWritesByLayerId.values()) {
-            long startMillis = Math.min(write.monotonicMillis(), toMonotonicMillis(write.wallClockMillis()));
-            // The extra millisecond covers the truncation of both times.
-            elapsedMillis = Math.max(elapsedMillis, Math.max(0, endMillis - startMillis) + 1);
+        if (oldestWrite == null) {
+            return 0;
         }
-        return elapsedMillis;
+        long startMillis = Math.min(oldestWrite.monotonicMillis(), toMonotonicMillis(oldestWrite.wallClockMillis()));
+        // The extra millisecond covers the truncation of both times.
+        return Math.max(0, endMillis - startMillis) + 1;
     }
 
     private long toMonotonicMillis(long wallClockMillis) {

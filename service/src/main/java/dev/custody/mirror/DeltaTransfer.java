@@ -15,7 +15,7 @@ import dev.custody.transport.Network;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.UUID;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one delta to one node in address order, rewinding to the standby's checkpoint when a chunk was lost. */
@@ -36,7 +36,7 @@ public final class DeltaTransfer {
     private final TransferScheduler scheduler;
     private final EventLoop loop;
     private final Network link;
-    private final Consumer<CorruptDataException> onCorruption;
+    private final Predicate<CorruptDataException> onCorruption;
     private final Deque<SentChunk> sentChunks = new ArrayDeque<>();
 
     private long sentAddress;
@@ -45,6 +45,7 @@ public final class DeltaTransfer {
     private long nextProbeMillis;
     private long connectionGeneration;
     private boolean awaitsRepair;
+    private boolean isBlockedByDamage;
 
     DeltaTransfer(
             Plan plan,
@@ -53,7 +54,7 @@ public final class DeltaTransfer {
             TransferScheduler scheduler,
             EventLoop loop,
             Network link,
-            Consumer<CorruptDataException> onCorruption) {
+            Predicate<CorruptDataException> onCorruption) {
         this.plan = plan;
         this.delta = new Delta(
                 plan.epoch(),
@@ -80,6 +81,10 @@ public final class DeltaTransfer {
     /** Returns an upper bound on the data that the standby has not confirmed. */
     public long getRemainingBytes() {
         return remainingBlockCount * BLOCK_BYTES;
+    }
+
+    public boolean isBlockedByDamage() {
+        return isBlockedByDamage;
     }
 
     public void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
@@ -131,11 +136,12 @@ public final class DeltaTransfer {
             slice = layers.readChanges(
                     plan.base().layerId(), plan.target().layerId(), sentAddress, Blocks.END_ADDRESS, maxBlockCount);
         } catch (CorruptDataException exception) {
-            onCorruption.accept(exception);
+            isBlockedByDamage = !onCorruption.test(exception);
             awaitsRepair = true;
             nextProbeMillis = loop.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
             return false;
         }
+        isBlockedByDamage = false;
         if (sentChunks.isEmpty()) {
             nextProbeMillis = loop.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
         }

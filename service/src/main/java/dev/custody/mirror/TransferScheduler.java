@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Shares one shard's unacknowledged link bytes among its transfers. Protected groups go first and take turns, so a light
@@ -58,9 +58,12 @@ public final class TransferScheduler {
         this.chunkBlockCount = chunkBlockCount;
     }
 
-    /** Queues a transfer that resumes at {@code startAddress}. It reports corrupt data, and reads it again later. */
+    /**
+     * Queues a transfer that resumes at {@code startAddress}. It passes corrupt data to {@code onCorruption}, which
+     * returns whether a repair is expected, and reads it again later.
+     */
     public DeltaTransfer startTransfer(
-            DeltaTransfer.Plan plan, long startAddress, Layers layers, Consumer<CorruptDataException> onCorruption) {
+            DeltaTransfer.Plan plan, long startAddress, Layers layers, Predicate<CorruptDataException> onCorruption) {
         DeltaTransfer transfer = new DeltaTransfer(plan, startAddress, layers, this, loop, link, onCorruption);
         enqueueTransfer(transfer);
         return transfer;

@@ -7,40 +7,53 @@ import org.jspecify.annotations.Nullable;
 /**
  * Paces the writers of one group so that its unmirrored data stays at what the link delivers in a target time.
  *
- * <p>The allowed rate is the measured delivery rate times {@code 2 - backlogTime / targetTime}. The backlog therefore
- * approaches the target without oscillating, and a group that writes less than its share of the link never waits.
+ * <p>The allowed rate is the measured delivery rate times {@code max(1/2, targetTime / backlogTime)}. The backlog
+ * therefore approaches the target without oscillating, and a group that writes less than its share of the link never
+ * waits. journal/lag-enforcement.md derives the constants.
  */
 public final class WriteThrottle {
-    /** The oldest write then waits for two deltas, a third of the RPO, which leaves room for the link to slow down. */
-    private static final int TARGET_TIMES_PER_RPO = 6;
+    /** The oldest write then waits for two deltas, a quarter of the RPO, which leaves room for the link to slow down. */
+    private static final int TARGET_TIMES_PER_RPO = 8;
 
-    /** A transfer that ends sooner measures the round trip rather than the link's rate. */
+    /** At the default RPO this is one snapshot interval, which a writer below the link's rate does not exceed. */
+    private static final int START_BACKLOG_TIMES_PER_RPO = 12;
+
+    /** Lower, so that the ripple of the estimate does not switch pacing on and off. */
+    private static final int STOP_BACKLOG_TIMES_PER_RPO = 30;
+
+    /** A transfer that ends sooner measures the round trip and the growth of the window rather than the link's rate. */
     private static final int CONGESTION_TIMES_PER_RPO = 30;
 
-    private static final int AVERAGING_TIMES_PER_RPO = 12;
+    /** A writer far above the link's rate would use up the RPO in that time, so a large backlog is paced sooner. */
+    private static final int EARLY_CONGESTION_TIMES_PER_RPO = 120;
 
-    /** A group with less than this is too light for its delivery rate to be measured, or to matter. */
-    private static final long EXEMPT_BACKLOG_BYTES = 2 << 20;
+    private static final int LARGE_BACKLOG_TIMES_PER_RPO = 4;
 
-    private static final double MIN_RATE_FACTOR = 0.2;
-    private static final double MIN_BYTES_PER_MILLISECOND = 64;
+    private static final int MIN_AVERAGING_TIMES_PER_RPO = 20;
+    private static final int SMOOTHING_TIMES_PER_RPO = 60;
+
+    /** Each delta is then half of the one before, however large the backlog. */
+    private static final double MIN_RATE_FACTOR = 0.5;
+
+    /** An unused balance carries over only this long, so that a pause does not earn a burst. */
+    private static final long MAX_BALANCE_MILLIS = 200;
 
     /**
      * The state of a group's mirror.
      *
      * @param deliveredBytes all that the standby has confirmed so far
-     * @param transferMillis how long the current transfer has run or, if longer, the previous one ran
+     * @param transferMillis how long the current transfer has run or, if longer, the previous one ran; 0 while idle
      */
     public record Sample(long rpoMillis, long backlogBytes, long deliveredBytes, long transferMillis) {}
 
     private record WaitingWrite(long byteCount, Runnable write) {}
 
     private final Queue<WaitingWrite> waitingWrites = new ArrayDeque<>();
+    private @Nullable DeliveryRate deliveryRate;
     private long sampleMillis;
-    private long deliveredBytes;
-    private double averagedBytes;
-    private double averagedMillis;
+    private long backlogMillis;
     private boolean isLimiting;
+    private double allowedBytesPerMillisecond;
 
     /** Negative after a write larger than the balance. */
     private double balanceBytes;
@@ -51,51 +64,69 @@ public final class WriteThrottle {
 
     /** Runs {@code write} now or in a later {@link #advance}, in the order of these calls. */
     public void runWhenAllowed(long byteCount, Runnable write) {
+        if (!isLimiting && waitingWrites.isEmpty()) {
+            write.run();
+            return;
+        }
         waitingWrites.add(new WaitingWrite(byteCount, write));
         runAllowedWrites();
     }
 
-    /** Updates the allowed rate. A null {@code sample} lifts the limit. */
-    public void advance(long nowMillis, @Nullable Sample sample) {
+    /** Returns the time that the link needs for the backlog of the last sample, or 0 if it is not congested. */
+    public long getBacklogMillis() {
+        return backlogMillis;
+    }
+
+    /** Measures the link and, if {@code mayLimit}, updates the allowed rate. A null {@code sample} lifts the limit. */
+    public void advance(long nowMillis, @Nullable Sample sample, boolean mayLimit) {
         long elapsedMillis = nowMillis - sampleMillis;
         sampleMillis = nowMillis;
-        isLimiting = sample != null && updateBalance(elapsedMillis, sample);
-        if (sample == null) {
-            averagedMillis = 0;
+        boolean wasLimiting = isLimiting;
+        isLimiting = false;
+        backlogMillis = 0;
+        if (sample == null || sample.transferMillis() == 0) {
+            deliveryRate = null;
+        } else if (deliveryRate == null) {
+            deliveryRate = new DeliveryRate(sample.deliveredBytes());
+        } else {
+            // Half a transfer covers the gaps between a group's turns when many groups share the link.
+            double averagingMillis =
+                    Math.max((double) sample.rpoMillis() / MIN_AVERAGING_TIMES_PER_RPO, sample.transferMillis() / 2.0);
+            deliveryRate.addSample(elapsedMillis, sample.deliveredBytes(), averagingMillis);
+            double bytesPerMillisecond = deliveryRate.getBytesPerMillisecond();
+            backlogMillis = computeBacklogMillis(sample, bytesPerMillisecond);
+            int thresholdTimesPerRpo = wasLimiting ? STOP_BACKLOG_TIMES_PER_RPO : START_BACKLOG_TIMES_PER_RPO;
+            isLimiting = mayLimit && backlogMillis * thresholdTimesPerRpo > sample.rpoMillis();
+            if (isLimiting) {
+                updateBalance(elapsedMillis, sample.rpoMillis(), bytesPerMillisecond, wasLimiting);
+            }
         }
         runAllowedWrites();
     }
 
-    /** Returns whether the link is congested enough to limit this group. */
-    private boolean updateBalance(long elapsedMillis, Sample sample) {
-        long newBytes = sample.deliveredBytes() - deliveredBytes;
-        deliveredBytes = sample.deliveredBytes();
-        if (averagedMillis == 0 || sample.transferMillis() == 0) {
-            averagedBytes = 0;
-            averagedMillis = sample.transferMillis() == 0 ? 0 : 1;
-            return false;
-        }
-        double decay = Math.exp(-(double) elapsedMillis * AVERAGING_TIMES_PER_RPO / sample.rpoMillis());
-        averagedBytes = averagedBytes * decay + newBytes;
-        averagedMillis = averagedMillis * decay + elapsedMillis;
-        if (sample.transferMillis() * CONGESTION_TIMES_PER_RPO < sample.rpoMillis()
-                || sample.backlogBytes() < EXEMPT_BACKLOG_BYTES) {
-            balanceBytes = 0;
-            return false;
-        }
-        double deliveryRate = Math.max(MIN_BYTES_PER_MILLISECOND, averagedBytes / averagedMillis);
-        double backlogMillis = sample.backlogBytes() / deliveryRate;
-        double allowedRate =
-                deliveryRate * Math.max(MIN_RATE_FACTOR, 2 - backlogMillis * TARGET_TIMES_PER_RPO / sample.rpoMillis());
-        // An unused balance carries over only briefly, so that a pause does not earn a burst.
-        balanceBytes = Math.min(balanceBytes + allowedRate * elapsedMillis, allowedRate * Math.max(elapsedMillis, 200));
-        return true;
+    private static long computeBacklogMillis(Sample sample, double bytesPerMillisecond) {
+        long drainMillis = Math.round(sample.backlogBytes() / bytesPerMillisecond);
+        int congestionTimesPerRpo = drainMillis * LARGE_BACKLOG_TIMES_PER_RPO > sample.rpoMillis()
+                ? EARLY_CONGESTION_TIMES_PER_RPO
+                : CONGESTION_TIMES_PER_RPO;
+        return sample.transferMillis() * congestionTimesPerRpo < sample.rpoMillis() ? 0 : drainMillis;
+    }
+
+    private void updateBalance(long elapsedMillis, long rpoMillis, double bytesPerMillisecond, boolean wasLimiting) {
+        double targetMillis = (double) rpoMillis / TARGET_TIMES_PER_RPO;
+        double targetRate = bytesPerMillisecond * Math.max(MIN_RATE_FACTOR, targetMillis / backlogMillis);
+        // Each acknowledged chunk is a step in both the delivery rate and the backlog, which writers should not feel.
+        double decay = wasLimiting ? Math.exp(-(double) elapsedMillis * SMOOTHING_TIMES_PER_RPO / rpoMillis) : 0;
+        allowedBytesPerMillisecond = targetRate + (allowedBytesPerMillisecond - targetRate) * decay;
+        balanceBytes = Math.min(
+                (wasLimiting ? balanceBytes : 0) + allowedBytesPerMillisecond * elapsedMillis,
+                allowedBytesPerMillisecond * Math.max(elapsedMillis, MAX_BALANCE_MILLIS));
     }
 
     private void runAllowedWrites() {
         while (!waitingWrites.isEmpty() && (!isLimiting || balanceBytes > 0)) {
             WaitingWrite next = waitingWrites.remove();
-            balanceBytes -= isLimiting ? next.byteCount() : 0;
+            balanceBytes -= next.byteCount();
             next.write().run();
         }
     }

@@ -398,7 +398,7 @@ components:
       enum: [active, standby, released]
     Protection:
       type: string
-      enum: [protected, seeding, catching_up, resyncing, split, peer_unreachable, paused, standby_full, no_common_snapshot, unknown]
+      enum: [protected, seeding, catching_up, resyncing, split, peer_unreachable, paused, standby_full, source_damaged, no_common_snapshot, unknown]
     Outcome:
       type: string
       enum: [queued, running, done, refused, interrupted, cancelled, failed]

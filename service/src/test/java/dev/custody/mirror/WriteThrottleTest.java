@@ -1,107 +1,124 @@
 package dev.custody.mirror;
 
+import static dev.custody.mirror.MirrorModel.RPO_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.mirror.MirrorModel.Group;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Drives the throttle with a fluid model of one group: a writer, one delta at a time, and a link of a given rate. */
 class WriteThrottleTest {
-    private static final long RPO_MILLIS = 60_000;
-    private static final int TICK_MILLIS = 100;
-    private static final int WRITE_BYTES = 64 << 10;
-    private static final long LINK_BYTES_PER_TICK = 5_000_000;
+    private static final long LINK_BYTES_PER_SECOND = 50_000_000;
+    private static final long LIGHT_BYTES_PER_SECOND = 40_960;
 
-    private final WriteThrottle throttle = new WriteThrottle(0);
-    private long nowMillis;
-    private long headBytes;
-    private long headStartMillis;
-    private long remainingBytes;
-    private long oldestWriteMillis;
-    private long transferStartMillis;
-    private long previousTransferMillis;
-    private long deliveredBytes;
-    private long writtenBytes;
-    private long waitingCount;
-    private long maxAgeMillis;
+    private final MirrorModel model = new MirrorModel(LINK_BYTES_PER_SECOND);
 
-    @Test
-    void settlesAtLinkRateWithoutStalls() {
-        runFor(120_000, 3 * LINK_BYTES_PER_TICK, LINK_BYTES_PER_TICK);
+    /** With 100 groups, each sees one acknowledgement every 2 s. */
+    @ParameterizedTest
+    @CsvSource({"1, 10", "6, 10", "24, 15", "100, 65"})
+    void settlesAtEqualSharesOfLinkRate(int groupCount, int tolerancePercent) {
+        List<Group> groups = addGroups(groupCount, 3 * LINK_BYTES_PER_SECOND / groupCount);
 
-        for (int second = 0; second < 60; second++) {
-            assertThat(runFor(1_000, 3 * LINK_BYTES_PER_TICK, LINK_BYTES_PER_TICK))
-                    .isBetween(9 * LINK_BYTES_PER_TICK, 11 * LINK_BYTES_PER_TICK);
+        model.runSeconds(180);
+
+        long shareBytes = LINK_BYTES_PER_SECOND / groupCount;
+        long toleranceBytes = shareBytes * tolerancePercent / 100;
+        for (Group group : groups) {
+            assertThat(group.bytesBySecond.subList(120, 180))
+                    .allMatch(byteCount -> Math.abs(byteCount - shareBytes) <= toleranceBytes);
+            assertThat(group.maxAgeMillis).isLessThan(RPO_MILLIS * 2 / 3);
         }
-        assertThat(maxAgeMillis).isLessThan(RPO_MILLIS / 2);
+    }
+
+    /** Covers every phase of the delta that is under way at the drop. */
+    static IntStream listDropSeconds() {
+        return IntStream.range(100, 108);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDropSeconds")
+    void holdsObjectiveWithoutStallOrSlowingLightGroupsWhenLinkDropsToOneThird(int dropSeconds) {
+        List<Group> heavyGroups = addGroups(6, LINK_BYTES_PER_SECOND / 2);
+        List<Group> lightGroups = addGroups(50, LIGHT_BYTES_PER_SECOND);
+        model.runSeconds(dropSeconds);
+
+        model.setLinkRate(LINK_BYTES_PER_SECOND / 3);
+        model.runSeconds(120);
+
+        long shareBytes = (LINK_BYTES_PER_SECOND / 3 - 50 * LIGHT_BYTES_PER_SECOND) / 6;
+        for (Group group : heavyGroups) {
+            assertThat(group.bytesBySecond).allMatch(byteCount -> byteCount > shareBytes * 4 / 10);
+            assertThat(group.maxAgeMillis).isLessThan(RPO_MILLIS * 5 / 6);
+        }
+        assertThat(lightGroups).allMatch(group -> group.delayedTickCount == 0);
     }
 
     @Test
-    void holdsObjectiveWhenLinkDropsToOneThird() {
-        runFor(100_000, 3 * LINK_BYTES_PER_TICK, LINK_BYTES_PER_TICK);
+    void holdsObjectiveAgainstWriterAtTwentyTimesLinkRate() {
+        Group group = model.addGroup(20 * LINK_BYTES_PER_SECOND);
 
-        for (int second = 0; second < 200; second++) {
-            assertThat(runFor(1_000, 3 * LINK_BYTES_PER_TICK, LINK_BYTES_PER_TICK / 3))
-                    .isPositive();
-        }
-        assertThat(maxAgeMillis).isLessThan(RPO_MILLIS);
+        model.runSeconds(120);
+
+        assertThat(group.maxAgeMillis).isLessThan(RPO_MILLIS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 95", "6, 95", "100, 80"})
+    void neverDelaysWritersBelowLinkRate(int groupCount, int linkPercent) {
+        List<Group> groups = addGroups(groupCount, LINK_BYTES_PER_SECOND * linkPercent / 100 / groupCount);
+
+        model.runSeconds(300);
+
+        assertThat(groups).allMatch(group -> group.delayedTickCount == 0);
     }
 
     @Test
-    void leavesWriterBelowLinkRateAlone() {
-        for (int tick = 0; tick < 3_000; tick++) {
-            runFor(TICK_MILLIS, LINK_BYTES_PER_TICK * 7 / 10, LINK_BYTES_PER_TICK);
+    void neverDelaysBurstsThatLinkAbsorbs() {
+        Group group = model.addGroup(0);
 
-            assertThat(waitingCount).as("waiting writes at tick %d", tick).isZero();
+        for (int burstIndex = 0; burstIndex < 20; burstIndex++) {
+            group.offeredBytesPerSecond = 4 * LINK_BYTES_PER_SECOND;
+            model.runSeconds(1);
+            group.offeredBytesPerSecond = LIGHT_BYTES_PER_SECOND;
+            model.runSeconds(4);
         }
+
+        assertThat(group.delayedTickCount).isZero();
+    }
+
+    @Test
+    void drainsBacklogOfManyObjectivesAtHalfLinkRate() {
+        Group group = model.addGroup(3 * LINK_BYTES_PER_SECOND);
+        group.mayLimit = false;
+        model.runSeconds(150);
+        assertThat(group.delayedTickCount).isZero();
+
+        group.mayLimit = true;
+        model.runSeconds(700);
+
+        assertThat(group.bytesBySecond).allMatch(byteCount -> byteCount > LINK_BYTES_PER_SECOND * 4 / 10);
+        assertThat(group.getBacklogBytes()).isLessThan(10 * LINK_BYTES_PER_SECOND);
     }
 
     @Test
     void releasesWaitingWritesWhenLimitIsLifted() {
-        runFor(60_000, 3 * LINK_BYTES_PER_TICK, LINK_BYTES_PER_TICK);
-        assertThat(waitingCount).isPositive();
+        Group group = model.addGroup(3 * LINK_BYTES_PER_SECOND);
+        model.runSeconds(60);
+        assertThat(group.waitingCount).isPositive();
 
-        throttle.advance(nowMillis, null);
+        group.throttle.advance(60_000, null, true);
 
-        assertThat(waitingCount).isZero();
+        assertThat(group.waitingCount).isZero();
     }
 
-    /** Returns the bytes written. The writer keeps at most one tick's demand waiting. */
-    private long runFor(long durationMillis, long demandBytesPerTick, long linkBytesPerTick) {
-        long initialBytes = writtenBytes;
-        for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
-            nowMillis += TICK_MILLIS;
-            advanceMirror(linkBytesPerTick);
-            long transferMillis =
-                    Math.max(previousTransferMillis, remainingBytes > 0 ? nowMillis - transferStartMillis : 0);
-            throttle.advance(
-                    nowMillis,
-                    new WriteThrottle.Sample(RPO_MILLIS, headBytes + remainingBytes, deliveredBytes, transferMillis));
-            for (long count = demandBytesPerTick / WRITE_BYTES - waitingCount; count > 0; count--) {
-                waitingCount++;
-                throttle.runWhenAllowed(WRITE_BYTES, this::recordWrite);
-            }
-        }
-        return writtenBytes - initialBytes;
-    }
-
-    private void recordWrite() {
-        waitingCount--;
-        headBytes += WRITE_BYTES;
-        writtenBytes += WRITE_BYTES;
-    }
-
-    private void advanceMirror(long linkBytesPerTick) {
-        long sentBytes = Math.min(remainingBytes, linkBytesPerTick);
-        remainingBytes -= sentBytes;
-        deliveredBytes += sentBytes;
-        maxAgeMillis = Math.max(maxAgeMillis, nowMillis - oldestWriteMillis);
-        if (remainingBytes == 0 && nowMillis - headStartMillis >= 1_000) {
-            previousTransferMillis = nowMillis - transferStartMillis;
-            transferStartMillis = nowMillis;
-            oldestWriteMillis = headStartMillis;
-            headStartMillis = nowMillis;
-            remainingBytes = headBytes;
-            headBytes = 0;
-        }
+    private List<Group> addGroups(int groupCount, long offeredBytesPerSecond) {
+        return Stream.generate(() -> model.addGroup(offeredBytesPerSecond))
+                .limit(groupCount)
+                .toList();
     }
 }

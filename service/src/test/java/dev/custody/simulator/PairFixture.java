@@ -61,12 +61,16 @@ final class PairFixture {
     CompletableFuture<Void> startWrite(Site site, int byteCount) {
         byte[] data = new byte[byteCount];
         scheduler.getRandom().nextBytes(data);
+        return startWrite(site, 0, data);
+    }
+
+    CompletableFuture<Void> startWrite(Site site, int offset, byte[] data) {
         CompletableFuture<Void> written = new CompletableFuture<>();
         DiskSet disks = new DiskSet(
                 findPrimary(site).getProcess(),
                 () -> written.completeExceptionally(new AssertionError("the write failed")));
         disks.attachDisks(
-                GROUP_NAME, null, null, () -> disks.write(0, 0, byteCount, data, () -> written.complete(null)));
+                GROUP_NAME, null, null, () -> disks.write(0, offset, data.length, data, () -> written.complete(null)));
         return written.thenRun(disks::close);
     }
 

@@ -45,6 +45,10 @@ final class SimulatedNode {
         return process;
     }
 
+    InMemoryVolume getVolume() {
+        return volume;
+    }
+
     boolean isAlive() {
         return !process.loop().isKilled();
     }

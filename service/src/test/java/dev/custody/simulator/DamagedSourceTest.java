@@ -1,0 +1,76 @@
+package dev.custody.simulator;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.model.Protection;
+import dev.custody.simulation.InMemoryVolume;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A block that the standby lacks is damaged in the active region. */
+class DamagedSourceTest {
+    /** Enough for checkpoints to move the block from the log to a run. */
+    private static final int FILLER_BYTES = 128 * BLOCK_BYTES;
+
+    private final PairFixture pair = new PairFixture();
+    private final byte[] block = new byte[BLOCK_BYTES];
+
+    @BeforeEach
+    void writeBlockDuringCut() {
+        pair.cutLink();
+        pair.scheduler.getRandom().nextBytes(block);
+        pair.awaitWrite(pair.startWrite(pair.north, FILLER_BYTES, block));
+        pair.writeBytes(pair.north, FILLER_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void mirrorsBlockThatOneReplicaStillHolds() {
+        flipBlock(List.of(pair.findPrimary(pair.north)));
+
+        pair.link.healPartitions();
+
+        pair.awaitMirrored();
+    }
+
+    @Test
+    void namesDamageAsReasonForHeldWrites() {
+        flipBlock(pair.north.region().listNodes());
+        pair.link.healPartitions();
+
+        pair.awaitStatus(pair.north, status -> status.protection() == Protection.SOURCE_DAMAGED);
+        CompletableFuture<Void> write = pair.startWrite(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(write).isNotDone();
+        assertThat(pair.north.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.SOURCE_DAMAGED);
+    }
+
+    private void flipBlock(List<SimulatedNode> nodes) {
+        for (SimulatedNode node : nodes) {
+            InMemoryVolume volume = node.getVolume();
+            int flipCount = 0;
+            for (String fileName : volume.listFiles()) {
+                int position = fileName.endsWith(".run") ? findBlock(volume, fileName) : -1;
+                if (position >= 0) {
+                    volume.flipBit(fileName, position);
+                    flipCount++;
+                }
+            }
+            assertThat(flipCount).as("copies on %s", node.getName()).isPositive();
+        }
+    }
+
+    private int findBlock(InMemoryVolume volume, String fileName) {
+        ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(volume.getFileSize(fileName)));
+        volume.read(fileName, 0, content);
+        return new String(content.array(), ISO_8859_1).indexOf(new String(block, ISO_8859_1));
+    }
+}
