@@ -55,6 +55,7 @@ final class BlockRepairer {
 
     /** Returns whether the blocks are being fetched. Otherwise they are lost, or a rebuild or a live peer is needed. */
     boolean startRepair(CorruptDataException cause) {
+        replica.markUnsettled();
         DamagedBlocks range = cause.getDamagedBlocks();
         if (range != null && lostBlocks.containsFirstBlock(range)) {
             recheckLostBlocks(range, cause);
@@ -67,6 +68,10 @@ final class BlockRepairer {
         repairs.putIfAbsent(range, new Repair(cause));
         reconcileState();
         return !repairs.isEmpty() && !listLivePeers().isEmpty();
+    }
+
+    boolean isIdle() {
+        return repairs.isEmpty();
     }
 
     void reconcileState() {

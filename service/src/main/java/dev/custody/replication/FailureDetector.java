@@ -98,7 +98,8 @@ final class FailureDetector {
         return responder != null && isAlive(responder) ? responder : null;
     }
 
-    void advanceTick() {
+    /** Returns whether a boot that was alive no longer is. */
+    boolean advanceTick() {
         tickCount++;
         peers.forEach((nodeName, peer) -> {
             if (peer.lastResponder != null
@@ -108,6 +109,9 @@ final class FailureDetector {
             }
             sendHeartbeat(nodeName);
         });
+        return peers.values().stream()
+                .flatMap(peer -> peer.boots.values().stream())
+                .anyMatch(boot -> tickCount - boot.lastReplyTick == SUSPICION_TICKS + 1);
     }
 
     void recordReply(NodeId sender, LeaseReply reply) {

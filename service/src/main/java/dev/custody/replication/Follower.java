@@ -92,6 +92,11 @@ final class Follower implements Role {
         }
     }
 
+    @Override
+    public boolean isSettled() {
+        return copyReceiver == null;
+    }
+
     void abortImport() {
         if (copyReceiver != null) {
             copyReceiver.close();

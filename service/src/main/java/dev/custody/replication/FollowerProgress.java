@@ -128,6 +128,10 @@ final class FollowerProgress {
         }
     }
 
+    boolean isSettled() {
+        return logSender != null && logSender.isSettled() && finishedCopy == null && !needsCopy();
+    }
+
     void close() {
         endSession();
         releaseFinishedCopy();

@@ -108,6 +108,16 @@ final class FollowerSet {
         }
     }
 
+    /** A primary that is not the preferred one is waiting to hand its role over. */
+    boolean isSettled() {
+        return replica.getPlacement()
+                        .replicas()
+                        .getFirst()
+                        .equals(context.localNode().name())
+                && followers.size() == requiredMembers.size()
+                && followers.values().stream().allMatch(FollowerProgress::isSettled);
+    }
+
     void close() {
         followers.values().forEach(FollowerProgress::close);
     }

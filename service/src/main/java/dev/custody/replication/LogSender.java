@@ -98,13 +98,17 @@ final class LogSender {
         }
     }
 
-    void probeIfIdle() {
-        boolean settled = streaming
+    /** Returns whether the follower is in sync and has acknowledged everything. */
+    boolean isSettled() {
+        return streaming
                 && matchIndex == log.getLastIndex()
                 && ackedCommitIndex >= primary.getCommitIndex()
                 && ackedConfirmationRound >= primary.getConfirmationRound()
                 && primary.isRequired(followerNode);
-        if (!settled && context.getTickCount() - lastSendTick >= PROBE_TICKS) {
+    }
+
+    void probeIfIdle() {
+        if (!isSettled() && context.getTickCount() - lastSendTick >= PROBE_TICKS) {
             sendAppend(List.of(), true);
         }
     }

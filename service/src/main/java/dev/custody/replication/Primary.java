@@ -121,6 +121,15 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     @Override
+    public boolean isSettled() {
+        return exclusive
+                && copy.getAppliedIndex() == log.getLastIndex()
+                && leaseCallbacks.isEmpty()
+                && confirmationCallbacks.isEmpty()
+                && followers.isSettled();
+    }
+
+    @Override
     public void close() {
         closed = true;
         progressTask.close();
@@ -183,6 +192,7 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     private void makeProgress() {
+        replica.markUnsettled();
         advanceCommitIndex();
         if (copy.applyEntries(commitIndex, this::handleAppliedEntry)) {
             progressTask.scheduleRun();

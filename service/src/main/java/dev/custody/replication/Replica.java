@@ -104,6 +104,16 @@ final class Replica {
         } else if (LogComparison.isDue(context, placement)) {
             getComparison().reconcileState();
         }
+        if (isSettled()) {
+            context.unsettledReplicas().remove(this);
+        } else {
+            markUnsettled();
+        }
+    }
+
+    /** Has the next tick reconcile this replica. Call it on every event that can leave work to be retried. */
+    void markUnsettled() {
+        context.unsettledReplicas().add(this);
     }
 
     void receiveFromPrimary(NodeId sender, PrimaryMessage message) {
@@ -153,11 +163,27 @@ final class Replica {
     }
 
     void close() {
+        context.unsettledReplicas().remove(this);
         reconcileTask.close();
         closeRole();
         if (comparison != null) {
             comparison.close();
         }
+    }
+
+    private boolean isSettled() {
+        return role != null
+                && role.isSettled()
+                && pendingProposal == null
+                && !copy.isDamaged()
+                && repairer.isIdle()
+                && placement.term() == copy.getTerm()
+                && placement.primary() != null
+                && placement.inSync().contains(placement.primary())
+                && placement.inSync().contains(context.localNode())
+                && placement.inSync().size() == placement.replicas().size()
+                && Placements.coversReplicas(placement, placement.inSync())
+                && placement.inSync().stream().allMatch(context.detector()::isAlive);
     }
 
     private void updatePrimaryRole() {

@@ -21,6 +21,8 @@ import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -65,7 +67,8 @@ public final class ReplicaManager {
                 new LeaseTable(loop, detector, outbox),
                 outbox,
                 new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT),
-                new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT));
+                new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT),
+                new LinkedHashSet<>());
     }
 
     /** Must be called once, on the event loop. */
@@ -132,10 +135,11 @@ public final class ReplicaManager {
 
     private void handleTick() {
         monitorSync();
-        context.detector().advanceTick();
+        boolean hasNewSuspect = context.detector().advanceTick();
         context.leases().removeReplacedBoots();
         context.outbox().handleTick();
-        replicas.values().forEach(Replica::reconcileState);
+        List.copyOf(hasNewSuspect ? replicas.values() : context.unsettledReplicas())
+                .forEach(Replica::reconcileState);
     }
 
     private void monitorSync() {
@@ -195,6 +199,7 @@ public final class ReplicaManager {
     private void runOnReplica(UUID groupId, Consumer<Replica> action) {
         Replica replica = replicas.get(groupId);
         if (replica != null) {
+            replica.markUnsettled();
             action.accept(replica);
         }
     }

@@ -3,10 +3,13 @@ package dev.custody.replication;
 import dev.custody.model.NodeId;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.ShardStore;
+import java.util.Set;
 
 /**
  * What the replicas of one shard share. A copy takes its import permit before its export permit, so that two nodes never
  * wait for each other.
+ *
+ * @param unsettledReplicas those that the next tick reconciles; the others wait for an event, and cost nothing
  */
 record ReplicationContext(
         NodeId localNode,
@@ -17,7 +20,8 @@ record ReplicationContext(
         LeaseTable leases,
         Outbox outbox,
         PermitQueue importPermits,
-        PermitQueue exportPermits) {
+        PermitQueue exportPermits,
+        Set<Replica> unsettledReplicas) {
     long getTickCount() {
         return detector.getTickCount();
     }
