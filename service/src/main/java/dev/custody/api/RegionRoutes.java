@@ -106,6 +106,7 @@ final class RegionRoutes {
                 region.listNodes().stream()
                         .map(node -> new NodeList.NodeView(
                                 node.name(),
+                                node.rack(),
                                 node.live(),
                                 node.storage(),
                                 node.draining(),

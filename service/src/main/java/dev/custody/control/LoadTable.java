@@ -22,8 +22,10 @@ final class LoadTable {
     private final Map<String, NodeStatus> candidates = new TreeMap<>();
     private final Map<String, Integer> replicaCounts = new HashMap<>();
     private final Map<String, Integer> primaryCounts = new HashMap<>();
+    private final Racks racks;
 
     LoadTable(List<NodeStatus> nodes, Collection<Placement> placements) {
+        racks = new Racks(nodes);
         nodes.stream().filter(LoadTable::isCandidate).forEach(node -> candidates.put(node.name(), node));
         placements.forEach(placement -> countReplicas(placement.replicas(), 1));
     }
@@ -46,26 +48,47 @@ final class LoadTable {
     }
 
     Placement placeGroup(String groupName) {
-        List<String> replicas = orderByPrimaryCount(rankCandidates(groupName).stream()
-                .limit(REPLICA_COUNT)
-                .map(NodeStatus::name)
-                .toList());
+        List<String> chosen = new ArrayList<>();
+        while (chosen.size() < Math.min(REPLICA_COUNT, candidates.size())) {
+            chosen.add(chooseLeastLoaded(groupName, listBestTargets(chosen, chosen))
+                    .name());
+        }
+        List<String> replicas = orderByPrimaryCount(chosen);
         countReplicas(replicas, 1);
         return new Placement(
                 Names.deriveGroupId(groupName), groupName, 0, replicas.getFirst(), replicas, 0, null, List.of());
     }
 
     /**
-     * Sorts the candidates, best first. Ties are broken differently for each group, so that a node shares its groups
-     * with many others and is rebuilt from all of them.
+     * Returns the candidates outside {@code replicas} that are equally the best for a further replica beside
+     * {@code keptReplicas}: live ones first, then those with space, then those in the rack that holds the fewest.
      */
-    List<NodeStatus> rankCandidates(String groupName) {
-        List<NodeStatus> ranking = new ArrayList<>(candidates.values());
-        Collections.shuffle(ranking, new SplittableRandom(groupName.hashCode()));
-        ranking.sort(Comparator.comparing((NodeStatus node) -> !node.live())
+    List<NodeStatus> listBestTargets(List<String> replicas, List<String> keptReplicas) {
+        Comparator<NodeStatus> order = Comparator.comparing((NodeStatus node) -> !node.live())
                 .thenComparing(node -> !hasSpace(node))
-                .thenComparingDouble(node -> computeLoad(node, 1)));
-        return ranking;
+                .thenComparingInt(node -> racks.countNodesInSameRack(node.name(), keptReplicas));
+        List<NodeStatus> others = candidates.values().stream()
+                .filter(node -> !replicas.contains(node.name()))
+                .toList();
+        if (others.isEmpty()) {
+            return others;
+        }
+        NodeStatus best = Collections.min(others, order);
+        return others.stream().filter(node -> order.compare(node, best) == 0).toList();
+    }
+
+    /**
+     * Ties are broken differently for each group, so that a node shares its groups with many others and is rebuilt from
+     * all of them.
+     */
+    NodeStatus chooseLeastLoaded(String groupName, List<NodeStatus> targets) {
+        List<NodeStatus> shuffled = new ArrayList<>(targets);
+        Collections.shuffle(shuffled, new SplittableRandom(groupName.hashCode()));
+        return Collections.min(shuffled, Comparator.comparingDouble(node -> computeLoad(node, 1)));
+    }
+
+    Racks getRacks() {
+        return racks;
     }
 
     /** Returns the node's replicas per byte of capacity if it had {@code addedCount} more. */

@@ -1,8 +1,11 @@
 package dev.custody.control;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A registered node. Addresses are HOST:PORT.
  *
+ * @param rack null if the node shares no failure domain with another
  * @param live whether the node has a ZooKeeper session
  * @param draining whether an operator has ordered its replicas to be moved to other nodes
  * @param capacityBytes the size of the file system that holds its data directory
@@ -10,6 +13,7 @@ package dev.custody.control;
  */
 public record NodeStatus(
         String name,
+        @Nullable String rack,
         boolean live,
         boolean storage,
         boolean draining,

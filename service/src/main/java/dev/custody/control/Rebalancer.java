@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,11 @@ final class Rebalancer implements ControllerListener {
     private final Map<String, Long> absenceStartNanos = new HashMap<>();
 
     private volatile boolean controlling;
+
+    /** The last input that needed no change. Racks of unequal size make planning slow, since loads never even out. */
+    private @Nullable PlannerInput stableInput;
+
+    private record PlannerInput(List<NodeStatus> nodes, Set<String> overdueNodes, List<Placement> placements) {}
 
     Rebalancer(CuratorFramework curator, RegionCaches caches, Duration repairDelay) {
         this.curator = curator;
@@ -54,8 +60,14 @@ final class Rebalancer implements ControllerListener {
         caches.synchronizeAll();
         List<NodeStatus> nodes = caches.listNodes();
         Set<String> overdueNodes = findOverdueNodes(nodes);
-        List<Placement> changes = ReplicaPlanner.planChanges(nodes, overdueNodes, caches.listPlacements());
-        if (!changes.isEmpty()) {
+        var input = new PlannerInput(nodes, overdueNodes, caches.listPlacements());
+        if (input.equals(stableInput)) {
+            return;
+        }
+        List<Placement> changes = ReplicaPlanner.planChanges(nodes, overdueNodes, input.placements());
+        if (changes.isEmpty()) {
+            stableInput = input;
+        } else {
             LOG.info("changing {} placements; nodes past the repair delay: {}", changes.size(), overdueNodes);
         }
         for (Placement change : changes) {

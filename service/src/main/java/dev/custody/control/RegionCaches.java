@@ -79,6 +79,7 @@ record RegionCaches(
                     Liveness liveness = liveNodes.getValues().get(node.name());
                     return new NodeStatus(
                             node.name(),
+                            node.rack(),
                             liveness != null,
                             node.storage(),
                             drainingNodes.getValues().containsKey(node.name()),

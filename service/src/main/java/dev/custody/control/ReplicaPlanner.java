@@ -60,6 +60,7 @@ final class ReplicaPlanner {
         planner.applyRule(planner::replaceLostReplica);
         planner.applyRule(planner::replaceRemovedHome);
         planner.applyRule(planner::replaceDrainingReplica);
+        planner.applyRule(planner::separateRacks);
         if (planner.hasImbalancedPair()) {
             planner.applyRule(planner::balanceReplicas);
         }
@@ -93,13 +94,32 @@ final class ReplicaPlanner {
                 (_, target) -> acceptsOptionalCopy(target));
     }
 
+    private Placement separateRacks(Placement placement) {
+        if (!loads.getRacks().hasSharedRack(placement.replicas()) || !isSettled(placement)) {
+            return placement;
+        }
+        return replaceReplica(
+                placement,
+                _ -> true,
+                (source, target) -> acceptsOptionalCopy(target) && compareRackSharing(placement, source, target) < 0);
+    }
+
     private Placement balanceReplicas(Placement placement) {
-        return isSettled(placement)
-                ? replaceReplica(
-                        placement,
-                        _ -> true,
-                        (sourceName, target) -> testNode(sourceName, source -> isWorthMoving(source, target)))
-                : placement;
+        if (!isSettled(placement)) {
+            return placement;
+        }
+        return replaceReplica(
+                placement,
+                _ -> true,
+                (sourceName, target) -> testNode(sourceName, source -> isWorthMoving(source, target))
+                        && compareRackSharing(placement, sourceName, target) <= 0);
+    }
+
+    /** Returns a negative number if {@code target} would share its rack with fewer replicas than {@code source} does. */
+    private int compareRackSharing(Placement placement, String source, NodeStatus target) {
+        List<String> keptReplicas = listKeptReplicas(placement, source);
+        return loads.getRacks().countNodesInSameRack(target.name(), keptReplicas)
+                - loads.getRacks().countNodesInSameRack(source, keptReplicas);
     }
 
     /** The managed servers of a group need a host that exists. */
@@ -124,7 +144,7 @@ final class ReplicaPlanner {
             Placement placement, Predicate<String> isSource, BiPredicate<String, NodeStatus> isEligible) {
         for (String source : loads.orderByDescendingLoad(
                 placement.replicas().stream().filter(isSource).toList())) {
-            String target = findTarget(placement, node -> isEligible.test(source, node));
+            String target = findTarget(placement, source, node -> isEligible.test(source, node));
             if (target != null) {
                 List<String> replicas = new ArrayList<>(placement.replicas());
                 Collections.replaceAll(replicas, source, target);
@@ -138,13 +158,21 @@ final class ReplicaPlanner {
         return placement;
     }
 
-    private @Nullable String findTarget(Placement placement, Predicate<NodeStatus> isEligible) {
-        return loads.rankCandidates(placement.groupName()).stream()
-                .filter(node -> node.live() && !placement.replicas().contains(node.name()))
-                .filter(isEligible)
-                .map(NodeStatus::name)
-                .findFirst()
-                .orElse(null);
+    /** A move waits while the best rack has no eligible node, because a copy to another rack would have to be redone. */
+    private @Nullable String findTarget(Placement placement, String source, Predicate<NodeStatus> isEligible) {
+        List<NodeStatus> targets =
+                loads.listBestTargets(placement.replicas(), listKeptReplicas(placement, source)).stream()
+                        .filter(node -> node.live() && isEligible.test(node))
+                        .toList();
+        return targets.isEmpty()
+                ? null
+                : loads.chooseLeastLoaded(placement.groupName(), targets).name();
+    }
+
+    private List<String> listKeptReplicas(Placement placement, String source) {
+        return placement.replicas().stream()
+                .filter(name -> !name.equals(source) && !isLost(name) && testNode(name, LoadTable::isCandidate))
+                .toList();
     }
 
     private boolean hasImbalancedPair() {

@@ -36,6 +36,10 @@ final class ConfigurationChecks {
     private void checkNode() {
         checkKey("name", () -> Names.checkName("node", configuration.name()));
         checkKey("region", () -> Names.checkName("region", configuration.region()));
+        String rack = configuration.rack();
+        if (rack != null) {
+            checkKey("rack", () -> Names.checkName("rack", rack));
+        }
         checkKey("bind_host", () -> resolveHost(configuration.bindHost()));
         checkKey("advertised_host", () -> checkDialable(configuration.advertisedHost()));
         checkPort("api_port", configuration.advertisedHost(), configuration.apiPort());

@@ -91,6 +91,7 @@ public final class Node {
             throws IOException {
         return new NodeRegistration(
                 configuration.name(),
+                configuration.rack(),
                 configuration.storage(),
                 configuration.formatAdvertisedAddress(configuration.apiPort()),
                 configuration.formatAdvertisedAddress(configuration.nbdPort()),

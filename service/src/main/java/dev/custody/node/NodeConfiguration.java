@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's configuration file, whose keys are these components in snake_case. docs/configuration.md describes them.
  *
+ * @param rack the failure domain; a group's replicas are placed in different ones
  * @param advertisedHost how the region's other nodes and clients reach this one
  * @param nodePort traffic within the region
  * @param linkPort traffic from the peer region
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeConfiguration(
         String name,
         String region,
+        @Nullable String rack,
         Path dataDirectory,
         Path apiTokenFile,
         String bindHost,
@@ -76,6 +78,7 @@ public record NodeConfiguration(
     static NodeConfiguration applyDefaults(
             @JsonProperty("name") String name,
             @JsonProperty("region") String region,
+            @JsonProperty("rack") @Nullable String rack,
             @JsonProperty("data_directory") Path dataDirectory,
             @JsonProperty("api_token_file") Path apiTokenFile,
             @JsonProperty("bind_host") @Nullable String bindHost,
@@ -96,6 +99,7 @@ public record NodeConfiguration(
         return new NodeConfiguration(
                 name,
                 region,
+                rack,
                 dataDirectory,
                 apiTokenFile,
                 effectiveBindHost,
@@ -121,6 +125,7 @@ public record NodeConfiguration(
         return new NodeConfiguration(
                 name,
                 region,
+                rack,
                 file.resolveSibling(dataDirectory),
                 file.resolveSibling(apiTokenFile),
                 bindHost,

@@ -704,6 +704,7 @@ components:
       type: object
       properties:
         name: {type: string}
+        rack: {type: [string, 'null']}
         live: {type: boolean}
         storage: {type: boolean}
         draining: {type: boolean}

@@ -143,6 +143,7 @@ final class FakeRegion implements Region, GroupClient {
     public List<NodeStatus> listNodes() {
         return List.of(new NodeStatus(
                 "north-1",
+                null,
                 true,
                 true,
                 false,

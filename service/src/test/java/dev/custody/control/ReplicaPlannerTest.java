@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaPlannerTest {
@@ -21,6 +22,7 @@ class ReplicaPlannerTest {
 
     private final Map<String, NodeStatus> nodes = new TreeMap<>();
     private final Map<String, Placement> placements = new TreeMap<>();
+    private final Map<String, String> racksByNode = new TreeMap<>();
     private final Set<String> overdueNodes = new HashSet<>();
 
     @ParameterizedTest
@@ -125,6 +127,78 @@ class ReplicaPlannerTest {
                                 nodes.containsKey(name) && !nodes.get(name).draining()));
     }
 
+    @ParameterizedTest
+    @CsvSource({"6, 2, 2", "9, 3, 3", "10, 3, 3", "64, 8, 3"})
+    void placesNewGroupsInAsManyRacksAsPossible(int nodeCount, int rackCount, int expectedRackCount) {
+        assignRacks(nodeCount, rackCount);
+        createRegion(nodeCount, 600);
+        assertRackCount(expectedRackCount);
+
+        runUntilStable();
+        assertRackCount(expectedRackCount);
+    }
+
+    @Test
+    void rebuildsAndDrainsStraightIntoAnUnusedRack() {
+        assignRacks(12, 4);
+        createRegion(12, 600);
+        putNode("n0", false, false, CAPACITY_BYTES, 0);
+        overdueNodes.add("n0");
+        putNode("n1", true, true, CAPACITY_BYTES, CAPACITY_BYTES);
+
+        for (int round = 0; countReplicas("n0") + countReplicas("n1") > 0; round++) {
+            assertThat(round).isLessThan(MAX_ROUND_COUNT);
+            planChanges().forEach(this::completeChange);
+            assertThat(placements.values())
+                    .allSatisfy(placement -> assertThat(placement.replicas().stream()
+                                    .filter(name -> !Set.of("n0", "n1").contains(name))
+                                    .map(racksByNode::get))
+                            .doesNotHaveDuplicates());
+        }
+    }
+
+    @Test
+    void rebuildsLostRackInTheOthersAndMovesBackWhenItReturns() {
+        assignRacks(6, 3);
+        createRegion(6, 200);
+        List<String> lostNodes = List.of("n0", "n3");
+        lostNodes.forEach(name -> putNode(name, false, false, CAPACITY_BYTES, 0));
+        overdueNodes.addAll(lostNodes);
+        runUntilStable();
+        assertThat(countReplicas("n0") + countReplicas("n3")).isZero();
+        assertRackCount(2);
+
+        lostNodes.forEach(name -> putNode(name, true, false, CAPACITY_BYTES, CAPACITY_BYTES));
+        overdueNodes.clear();
+        runUntilStable();
+        assertRackCount(3);
+    }
+
+    @Test
+    void separatesReplicasOnceNodesAreGivenRacksOfUnequalSize() {
+        createRegion(7, 200);
+        assignRacks(7, 2);
+        racksByNode.put("n6", "small");
+        List.copyOf(nodes.keySet()).forEach(name -> putNode(name, true, false, CAPACITY_BYTES, CAPACITY_BYTES));
+
+        runUntilStable();
+
+        assertRackCount(3);
+        assertThat(countReplicas("n6")).isEqualTo(200);
+    }
+
+    private void assignRacks(int nodeCount, int rackCount) {
+        IntStream.range(0, nodeCount).forEach(index -> racksByNode.put("n" + index, "r" + index % rackCount));
+    }
+
+    private void assertRackCount(int expectedRackCount) {
+        assertThat(placements.values())
+                .allSatisfy(placement -> assertThat(placement.replicas().stream()
+                                .map(racksByNode::get)
+                                .distinct())
+                        .hasSize(expectedRackCount));
+    }
+
     private void createRegion(int nodeCount, int groupCount) {
         IntStream.range(0, nodeCount)
                 .forEach(index -> putNode("n" + index, true, false, CAPACITY_BYTES, CAPACITY_BYTES));
@@ -134,7 +208,21 @@ class ReplicaPlannerTest {
 
     private void putNode(String name, boolean live, boolean draining, long capacityBytes, long availableBytes) {
         nodes.put(
-                name, new NodeStatus(name, live, true, draining, "", "", "", "", capacityBytes, availableBytes, 0, 0));
+                name,
+                new NodeStatus(
+                        name,
+                        racksByNode.get(name),
+                        live,
+                        true,
+                        draining,
+                        "",
+                        "",
+                        "",
+                        "",
+                        capacityBytes,
+                        availableBytes,
+                        0,
+                        0));
     }
 
     private List<Placement> planChanges() {

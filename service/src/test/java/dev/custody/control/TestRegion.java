@@ -52,7 +52,7 @@ final class TestRegion implements Closeable {
         ZooKeeperRegion node = new ZooKeeperRegion(
                 regionName,
                 ensemble.getEnsemble().formatConnectString(nodeName),
-                new NodeRegistration(nodeName, true, address, address, address, address, CAPACITY_BYTES),
+                new NodeRegistration(nodeName, null, true, address, address, address, address, CAPACITY_BYTES),
                 () -> CAPACITY_BYTES,
                 failures::add);
         nodes.add(node);

@@ -9,6 +9,7 @@ import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.RegionResponses;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -31,12 +32,13 @@ final class NodeListCommand extends ClusterCommand {
     }
 
     private static String formatRows(List<Entry> entries) {
-        Table table = new Table("NODE", "REGION", "STATE", "ROLE", "REPLICAS", "PRIMARIES", "API", "NBD");
+        Table table = new Table("NODE", "REGION", "RACK", "STATE", "ROLE", "REPLICAS", "PRIMARIES", "API", "NBD");
         for (Entry entry : entries) {
             NodeList.NodeView node = entry.node();
             table.addRow(
                     node.name(),
                     entry.region(),
+                    Objects.requireNonNullElse(node.rack(), "-"),
                     (node.live() ? "up" : "down") + (node.draining() ? ", draining" : ""),
                     (node.storage() ? "storage" : "gateway") + (node.controller() ? ", controller" : ""),
                     node.replicaCount(),

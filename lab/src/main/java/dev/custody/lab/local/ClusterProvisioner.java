@@ -108,6 +108,7 @@ final class ClusterProvisioner {
         var configuration = new NodeConfiguration(
                 name,
                 region,
+                /* rack= */ null,
                 layout.getDataRootDirectory().resolve(name),
                 layout.getTokenFile(),
                 LOOPBACK_HOST,

@@ -1,11 +1,13 @@
 package dev.custody.api.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The response of {@code GET /v1/nodes}: every node that has joined the region, sorted by name. */
 public record NodeList(String region, List<NodeView> nodes) {
     public record NodeView(
             String name,
+            @Nullable String rack,
             boolean live,
             boolean storage,
             boolean draining,
