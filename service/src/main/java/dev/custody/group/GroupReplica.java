@@ -30,7 +30,7 @@ final class GroupReplica implements StateMachine {
 
     @Override
     public void apply(LogEntry entry) {
-        GroupCommand command = GroupState.CODEC.decode(entry.command(), GroupCommand.class);
+        GroupCommand command = CommandCodec.decodeCommand(entry.command());
         state.apply(entry.index(), command, new EntryEditor(layers, entry));
         if (command instanceof GroupCommand.WriteBlocks) {
             writeTimes.recordWrite();

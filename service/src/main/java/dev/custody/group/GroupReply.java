@@ -1,6 +1,5 @@
 package dev.custody.group;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.CommandResult;
@@ -13,7 +12,6 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The reply to a {@link GroupRequest}. Where {@code error} is not null, the other components have no meaning. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface GroupReply {
     default @Nullable DiskError error() {
         return null;

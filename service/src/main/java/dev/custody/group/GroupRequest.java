@@ -1,12 +1,10 @@
 package dev.custody.group;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.custody.model.GroupSpec;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A request to a group's primary, with reply type {@code R}. Every request is safe to resend. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface GroupRequest<R extends GroupReply> {
     record GetStatus() implements GroupRequest<GroupReply.Status> {}
 

@@ -91,7 +91,7 @@ final class PrimaryContext {
     }
 
     void propose(GroupCommand command, @Nullable BlockBatch blocks) {
-        log.append(GroupState.CODEC.encode(command), blocks);
+        log.append(CommandCodec.encodeCommand(command), blocks);
         proposed.apply(log.getLastIndex(), command, DiscardingEditor.INSTANCE);
     }
 

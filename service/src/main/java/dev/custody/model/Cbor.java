@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 
@@ -37,15 +36,6 @@ public final class Cbor {
     public byte[] encode(Object value) {
         try {
             return mapper.writeValueAsBytes(value);
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot encode " + value.getClass().getName(), exception);
-        }
-    }
-
-    /** Writes the same bytes as {@link #encode} to {@code output}, and closes it. */
-    public void encodeTo(OutputStream output, Object value) {
-        try {
-            mapper.writeValue(output, value);
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot encode " + value.getClass().getName(), exception);
         }

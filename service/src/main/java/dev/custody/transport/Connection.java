@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * A channel after its handshake. Messages flow from the dialing node only. Heartbeats, which are empty frames, flow in
  * both directions, so the dialing node hears from the other end however much it has queued.
  */
-final class Connection extends SimpleChannelInboundHandler<byte[]> {
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     /** The limit of unsent bytes, above what any protocol keeps in flight to one node. */
     static final int MAX_QUEUED_BYTES = 256 << 20;
 
@@ -28,7 +28,7 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
     private final NettyEventLoop loop;
     private final Channel channel;
     private final Handshake remote;
-    private final Consumer<byte[]> onFrame;
+    private final Consumer<ByteBuf> onFrame;
     private final CoalescedTask flushTask;
     private int ticksSinceReceive;
     private int ticksSinceSend;
@@ -37,7 +37,7 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
      * Takes over {@code channel}, which is on {@code loop}. {@code onFrame} receives every body, heartbeats included,
      * and closes the connection if it throws.
      */
-    Connection(NettyEventLoop loop, Channel channel, Handshake remote, Consumer<byte[]> onFrame) {
+    Connection(NettyEventLoop loop, Channel channel, Handshake remote, Consumer<ByteBuf> onFrame) {
         this.loop = loop;
         this.channel = channel;
         this.remote = remote;
@@ -100,7 +100,7 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, byte[] body) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf body) {
         if (isOpen()) {
             onFrame.accept(body);
         }

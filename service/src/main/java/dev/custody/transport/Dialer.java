@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Dialer {
     private final NettyEventLoop loop;
     private final Runnable onEstablished;
-    private final Consumer<byte[]> onFrame;
+    private final Consumer<ByteBuf> onFrame;
     private final List<Channel> attempts = new ArrayList<>();
     private final List<ByteBuf> queuedFrames = new ArrayList<>();
     private long queuedBytes;
@@ -32,7 +32,7 @@ final class Dialer {
     /** Whom to dial, and the handshake to send. */
     record Target(InetSocketAddress address, RegionIds regionIds, Handshake handshake) {}
 
-    Dialer(NettyEventLoop loop, Runnable onEstablished, Consumer<byte[]> onFrame) {
+    Dialer(NettyEventLoop loop, Runnable onEstablished, Consumer<ByteBuf> onFrame) {
         this.loop = loop;
         this.onEstablished = onEstablished;
         this.onFrame = onFrame;

@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -17,18 +16,32 @@ final class Frames {
     private Frames() {}
 
     static ByteBuf encodeFrame(byte[] body) {
-        var writer = new FrameWriter(ShardLoops.ALLOCATOR);
-        writer.write(body, 0, body.length);
-        return writer.finishFrame();
+        return finishFrame(allocateFrame(body.length).writeBytes(body));
+    }
+
+    /** Returns pooled native memory, ready for the socket. Write the body to it, then call {@link #finishFrame}. */
+    static ByteBuf allocateFrame(long bodyBytes) {
+        if (bodyBytes > MAX_BODY_BYTES) {
+            throw new IllegalArgumentException(
+                    "a message of %d bytes exceeds the limit of %d".formatted(bodyBytes, MAX_BODY_BYTES));
+        }
+        return ShardLoops.ALLOCATOR.ioBuffer(HEADER_BYTES + (int) bodyBytes).writerIndex(HEADER_BYTES);
+    }
+
+    static ByteBuf finishFrame(ByteBuf frame) {
+        int bodyBytes = frame.writerIndex() - HEADER_BYTES;
+        return frame.setInt(0, bodyBytes).setInt(Integer.BYTES, computeChecksum(frame, 0, bodyBytes));
     }
 
     /** Covering the length keeps a run of zero bytes from passing as empty frames. */
-    static int finishChecksum(CRC32C bodyChecksum, int bodyBytes) {
-        bodyChecksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(bodyBytes).array());
-        return (int) bodyChecksum.getValue();
+    private static int computeChecksum(ByteBuf buffer, int frameIndex, int bodyBytes) {
+        var checksum = new CRC32C();
+        checksum.update(buffer.nioBuffer(frameIndex + HEADER_BYTES, bodyBytes));
+        checksum.update(buffer.nioBuffer(frameIndex, Integer.BYTES));
+        return (int) checksum.getValue();
     }
 
-    /** Emits each verified body as a byte array. Its memory follows the bytes received, not the claimed length. */
+    /** Emits each verified body as a slice of its input. Its memory follows the bytes received, not the claimed length. */
     static final class Decoder extends ByteToMessageDecoder {
         private int maxBodyBytes;
         private boolean failed;
@@ -57,15 +70,11 @@ final class Frames {
             if (input.readableBytes() < HEADER_BYTES + bodyBytes) {
                 return;
             }
-            int expectedChecksum = input.skipBytes(Integer.BYTES).readInt();
-            byte[] body = new byte[(int) bodyBytes];
-            input.readBytes(body);
-            var checksum = new CRC32C();
-            checksum.update(body);
-            if (finishChecksum(checksum, body.length) != expectedChecksum) {
+            int frameIndex = input.readerIndex();
+            if (computeChecksum(input, frameIndex, (int) bodyBytes) != input.getInt(frameIndex + Integer.BYTES)) {
                 throw recordFailure("checksum mismatch in a frame of length=%d".formatted(bodyBytes));
             }
-            output.add(body);
+            output.add(input.skipBytes(HEADER_BYTES).readRetainedSlice((int) bodyBytes));
         }
 
         /** Frames after a bad one must not be delivered, or the receiver would see a gap within one connection. */

@@ -18,7 +18,7 @@ record Handshake(String regionId, NodeId sender, String receiverName, int shardI
     /** "CUSTODY\0" in ASCII. */
     private static final long MAGIC = 0x435553544f445900L;
 
-    private static final int PROTOCOL_VERSION = 1;
+    private static final int PROTOCOL_VERSION = 2;
     private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
     private static final Cbor CBOR = new Cbor(List.of());
 

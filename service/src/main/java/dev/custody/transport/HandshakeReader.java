@@ -1,5 +1,7 @@
 package dev.custody.transport;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -10,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads a new channel's handshake, and closes the channel if that is malformed or late. */
-final class HandshakeReader extends SimpleChannelInboundHandler<byte[]> {
+final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(HandshakeReader.class);
 
     private final Consumer<Handshake> onHandshake;
@@ -28,13 +30,13 @@ final class HandshakeReader extends SimpleChannelInboundHandler<byte[]> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, byte[] body) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf body) {
         // The timeout is done after the first frame. Another frame here was sent without waiting for the reply.
         if (!timeout.cancel(false)) {
             context.close();
             return;
         }
-        onHandshake.accept(Handshake.decodeBody(body));
+        onHandshake.accept(Handshake.decodeBody(ByteBufUtil.getBytes(body)));
     }
 
     @Override

@@ -1,12 +1,9 @@
 package dev.custody.transport;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
-
 /**
- * A message between nodes. Each protocol declares one sealed subinterface whose records are immutable and have simple
- * names that are unique among all messages.
+ * A message between nodes. Each protocol declares one sealed subinterface of immutable records. {@link
+ * MessageCodec} derives their encoding, and refuses a null in any field that is not declared nullable.
  */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public interface Message {
     /** Bulk messages use their own connection, so that the others never wait behind them. */
     default boolean isBulk() {

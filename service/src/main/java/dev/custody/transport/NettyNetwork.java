@@ -1,17 +1,13 @@
 package dev.custody.transport;
 
-import dev.custody.model.Cbor;
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
-import dev.custody.runtime.ShardLoops;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +22,7 @@ final class NettyNetwork implements Network {
     private final int shardIndex;
     private final NodeId localNode;
     private final Transport.Scope scope;
-    private final Cbor cbor;
+    private final MessageCodec codec;
     private final List<Handler<?>> handlers = new ArrayList<>();
     private final Map<String, RemoteNode> remoteNodes = new HashMap<>();
     private Map<String, InetSocketAddress> addresses = Map.of();
@@ -39,12 +35,12 @@ final class NettyNetwork implements Network {
         }
     }
 
-    NettyNetwork(NettyEventLoop loop, int shardIndex, NodeId localNode, Transport.Scope scope, Cbor cbor) {
+    NettyNetwork(NettyEventLoop loop, int shardIndex, NodeId localNode, Transport.Scope scope, MessageCodec codec) {
         this.loop = loop;
         this.shardIndex = shardIndex;
         this.localNode = localNode;
         this.scope = scope;
-        this.cbor = cbor;
+        this.codec = codec;
         nodeNames = scope == Transport.Scope.REGION ? List.of(localNode.name()) : List.of();
     }
 
@@ -58,7 +54,7 @@ final class NettyNetwork implements Network {
         if (isLocal(nodeName)) {
             loop.execute(() -> dispatchMessage(localNode, message));
         } else if (addresses.containsKey(nodeName)) {
-            getRemoteNode(nodeName).sendFrame(encodeMessage(message), message.isBulk(), message.getStripeIndex());
+            getRemoteNode(nodeName).sendFrame(codec.encodeFrame(message), message.isBulk(), message.getStripeIndex());
         }
     }
 
@@ -119,7 +115,7 @@ final class NettyNetwork implements Network {
         NodeId sender = handshake.sender();
         var reply = new Handshake(regionIds.local(), localNode, sender.name(), shardIndex, handshake.bulk());
         getRemoteNode(sender.name()).acceptChannel(channel, handshake, body -> {
-            Message message = Objects.requireNonNull(cbor.decode(body, Message.class), "the message is null");
+            Message message = codec.decodeBody(body);
             loop.runGuarded(() -> dispatchMessage(sender, message));
         });
         channel.writeAndFlush(Frames.encodeFrame(reply.encodeBody()));
@@ -136,12 +132,6 @@ final class NettyNetwork implements Network {
             node.updateRoute(addresses.get(name), regionIds);
             return node;
         });
-    }
-
-    private ByteBuf encodeMessage(Message message) {
-        var writer = new FrameWriter(ShardLoops.ALLOCATOR);
-        cbor.encodeTo(writer, message);
-        return writer.finishFrame();
     }
 
     private void dispatchMessage(NodeId sender, Message message) {

@@ -79,19 +79,19 @@ final class RemoteNode {
     }
 
     /** Serves an accepted channel. {@code onMessage} receives each body that is not a heartbeat. */
-    void acceptChannel(Channel channel, Handshake handshake, Consumer<byte[]> onMessage) {
+    void acceptChannel(Channel channel, Handshake handshake, Consumer<ByteBuf> onMessage) {
         var connection = new Connection(loop, channel, handshake, new Consumer<>() {
             private boolean confirmed;
 
             @Override
-            public void accept(byte[] body) {
+            public void accept(ByteBuf body) {
                 // Only the attempt that won sends a frame, so abandoned attempts never raise the generation.
                 if (!confirmed) {
                     confirmed = true;
                     handleAcceptedEstablished(handshake.sender());
                 }
                 recordReceive();
-                if (body.length > 0) {
+                if (body.isReadable()) {
                     onMessage.accept(body);
                 }
             }

@@ -1,6 +1,5 @@
 package dev.custody.transport;
 
-import dev.custody.model.Cbor;
 import dev.custody.model.NodeId;
 import dev.custody.model.Shards;
 import dev.custody.runtime.ShardLoops;
@@ -42,9 +41,9 @@ public final class Transport {
     public Transport(ShardLoops loops, Scope scope, NodeId localNode, List<Class<?>> messageTypes) {
         this.loops = loops;
         this.localNode = localNode;
-        var cbor = new Cbor(messageTypes);
+        var codec = new MessageCodec(messageTypes);
         networks = IntStream.range(0, Shards.COUNT)
-                .mapToObj(index -> new NettyNetwork(loops.getLoop(index), index, localNode, scope, cbor))
+                .mapToObj(index -> new NettyNetwork(loops.getLoop(index), index, localNode, scope, codec))
                 .toList();
     }
 

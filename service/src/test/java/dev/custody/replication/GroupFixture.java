@@ -1,7 +1,7 @@
 package dev.custody.replication;
 
-import dev.custody.model.Cbor;
 import dev.custody.model.Placement;
+import dev.custody.transport.WireCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -17,7 +17,7 @@ abstract class GroupFixture {
 
     @BeforeEach
     void commitInitialWrites() {
-        region.getFabric().setCodec(new Cbor(List.of(ReplicationMessage.class)));
+        region.getFabric().setCodec(new WireCodec(List.of(ReplicationMessage.class)));
         region.commitWrites(groupId, 3);
         runForSeconds(3);
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.ServerSupervisor.Goal;
 import dev.custody.group.ServerSupervisor.Plan;
-import dev.custody.model.Cbor;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.ServerSpec;
@@ -12,6 +11,7 @@ import dev.custody.model.Shards;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.transport.WireCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -227,7 +227,7 @@ class ShardSupervisorTest {
     private void startRegion(long seed) {
         scheduler = new Scheduler(seed);
         fabric = new NetworkFabric(scheduler);
-        fabric.setCodec(new Cbor(List.of(ServerMessage.class)));
+        fabric.setCodec(new WireCodec(List.of(ServerMessage.class)));
         for (String node : NODES) {
             drivers.put(node, new FakeDriver(scheduler, events));
             startNode(node);

@@ -1,9 +1,9 @@
 package dev.custody.simulation;
 
-import dev.custody.model.Cbor;
 import dev.custody.model.NodeId;
 import dev.custody.transport.Message;
 import dev.custody.transport.Network;
+import dev.custody.transport.WireCodec;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -42,7 +42,7 @@ public final class NetworkFabric {
     private double duplicationProbability;
     private double reorderingProbability;
     private Predicate<Message> dropFilter = _ -> false;
-    private Cbor codec;
+    private WireCodec codec;
     private long sentMessageCount;
 
     public NetworkFabric(Scheduler scheduler) {
@@ -78,7 +78,7 @@ public final class NetworkFabric {
     }
 
     /** Encodes and decodes every message with {@code messageCodec}, which also enables the byte counter. */
-    public void setCodec(Cbor messageCodec) {
+    public void setCodec(WireCodec messageCodec) {
         codec = messageCodec;
     }
 
@@ -144,8 +144,8 @@ public final class NetworkFabric {
         if (codec == null) {
             return message;
         }
-        byte[] bytes = codec.encode(message);
-        return codec.decode(bytes, Message.class);
+        byte[] bytes = codec.encodeMessage(message);
+        return codec.decodeMessage(bytes);
     }
 
     private final class Endpoint implements Network {

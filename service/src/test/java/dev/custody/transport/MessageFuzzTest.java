@@ -6,7 +6,6 @@ import dev.custody.control.PeerDirectoryMessage;
 import dev.custody.control.RegionIdentity;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
-import dev.custody.model.Cbor;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Extent;
 import dev.custody.model.ServerSpec;
@@ -16,7 +15,7 @@ import dev.custody.servers.DirectiveVersion;
 import dev.custody.servers.ServerMessage;
 import dev.custody.simulator.MessageSamples;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
-import java.io.UncheckedIOException;
+import io.netty.handler.codec.DecoderException;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -27,14 +26,14 @@ import org.junit.jupiter.api.Test;
 /** Decodes mutations of real messages with the production codec, which must refuse them without exhausting memory. */
 @Tag("fuzz")
 final class MessageFuzzTest {
-    private static final Cbor CODEC = new Cbor(NodeMessages.TYPES);
+    private static final WireCodec CODEC = new WireCodec(NodeMessages.TYPES);
     private static final Map<String, Message> SAMPLES = collectSamples();
 
     @Test
     void decodesEverySampleToTheSameMessage() {
         SAMPLES.forEach((recordNames, message) -> {
-            byte[] bytes = CODEC.encode(message);
-            assertThat(CODEC.encode(CODEC.decode(bytes, Message.class)))
+            byte[] bytes = CODEC.encodeMessage(message);
+            assertThat(CODEC.encodeMessage(CODEC.decodeMessage(bytes)))
                     .as(recordNames)
                     .isEqualTo(bytes);
         });
@@ -43,12 +42,12 @@ final class MessageFuzzTest {
     @Test
     void decodesOrRefusesEveryMutation() {
         SAMPLES.forEach((recordNames, message) -> {
-            byte[] bytes = CODEC.encode(message);
+            byte[] bytes = CODEC.encodeMessage(message);
             int refusalCount = 0;
             for (int seed = 0; seed < ByteMutator.CASE_COUNT; seed++) {
                 try {
-                    CODEC.decode(ByteMutator.mutateBytes(bytes, new SplittableRandom(seed)), Message.class);
-                } catch (UncheckedIOException _) {
+                    CODEC.decodeMessage(ByteMutator.mutateBytes(bytes, new SplittableRandom(seed)));
+                } catch (DecoderException _) {
                     refusalCount++;
                 } catch (RuntimeException exception) {
                     throw new AssertionError("sample=%s, seed=%d".formatted(recordNames, seed), exception);

@@ -1,6 +1,5 @@
 package dev.custody.transport;
 
-import dev.custody.model.Cbor;
 import dev.custody.model.NodeId;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -15,7 +14,7 @@ import java.util.List;
 /** The other end of a transport connection as a blocking socket, which sends no heartbeat unless told to. */
 final class RawPeer implements AutoCloseable {
     static final NodeId ID = new NodeId("raw", 7);
-    private static final Cbor CBOR = new Cbor(List.of(TestNode.TestMessage.class));
+    private static final WireCodec CODEC = new WireCodec(List.of(TestNode.TestMessage.class));
 
     final Socket socket;
     private final DataInputStream input;
@@ -36,7 +35,11 @@ final class RawPeer implements AutoCloseable {
     }
 
     static byte[] encodePayload(int number) {
-        return CBOR.encode(new TestNode.Payload(number, false, new byte[100]));
+        return encodeMessage(new TestNode.Payload(number, false, new byte[100]));
+    }
+
+    static byte[] encodeMessage(Message message) {
+        return CODEC.encodeMessage(message);
     }
 
     static byte[] encodeFrame(byte[] body) {

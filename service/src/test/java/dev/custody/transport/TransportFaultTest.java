@@ -148,6 +148,18 @@ final class TransportFaultTest {
         node.transport.setRegionIds("north", "south");
     }
 
+    @Test
+    void closesTheConnectionAfterAMessageWithAMissingField() throws IOException {
+        RawPeer peer = connectPairedPeer();
+        peer.sendBytes(RawPeer.encodeFrame(RawPeer.encodeMessage(new TestNode.Payload(1, false, null))));
+        peer.waitUntilClosed();
+
+        connectPairedPeer().sendBytes(RawPeer.encodeFrame(RawPeer.encodePayload(2)));
+        await().until(() -> node.listReceivedNumbers().contains(2));
+        assertThat(node.listReceivedNumbers()).containsExactly(2);
+        assertThat(node.fatalFailures).isEmpty();
+    }
+
     private RawPeer connectPeer() throws IOException {
         RawPeer peer = RawPeer.connectTo(node.address);
         sockets.add(peer);
