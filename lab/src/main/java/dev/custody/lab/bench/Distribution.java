@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.stream.DoubleStream;
 
 /** A summary of at least one value. The percentiles are by nearest rank. */
-record Distribution(double mean, double p50, double p99, double max) {
-    static Distribution summarizeValues(DoubleStream values) {
+public record Distribution(double mean, double p50, double p99, double max) {
+    public static Distribution summarizeValues(DoubleStream values) {
         double[] sorted = values.sorted().toArray();
         return new Distribution(
                 Arrays.stream(sorted).average().orElseThrow(),

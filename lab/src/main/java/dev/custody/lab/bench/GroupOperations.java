@@ -1,0 +1,57 @@
+package dev.custody.lab.bench;
+
+import dev.custody.api.model.GroupFile;
+import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.JobView;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.Deadline;
+import dev.custody.cli.client.GroupApplier;
+import dev.custody.cli.client.GroupCondition;
+import dev.custody.cli.client.GroupWaiter;
+import dev.custody.cli.client.IncompleteException;
+import dev.custody.cli.client.JobRunner;
+import dev.custody.cli.client.MergedGroup;
+import dev.custody.model.JobAction;
+import dev.custody.model.NameLists;
+import dev.custody.model.Outcome;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** The API operations that benchmarks share. Each throws unless it succeeds for every group within {@code timeout}. */
+public record GroupOperations(ClusterClient client, Duration timeout, Consumer<String> warningListener) {
+    public void applyGroups(List<GroupFile.Group> groups) throws IOException {
+        var applier = new GroupApplier(client, new Deadline(timeout), warningListener);
+        for (GroupApplier.Result result : applier.applyFile(new GroupFile(groups), false)) {
+            if (result.outcome() != Outcome.DONE) {
+                throw new IOException("cannot create a group: " + result);
+            }
+        }
+    }
+
+    public void awaitGroups(GroupSelection selection, GroupCondition condition) {
+        List<MergedGroup> pendingGroups = new GroupWaiter(client, new Deadline(timeout), warningListener)
+                .awaitGroups(selection, condition::isMetBy, _ -> {}).stream()
+                        .filter(group -> !condition.isMetBy(group))
+                        .toList();
+        if (!pendingGroups.isEmpty()) {
+            List<String> names = pendingGroups.stream().map(MergedGroup::name).toList();
+            throw new IncompleteException("timeout: not %s: %s; the first is %s"
+                    .formatted(condition, NameLists.abbreviateNames(names), pendingGroups.getFirst()));
+        }
+    }
+
+    public void runJob(JobAction action, String region, GroupSelection selection, boolean force) throws IOException {
+        JobRunner runner = new JobRunner(client.getRegion(region), new Deadline(timeout), warningListener);
+        var order = new JobRunner.Order(UUID.randomUUID().toString(), action, selection, force, false);
+        List<JobView.Result> failures = runner.awaitJob(runner.submitJob(order), _ -> {}).results().stream()
+                .filter(result -> result.outcome() != Outcome.DONE)
+                .toList();
+        if (!failures.isEmpty()) {
+            throw new IOException("action=%s in region=%s is not done for %d groups; the first is %s"
+                    .formatted(action, region, failures.size(), failures.getFirst()));
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package dev.custody.lab.bench.overload;
+
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Output;
+import dev.custody.cli.UnitConverters.Rate;
+import dev.custody.lab.link.LinkSettings;
+import dev.custody.lab.local.ClusterOptions;
+import dev.custody.lab.local.ScopedCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code custody bench overload}. */
+@Command(
+        name = "overload",
+        description = "Write faster than the link, and measure the lag and what the writers feel.",
+        showDefaultValues = true,
+        sortOptions = false)
+public final class OverloadCommand implements Callable<Integer> {
+    @Option(
+            names = "--scenario",
+            paramLabel = "NAME",
+            defaultValue = "steady",
+            description = "steady, link_drop (silently, to a third) or resync (of the heavy groups).")
+    private OverloadParameters.Scenario scenario;
+
+    @Option(names = "--heavy", paramLabel = "COUNT", defaultValue = "6", description = "Groups with a heavy writer.")
+    private int heavyCount;
+
+    @Option(
+            names = "--light",
+            paramLabel = "COUNT",
+            defaultValue = "30",
+            description = "Groups with a light writer. Together they write a twentieth of the link rate.")
+    private int lightCount;
+
+    @Option(
+            names = "--load-factor",
+            paramLabel = "NUMBER",
+            defaultValue = "3",
+            description = "What the heavy writers offer together, as a multiple of the link rate.")
+    private double loadFactor;
+
+    @Option(names = "--rpo", paramLabel = "DURATION", defaultValue = "60s", description = "Every group's RPO.")
+    private Duration rpo;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "DURATION",
+            defaultValue = "60s",
+            description = "How long the load goes on after the scenario's start, or after the resync has ended.")
+    private Duration duration;
+
+    @Option(
+            names = "--link-rate",
+            paramLabel = "RATE",
+            defaultValue = "48mbit",
+            converter = Rate.class,
+            description = "Rate of each direction of the link.")
+    private long linkBitsPerSecond;
+
+    @Option(names = "--rtt", paramLabel = "DURATION", defaultValue = "40ms", description = "Round-trip time.")
+    private Duration rtt;
+
+    @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
+    private int nodeCount;
+
+    @Option(names = "--timeout", paramLabel = "DURATION", defaultValue = "10m", description = "For each wait.")
+    private Duration timeout;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "Directory for the cluster, kept afterwards. Default: a temporary one.")
+    private @Nullable Path directory;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        var link = new LinkSettings(rtt.toMillis(), linkBitsPerSecond);
+        var parameters = new OverloadParameters(
+                scenario, heavyCount, lightCount, loadFactor, rpo.toMillis(), duration.toMillis(), link);
+        var clusterOptions = new ClusterOptions(nodeCount, link, Map.of());
+        output.printProgress("starting %d+%1$d nodes".formatted(nodeCount));
+        try (ScopedCluster scope = ScopedCluster.start(directory, clusterOptions)) {
+            OverloadReport report = null;
+            try {
+                report = new OverloadRun(scope.getCluster(), parameters, timeout, output::printProgress).runScenario();
+                output.printResult(report, report::formatText);
+                return report.verified() ? ExitCode.DONE : ExitCode.ERROR;
+            } finally {
+                if (report == null || !report.verified()) {
+                    output.printProgress("the cluster's logs are in " + scope.keepLogs());
+                }
+            }
+        }
+    }
+}

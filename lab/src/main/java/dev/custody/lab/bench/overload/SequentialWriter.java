@@ -1,0 +1,96 @@
+package dev.custody.lab.bench.overload;
+
+import dev.custody.lab.bench.overload.OverloadParameters.Workload;
+import dev.custody.lab.nbd.NbdClient;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.DoubleStream;
+
+/**
+ * Appends incompressible data to one disk with one write outstanding, so every snapshot holds a prefix of the writes. It
+ * does not make up for lost time. Its results may be read once {@link #writeUntilStopped} has returned.
+ */
+final class SequentialWriter {
+    private final Workload workload;
+
+    /** From the request to the reply, for each write in order. */
+    private final List<TimeWindow> writeTimes = new ArrayList<>();
+
+    SequentialWriter(Workload workload) {
+        this.workload = workload;
+    }
+
+    Workload getWorkload() {
+        return workload;
+    }
+
+    List<TimeWindow> listWriteTimes() {
+        return writeTimes;
+    }
+
+    void writeUntilStopped(NbdClient disk, CountDownLatch stopSignal) throws IOException {
+        long intervalNanos = Math.round(workload.writeBytes() * 1e9 / workload.offeredBytesPerSecond());
+        long dueNanos = System.nanoTime() + createRandom(-1).nextLong(intervalNanos + 1);
+        try {
+            while (!stopSignal.await(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+                int writeIndex = writeTimes.size();
+                byte[] data = generateData(writeIndex);
+                long sendNanos = System.nanoTime();
+                disk.write((long) writeIndex * data.length, data);
+                writeTimes.add(TimeWindow.endNow(sendNanos));
+                dueNanos = Math.max(dueNanos + intervalNanos, sendNanos);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while writing to group=" + workload.groupName());
+        }
+    }
+
+    /** Returns how many writes {@code disk} holds, or throws if it is not exactly a prefix of them. */
+    int verifyPrefix(NbdClient disk) throws IOException {
+        long dataBytes = disk.listDataExtents().stream()
+                .mapToLong(NbdClient.Extent::length)
+                .sum();
+        int writeCount = Math.toIntExact(Math.ceilDiv(dataBytes, workload.writeBytes()));
+        for (int writeIndex = 0; writeIndex < writeCount; writeIndex++) {
+            long offset = (long) writeIndex * workload.writeBytes();
+            if (!Arrays.equals(disk.read(offset, workload.writeBytes()), generateData(writeIndex))) {
+                throw new IOException("the standby of group=%s holds dataBytes=%d, but differs at offset=%d"
+                        .formatted(workload.groupName(), dataBytes, offset));
+            }
+        }
+        return writeCount;
+    }
+
+    DoubleStream streamLatencySeconds(TimeWindow window) {
+        return writeTimes.stream().filter(window::overlaps).mapToDouble(TimeWindow::getSeconds);
+    }
+
+    /** Returns the bytes acknowledged in each whole second of {@code window}. */
+    List<Long> countBytesBySecond(TimeWindow window) {
+        long[] byteCounts = new long[window.countWholeSeconds()];
+        for (TimeWindow write : writeTimes) {
+            long second = Math.floorDiv(write.endNanos() - window.startNanos(), TimeUnit.SECONDS.toNanos(1));
+            if (second >= 0 && second < byteCounts.length) {
+                byteCounts[(int) second] += workload.writeBytes();
+            }
+        }
+        return Arrays.stream(byteCounts).boxed().toList();
+    }
+
+    private byte[] generateData(int writeIndex) {
+        byte[] data = new byte[workload.writeBytes()];
+        createRandom(writeIndex).nextBytes(data);
+        return data;
+    }
+
+    private SplittableRandom createRandom(int writeIndex) {
+        return new SplittableRandom(((long) workload.groupName().hashCode() << Integer.SIZE) + writeIndex);
+    }
+}
