@@ -16,6 +16,7 @@ import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -45,27 +46,35 @@ final class BackupRoutes {
     }
 
     private BackupList listBackups(List<GroupFinder.FoundGroup> groups) {
-        List<BackupView> backups = groups.stream()
-                .map(GroupFinder.FoundGroup::status)
+        List<String> groupNames = groups.stream()
+                .filter(group -> group.status() == null || group.status().backupCount() > 0)
+                .map(GroupFinder.FoundGroup::getName)
+                .toList();
+        Map<String, GroupReply.Detail> details = calls.readDetails(
+                groups.stream()
+                        .filter(group ->
+                                group.status() != null && group.status().backupCount() > 0)
+                        .map(GroupFinder.FoundGroup::getName)
+                        .toList(),
+                GroupCalls.QUERY_TIMEOUT);
+        List<BackupView> backups = groupNames.stream()
+                .map(details::get)
                 .filter(Objects::nonNull)
-                .flatMap(status -> status.backups().stream().sorted(Comparator.comparingLong(Backup::epoch)))
+                .flatMap(
+                        detail -> calls.readAllBackups(detail).stream().sorted(Comparator.comparingLong(Backup::epoch)))
                 .map(BackupView::describeBackup)
                 .toList();
         return new BackupList(
                 region.getName(),
                 backups,
-                groups.stream()
-                        .filter(group -> group.status() == null)
-                        .map(GroupFinder.FoundGroup::getName)
-                        .toList());
+                groupNames.stream().filter(name -> !details.containsKey(name)).toList());
     }
 
     private Backup getBackup(String backupId) {
         String groupName = Names.findGroupOfBackup(backupId);
         List<Backup> backups = groupName == null || region.findPlacement(groupName) == null
                 ? List.of()
-                : calls.callGroup(groupName, new GroupRequest.GetStatus(), GroupCalls.COMMAND_TIMEOUT)
-                        .backups();
+                : calls.readAllBackups(calls.readDetail(groupName));
         return backups.stream()
                 .filter(backup -> backup.id().equals(backupId))
                 .findFirst()

@@ -3,10 +3,13 @@ package dev.custody.api;
 import dev.custody.group.GroupClient;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
+import dev.custody.model.Backup;
 import dev.custody.model.Names;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -75,8 +78,29 @@ final class GroupCalls {
         return replies;
     }
 
-    Map<String, GroupReply.Status> readStatuses(Collection<String> groupNames, Duration idleTimeout) {
-        return callGroups(groupNames, _ -> new GroupRequest.GetStatus(), idleTimeout);
+    /** Returns the first page of each available group's detail. */
+    Map<String, GroupReply.Detail> readDetails(Collection<String> groupNames, Duration idleTimeout) {
+        return callGroups(groupNames, _ -> new GroupRequest.GetDetail(null), idleTimeout);
+    }
+
+    GroupReply.Detail readDetail(String groupName) {
+        return callGroup(groupName, new GroupRequest.GetDetail(null), COMMAND_TIMEOUT);
+    }
+
+    /** Returns the backups of {@code firstPage} and of all later pages, oldest first. */
+    List<Backup> readAllBackups(GroupReply.Detail firstPage) {
+        Map<String, Backup> backupsById = new LinkedHashMap<>();
+        GroupReply.Detail page = firstPage;
+        while (true) {
+            page.backups().forEach(backup -> backupsById.put(backup.id(), backup));
+            if (!page.hasMoreBackups()) {
+                return List.copyOf(backupsById.values());
+            }
+            page = callGroup(
+                    page.status().name(),
+                    new GroupRequest.GetDetail(page.backups().getLast().id()),
+                    COMMAND_TIMEOUT);
+        }
     }
 
     private static void awaitCompletions(Semaphore completions, int callCount, Duration idleTimeout) {

@@ -107,10 +107,10 @@ final class GroupFileApplier {
     }
 
     private Map<String, GroupChange> planChanges(Map<String, ValidGroup> groups, Set<String> placedNames) {
-        Map<String, GroupReply.Status> statuses = calls.readStatuses(placedNames, GroupCalls.COMMAND_TIMEOUT);
+        Map<String, GroupReply.Detail> details = calls.readDetails(placedNames, GroupCalls.COMMAND_TIMEOUT);
         Map<String, GroupChange> changes = new LinkedHashMap<>();
         groups.forEach((name, group) -> changes.put(
-                name, placedNames.contains(name) ? planPlacedGroup(group, statuses.get(name)) : planNewGroup(group)));
+                name, placedNames.contains(name) ? planPlacedGroup(group, details.get(name)) : planNewGroup(group)));
         return changes;
     }
 
@@ -126,19 +126,20 @@ final class GroupFileApplier {
                 : createChange(name, Change.SKIPPED, "the group is created in region " + group.activeRegion());
     }
 
-    private GroupChange planPlacedGroup(ValidGroup group, GroupReply.@Nullable Status status) {
+    private GroupChange planPlacedGroup(ValidGroup group, GroupReply.@Nullable Detail detail) {
         String name = group.spec().name();
-        if (status == null) {
+        if (detail == null) {
             return createTimeoutFailure(name);
         }
-        if (status.spec() == null && (status.peer() == null || status.peer().state() == CustodyState.STANDBY)) {
+        GroupReply.Status status = detail.status();
+        if (detail.spec() == null && (status.peer() == null || status.peer().state() == CustodyState.STANDBY)) {
             // An earlier apply placed the group, and failed before it sent the spec.
             return planNewGroup(group);
         }
         if (status.state() == CustodyState.STANDBY) {
             return createChange(name, Change.SKIPPED, "region %s is the group's standby".formatted(region.getName()));
         }
-        return createChange(name, group.spec().equals(status.spec()) ? Change.UNCHANGED : Change.UPDATED, "");
+        return createChange(name, group.spec().equals(detail.spec()) ? Change.UNCHANGED : Change.UPDATED, "");
     }
 
     private void createPlacements(List<String> groupNames) {

@@ -5,6 +5,7 @@ import dev.custody.api.model.GroupFileValidator;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.control.Region;
 import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
 import dev.custody.model.NameLists;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
@@ -40,28 +41,41 @@ final class GroupFinder {
     }
 
     FoundGroup findGroup(String groupName, Duration timeout) {
-        return selectGroups(GroupSelection.selectNames(List.of(groupName)), false, timeout)
+        return selectGroups(
+                        GroupSelection.selectNames(List.of(groupName)), false, timeout, new GroupRequest.GetStatus())
                 .getFirst();
     }
 
     List<FoundGroup> listAllGroups() {
-        return selectGroups(GroupSelection.ALL, true, GroupCalls.QUERY_TIMEOUT);
+        return selectGroups(GroupSelection.ALL, true, GroupCalls.QUERY_TIMEOUT, new GroupRequest.GetStatus());
     }
 
     /** Serves a query whose body is a selection. */
     List<FoundGroup> queryGroups(ApiCall call) {
         return selectGroups(
-                call.readBody(GroupSelection.class), call.getFlag("ignore_missing"), GroupCalls.QUERY_TIMEOUT);
+                call.readBody(GroupSelection.class),
+                call.getFlag("ignore_missing"),
+                GroupCalls.QUERY_TIMEOUT,
+                new GroupRequest.GetStatus());
+    }
+
+    /** Resolves the selection of a job, in time independent of the groups' divergence. */
+    List<FoundGroup> selectJobGroups(GroupSelection selection) {
+        return selectGroups(selection, false, GroupCalls.COMMAND_TIMEOUT, new GroupRequest.GetQuickStatus());
     }
 
     /** Returns the matches sorted by name. An unavailable group counts as a match, so that it is never silently omitted. */
-    List<FoundGroup> selectGroups(GroupSelection selection, boolean ignoreMissing, Duration timeout) {
+    private List<FoundGroup> selectGroups(
+            GroupSelection selection,
+            boolean ignoreMissing,
+            Duration timeout,
+            GroupRequest<GroupReply.Status> request) {
         checkSelection(selection);
         List<Placement> placements = selection.names().isEmpty()
                 ? region.listPlacements()
                 : findPlacements(selection.names(), ignoreMissing);
         Map<String, GroupReply.Status> statuses =
-                calls.readStatuses(placements.stream().map(Placement::groupName).toList(), timeout);
+                calls.callGroups(placements.stream().map(Placement::groupName).toList(), _ -> request, timeout);
         List<FoundGroup> matches = placements.stream()
                 .map(placement -> new FoundGroup(placement, statuses.get(placement.groupName())))
                 .filter(group -> group.status() == null || matchesStatus(selection, group.status()))
@@ -92,10 +106,6 @@ final class GroupFinder {
                 .forEach((key, value) -> ApiCall.checkPresent("the value of selector key \"" + key + "\"", value));
     }
 
-    static Map<String, String> getLabels(GroupReply.Status status) {
-        return status.spec() == null ? Map.of() : status.spec().labels();
-    }
-
     private List<Placement> findPlacements(List<String> groupNames, boolean ignoreMissing) {
         List<Placement> placements = new ArrayList<>();
         List<String> unknownNames = new ArrayList<>();
@@ -117,6 +127,6 @@ final class GroupFinder {
     }
 
     private static boolean matchesStatus(GroupSelection selection, GroupReply.Status status) {
-        return selection.matchesGroup(status.splitBrainRisk(), getLabels(status));
+        return selection.matchesGroup(status.splitBrainRisk(), status.labels());
     }
 }

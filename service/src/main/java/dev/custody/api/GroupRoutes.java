@@ -53,25 +53,25 @@ final class GroupRoutes {
 
     private GroupDetail showGroup(String groupName) {
         GroupFinder.FoundGroup group = finder.findGroup(groupName, GroupCalls.QUERY_TIMEOUT);
-        GroupReply.Status status = group.status();
+        if (group.status() == null) {
+            return new GroupDetail(region.getName(), describeGroup(group), null, List.of());
+        }
+        GroupReply.Detail detail = calls.readDetail(groupName);
         return new GroupDetail(
                 region.getName(),
-                describeGroup(group),
-                status == null ? null : status.spec(),
-                status == null
-                        ? List.of()
-                        : status.backups().stream()
-                                .map(BackupView::describeBackup)
-                                .toList());
+                describeGroup(new GroupFinder.FoundGroup(group.placement(), detail.status())),
+                detail.spec(),
+                calls.readAllBackups(detail).stream()
+                        .map(BackupView::describeBackup)
+                        .toList());
     }
 
     private GroupHistory showHistory(String groupName) {
-        GroupReply.Status status =
-                finder.findGroup(groupName, GroupCalls.COMMAND_TIMEOUT).requireStatus();
+        finder.findGroup(groupName, GroupCalls.COMMAND_TIMEOUT).requireStatus();
         return new GroupHistory(
                 region.getName(),
                 groupName,
-                status.history().stream()
+                calls.readDetail(groupName).history().stream()
                         .map(event -> new GroupHistory.Event(
                                 event.action(), event.epoch(), event.timeMillis(), event.requestId(), event.operator()))
                         .toList());
@@ -130,8 +130,8 @@ final class GroupRoutes {
                 peer == null
                         ? null
                         : new GroupView.Peer(peer.reachable(), peer.state(), peer.epoch(), peer.protection()),
-                status.spec() == null ? null : status.spec().priority(),
-                GroupFinder.getLabels(status),
+                status.priority(),
+                status.labels(),
                 status.runningServers());
     }
 }

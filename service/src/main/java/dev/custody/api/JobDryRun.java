@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.control.jobs.GroupProgress;
 import dev.custody.control.jobs.Job;
 import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
 import java.util.ArrayList;
@@ -31,7 +32,8 @@ final class JobDryRun {
                 groupIndexes.put(job.getGroupName(groupIndex), groupIndex);
             }
         }
-        Map<String, GroupReply.Status> statuses = calls.readStatuses(groupIndexes.keySet(), GroupCalls.COMMAND_TIMEOUT);
+        Map<String, GroupReply.Status> statuses = calls.callGroups(
+                groupIndexes.keySet(), _ -> new GroupRequest.GetQuickStatus(), GroupCalls.COMMAND_TIMEOUT);
         Map<String, GroupReply.Command> replies = calls.callGroups(
                 statuses.keySet(),
                 name -> job.createCommand(

@@ -13,7 +13,6 @@ import dev.custody.control.jobs.JobDefinition;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.JobSubmitter;
-import dev.custody.model.GroupSpec;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -79,11 +78,14 @@ final class JobRoutes {
 
     /** The controller dispatches groups in this order: by priority, then by name. */
     private List<JobDefinition.Group> resolveGroups(GroupSelection selection) {
-        return finder.selectGroups(selection, false, GroupCalls.COMMAND_TIMEOUT).stream()
+        return finder.selectJobGroups(selection).stream()
                 .sorted(Comparator.comparingInt(JobRoutes::getPriority))
-                .map(group -> new JobDefinition.Group(
-                        group.getName(),
-                        group.status() == null ? null : group.status().epoch()))
+                .map(group -> group.status() == null
+                        ? new JobDefinition.Group(group.getName(), null, 0)
+                        : new JobDefinition.Group(
+                                group.getName(),
+                                group.status().epoch(),
+                                group.status().requestRecordCount()))
                 .toList();
     }
 
@@ -123,7 +125,6 @@ final class JobRoutes {
     }
 
     private static int getPriority(GroupFinder.FoundGroup group) {
-        GroupSpec spec = group.status() == null ? null : group.status().spec();
-        return spec == null ? Integer.MAX_VALUE : spec.priority();
+        return requireNonNullElse(group.status() == null ? null : group.status().priority(), Integer.MAX_VALUE);
     }
 }

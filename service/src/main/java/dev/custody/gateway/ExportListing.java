@@ -31,23 +31,34 @@ final class ExportListing {
     void sendCalls() {
         while (callCount < MAX_CALL_COUNT && !remainingGroups.isEmpty()) {
             callCount++;
-            remainingGroups
-                    .remove()
-                    .callWithTimeout(new GroupRequest.GetStatus(), STATUS_TIMEOUT, this::addStatus, this::finishCall);
+            requestDetail(remainingGroups.remove(), null);
         }
         if (callCount == 0) {
             callback.accept(exports);
         }
     }
 
-    private void addStatus(GroupReply.Status status) {
-        if (status.state() == CustodyState.ACTIVE && status.spec() != null) {
-            addDisks(status.name(), status.spec(), null);
+    private void requestDetail(GroupCaller group, @Nullable String afterBackupId) {
+        group.callWithTimeout(
+                new GroupRequest.GetDetail(afterBackupId),
+                STATUS_TIMEOUT,
+                detail -> addDetail(group, detail),
+                this::finishCall);
+    }
+
+    private void addDetail(GroupCaller group, GroupReply.Detail detail) {
+        GroupReply.Status status = detail.status();
+        if (status.state() == CustodyState.ACTIVE && detail.spec() != null) {
+            addDisks(status.name(), detail.spec(), null);
         }
-        for (Backup backup : status.backups()) {
+        for (Backup backup : detail.backups()) {
             addDisks(status.name(), backup.spec(), backup.id());
         }
-        finishCall();
+        if (detail.hasMoreBackups()) {
+            requestDetail(group, detail.backups().getLast().id());
+        } else {
+            finishCall();
+        }
     }
 
     private void addDisks(String groupName, GroupSpec spec, @Nullable String backupId) {

@@ -39,6 +39,8 @@ record AttemptRun(
             publishResult(CommandResults.createRefused(conflict, getEpoch(), null));
         } else if (entry != null && entry.answersAttempt(attempt.number())) {
             answerFromTable.run();
+        } else if (context.getProposed().getRequests().hasExpired(attempt.requestId(), attempt.requestRecordCount())) {
+            publishResult(CommandResults.createExpired(attempt.requestId(), getEpoch()));
         } else if (attempt.term() != context.getLog().getTerm()) {
             finish(CommandResults.createInterrupted(attempt.requestId(), getEpoch()), GroupCommand.CloseAttempt::new);
         } else {

@@ -18,6 +18,13 @@ final class CommandResults {
         return new CommandResult(Outcome.REFUSED, refusal.reason(), refusal.message(), epoch, peerTakeoverId, null);
     }
 
+    static CommandResult createExpired(String requestId, long epoch) {
+        String message =
+                "the group has handled too many requests since request ID %s was submitted, and no longer knows its result; it cannot act now. Next: check `custody group history`"
+                        .formatted(requestId);
+        return new CommandResult(Outcome.FAILED, null, message, epoch, null, null);
+    }
+
     static CommandResult createInterrupted(String requestId, long epoch) {
         String message = "interrupted before anything changed. Next: repeat the command with --request-id " + requestId;
         return new CommandResult(Outcome.INTERRUPTED, null, message, epoch, null, null);

@@ -38,17 +38,12 @@ final class CustodyCommands {
     private final ServerControl servers;
     private final List<WaitingCaller> waitingCallers = new ArrayList<>();
     private boolean isStoppingForSeal;
-    private long reservedBytes;
+    private boolean hasReservation;
 
     CustodyCommands(PrimaryContext context, GroupMirror mirror, ServerControl servers) {
         this.context = context;
         this.mirror = mirror;
         this.servers = servers;
-    }
-
-    /** Returns the space set aside for the survivor's delta of a resync that is under way. */
-    long getReservedBytes() {
-        return getCustody().demotion() != null || getCustody().atFork() ? reservedBytes : 0;
     }
 
     void takeOver(GroupRequest.TakeOver request, Consumer<GroupReply> respond) {
@@ -106,8 +101,11 @@ final class CustodyCommands {
     }
 
     void abortAttempt(GroupRequest.AbortAttempt request, Consumer<GroupReply> respond) {
-        RequestTable.Entry entry = context.getProposed().getRequests().findEntry(request.requestId());
-        if (entry == null || !entry.answersAttempt(request.attemptNumber())) {
+        RequestTable requests = context.getProposed().getRequests();
+        RequestTable.Entry entry = requests.findEntry(request.requestId());
+        if (entry == null
+                ? !requests.hasExpired(request.requestId(), request.requestRecordCount())
+                : !entry.answersAttempt(request.attemptNumber())) {
             context.propose(new GroupCommand.CloseAttempt(new RequestTable.Entry(
                     request.requestId(),
                     entry == null ? Action.ABORT : entry.action(),
@@ -127,6 +125,10 @@ final class CustodyCommands {
                 && !isStoppingForSeal) {
             isStoppingForSeal = true;
             servers.stopServers(this::sealWhenPeerKnows);
+        }
+        if (hasReservation && getCustody().demotion() == null && !getCustody().atFork()) {
+            hasReservation = false;
+            context.getShard().reservations().releaseSpace(context.getGroupId());
         }
         if (!waitingCallers.isEmpty()) {
             waitingCallers.removeIf(this::answerIfFinished);
@@ -210,7 +212,8 @@ final class CustodyCommands {
                 ? new CommandResult(Outcome.DONE, null, message, demotion.peerEpoch(), peerTakeoverId, null)
                 : new CommandResult(Outcome.RUNNING, null, message, epoch, peerTakeoverId, demotion.backupId());
         if (!attempt.dryRun()) {
-            reservedBytes = requiredBytes;
+            hasReservation = true;
+            context.getShard().reservations().reserveSpace(context.getGroupId(), requiredBytes);
         }
         run.finish(result, entry -> new GroupCommand.BeginStandDown(entry, demotion));
     }
@@ -256,11 +259,10 @@ final class CustodyCommands {
     }
 
     private long countUnreservedBytes() {
-        ShardServices shard = context.getShard();
-        long shardReservedBytes = shard.primaries().values().stream()
-                .mapToLong(GroupPrimary::getReservedBytes)
-                .sum();
-        return Math.max(0, context.getLog().getAvailableBytes() - shardReservedBytes);
+        return Math.max(
+                0,
+                context.getLog().getAvailableBytes()
+                        - context.getShard().reservations().getTotalBytes());
     }
 
     private AttemptRun createRun(Attempt attempt, Action action, Consumer<GroupReply> respond) {
@@ -277,8 +279,14 @@ final class CustodyCommands {
     }
 
     private boolean answerIfFinished(WaitingCaller caller) {
-        RequestTable.Entry entry =
-                requireNonNull(context.getCommitted().getRequests().findEntry(caller.requestId()));
+        GroupState state = context.getCommitted();
+        RequestTable.Entry entry = state.getRequests().findEntry(caller.requestId());
+        if (entry == null) {
+            caller.respond()
+                    .accept(new GroupReply.Command(CommandResults.createExpired(
+                            caller.requestId(), state.getCustody().current().epoch())));
+            return true;
+        }
         // A release waits for its final snapshot to be mirrored, so that a takeover that follows it loses nothing.
         if (entry.result().outcome() == Outcome.RUNNING
                 || (entry.action() == Action.RELEASE && entry.hasActed() && mirror.isSendingFinalSnapshot())) {

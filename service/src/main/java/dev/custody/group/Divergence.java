@@ -13,6 +13,7 @@ import dev.custody.storage.Layers.ExtentSlice;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Measures how the live disks and the backups differ from their fork, reading only the ranges written since. */
 final class Divergence {
@@ -21,44 +22,68 @@ final class Divergence {
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
+    /** Lets the other stand-downs of a storm, and its small deltas, go first. */
+    private static final long COMPARISON_DELAY_MILLIS = 2_000;
+
+    private static final long NOT_SCHEDULED = Long.MIN_VALUE;
+
+    private record LayerPair(long forkLayerId, long headLayerId) {}
+
     private final PrimaryContext context;
     private boolean isComparingBackup;
-    private long countedLogIndex = -1;
+    private long comparisonStartMillis = NOT_SCHEDULED;
+
+    /** The layers between which {@link #divergedBytes} was counted; null after a write. */
+    private @Nullable LayerPair countedLayers;
+
     private long divergedBytes;
 
     Divergence(PrimaryContext context) {
         this.context = context;
     }
 
+    void handleWriteCommit() {
+        countedLayers = null;
+    }
+
     long countDivergedBytes() {
-        GroupState state = context.getCommitted();
-        if (countedLogIndex != state.getLogIndex()) {
-            countedLogIndex = state.getLogIndex();
-            SnapshotChain.Retained fork = state.findLikelyFork();
-            divergedBytes = countChangedBytes(
-                    fork == null ? Layers.EMPTY : fork.layerId(),
-                    state.getChain().getHeadLayerId());
+        LayerPair layers = getDivergedLayers();
+        if (!layers.equals(countedLayers)) {
+            countedLayers = layers;
+            divergedBytes = countChangedBytes(layers.forkLayerId(), layers.headLayerId());
         }
         return divergedBytes;
     }
 
-    List<Backup> listBackups() {
-        return context.getCommitted().listBackups().stream()
-                .map(backup -> backup.label().differingBytes() != null
-                        ? backup.label()
-                        : backup.withSizes(countChangedBytes(backup.forkLayerId(), backup.layerId()), null)
-                                .label())
-                .toList();
+    /** Returns an upper bound, in time independent of the divergence. */
+    long estimateDivergedBytes() {
+        LayerPair layers = getDivergedLayers();
+        return context.getLayers()
+                        .estimateChanges(layers.forkLayerId(), layers.headLayerId())
+                        .blockCount()
+                * BLOCK_BYTES;
+    }
+
+    Backup describeBackup(StoredBackup backup) {
+        return backup.label().differingBytes() != null
+                ? backup.label()
+                : backup.withSizes(countChangedBytes(backup.forkLayerId(), backup.layerId()), null)
+                        .label();
     }
 
     /** Starts comparing a backup whose {@code differingBytes} is not known yet, and logs the result. */
-    void compareNewBackups() {
+    void compareNewBackups(long nowMillis) {
         if (isComparingBackup) {
             return;
         }
         for (StoredBackup backup : context.getCommitted().listBackups()) {
             if (backup.label().differingBytes() == null) {
-                compareBackup(backup);
+                if (comparisonStartMillis == NOT_SCHEDULED) {
+                    comparisonStartMillis = nowMillis + COMPARISON_DELAY_MILLIS;
+                } else if (nowMillis >= comparisonStartMillis) {
+                    comparisonStartMillis = NOT_SCHEDULED;
+                    compareBackup(backup);
+                }
                 return;
             }
         }
@@ -88,6 +113,13 @@ final class Divergence {
                         () -> respond.accept(new GroupReply.Diff(DiskError.CORRUPT_DATA, null, List.of())));
             });
         });
+    }
+
+    private LayerPair getDivergedLayers() {
+        GroupState state = context.getCommitted();
+        SnapshotChain.Retained fork = state.findLikelyFork();
+        return new LayerPair(
+                fork == null ? Layers.EMPTY : fork.layerId(), state.getChain().getHeadLayerId());
     }
 
     private void compareBackup(StoredBackup backup) {

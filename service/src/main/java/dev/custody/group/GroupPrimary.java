@@ -1,9 +1,7 @@
 package dev.custody.group;
 
-import dev.custody.custody.RegionCustody;
 import dev.custody.group.GroupMessage.Call;
-import dev.custody.mirror.Layout;
-import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicatedLog;
 import java.util.function.Consumer;
@@ -21,6 +19,7 @@ final class GroupPrimary {
     private final Divergence divergence;
     private final SnapshotDigests digests;
 
+    private final GroupDescriber describer;
     private final RunningCalls runningCalls = new RunningCalls();
 
     GroupPrimary(PrimaryContext context, WriteTimes writeTimes) {
@@ -34,14 +33,13 @@ final class GroupPrimary {
         this.specs = new SpecChanges(context);
         this.divergence = new Divergence(context);
         this.digests = new SnapshotDigests(context);
+        this.describer = new GroupDescriber(context, mirror, divergence);
+        markBusy();
     }
 
-    GroupMirror getMirror() {
-        return mirror;
-    }
-
-    long getReservedBytes() {
-        return commands.getReservedBytes();
+    void handleMirrorMessage(String peerNode, MirrorMessage message) {
+        markBusy();
+        mirror.handleMessage(peerNode, message);
     }
 
     void handleCall(NodeId caller, Call call) {
@@ -73,7 +71,12 @@ final class GroupPrimary {
             case GroupRequest.ListAllocation list ->
                 log.runUnderLease(() -> respond.accept(reader.listAllocation(list)));
             case GroupRequest.ReadAllocated read -> log.runUnderLease(() -> respond.accept(reader.readAllocated(read)));
-            case GroupRequest.GetStatus _ -> log.runUnderLease(() -> respond.accept(buildStatus()));
+            case GroupRequest.GetStatus _ ->
+                log.runUnderLease(() -> respond.accept(describer.buildStatus(divergence.countDivergedBytes())));
+            case GroupRequest.GetQuickStatus _ ->
+                log.runUnderLease(() -> respond.accept(describer.buildStatus(divergence.estimateDivergedBytes())));
+            case GroupRequest.GetDetail detail ->
+                log.runUnderLease(() -> respond.accept(describer.buildDetail(detail.afterBackupId())));
             case GroupRequest.ApplySpec apply -> specs.applySpec(apply, respond);
             case GroupRequest.AbortAttempt abort -> commands.abortAttempt(abort, respond);
             case GroupRequest.DiffWithFork _ -> divergence.diffWithFork(respond);
@@ -83,15 +86,20 @@ final class GroupPrimary {
             case GroupRequest.Release release -> commands.release(release, respond);
             case GroupRequest.StandDown standDown -> commands.standDown(standDown, respond);
         }
+        if (!runningCalls.isEmpty()) {
+            markBusy();
+        }
     }
 
     /** Called inside replication's apply, so it only notes the commit; the reaction runs as a task of its own. */
     void handleCommit(GroupCommand command) {
         if (command instanceof GroupCommand.WriteBlocks) {
             writer.handleWriteCommit();
+            divergence.handleWriteCommit();
 
             return;
         }
+        markBusy();
         mirror.getSender().dropOutdatedTransfer();
         context.getLoop().execute(() -> {
             if (context.getShard().primaries().get(context.getGroupId()) == this) {
@@ -106,37 +114,30 @@ final class GroupPrimary {
         lag.advance(nowMillis);
         servers.advance(nowMillis, mirror.isPeerReachable());
         commands.advance();
-        divergence.compareNewBackups();
+        divergence.compareNewBackups(nowMillis);
         digests.releaseIdlePins(nowMillis);
     }
 
+    /** Returns whether nothing is due sooner than the next sweep of {@link PrimaryTicker}. */
+    boolean isIdle() {
+        return runningCalls.isEmpty()
+                && switch (mirror.computeProtection()) {
+                    case PROTECTED -> mirror.measureAgeMillis() == 0;
+                    case PEER_UNREACHABLE -> !mirror.isLinkUp();
+                    case SPLIT, UNKNOWN, NO_COMMON_SNAPSHOT -> true;
+                    default -> false;
+                };
+    }
+
     void stop() {
+        context.getShard().ticker().removePrimary(this);
+        context.getShard().reservations().releaseSpace(context.getGroupId());
         context.stop();
         mirror.stop();
         servers.stop();
     }
 
-    private GroupReply.Status buildStatus() {
-        GroupState state = context.getCommitted();
-        RegionCustody custody = state.getCustody();
-        Layout layout = state.getChain().getLayout();
-        Retained fork = custody.current().isStandby() ? null : state.findLikelyFork();
-        return new GroupReply.Status(
-                context.getGroupName(),
-                context.getLog().getTerm(),
-                layout == null ? null : layout.spec(),
-                custody.current().state(),
-                custody.current().epoch(),
-                custody.splitBrainRisk(),
-                mirror.computeProtection(),
-                mirror.computeLagSeconds(),
-                mirror.computeAgeSeconds(),
-                divergence.countDivergedBytes(),
-                fork == null ? null : fork.snapshot().id(),
-                mirror.describePeer(),
-                mirror.getSender().getRemainingBytes(),
-                context.getShard().context().servers().listRunningServers(context.getGroupId()),
-                divergence.listBackups(),
-                state.listHistory());
+    private void markBusy() {
+        context.getShard().ticker().markBusy(this);
     }
 }

@@ -8,6 +8,7 @@ import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Protection;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ public sealed interface GroupReply {
     /**
      * A group's committed state in this region.
      *
-     * @param spec null until the group has been created here or its first snapshot has arrived
+     * @param priority null until the group has been created here or its first snapshot has arrived
      * @param lagSeconds like {@code ageSeconds}: 0 only if the standby holds every acknowledged write; null on a standby,
      *     and while the standby holds no snapshot that this region retains
      * @param divergedBytes the blocks written since the fork or, outside a split, since the standby's snapshot; all
@@ -28,11 +29,13 @@ public sealed interface GroupReply {
      * @param peer the last record seen from the peer region
      * @param remainingBytes the data of the current delta that the standby has not confirmed
      * @param runningServers the managed servers last reported as running
+     * @param requestRecordCount how many records the request table has ever received
      */
     record Status(
             String name,
             long term,
-            @Nullable GroupSpec spec,
+            @Nullable Integer priority,
+            Map<String, String> labels,
             CustodyState state,
             long epoch,
             boolean splitBrainRisk,
@@ -44,8 +47,17 @@ public sealed interface GroupReply {
             @Nullable PeerStatus peer,
             long remainingBytes,
             List<String> runningServers,
+            int backupCount,
+            long requestRecordCount)
+            implements GroupReply {}
+
+    /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first. */
+    record Detail(
+            Status status,
+            @Nullable GroupSpec spec,
+            List<HistoryEvent> history,
             List<Backup> backups,
-            List<HistoryEvent> history)
+            boolean hasMoreBackups)
             implements GroupReply {}
 
     /** {@code protection} is the peer's own last report, which tells a standby when a resync has finished. */

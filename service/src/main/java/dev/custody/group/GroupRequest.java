@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 public sealed interface GroupRequest<R extends GroupReply> {
     record GetStatus() implements GroupRequest<GroupReply.Status> {}
 
+    /** Like {@link GetStatus}, but reads no index: {@code divergedBytes} is always an upper bound. */
+    record GetQuickStatus() implements GroupRequest<GroupReply.Status> {}
+
+    /** The page of backups starts after {@code afterBackupId}, or with the oldest if that is null or unknown. */
+    record GetDetail(@Nullable String afterBackupId) implements GroupRequest<GroupReply.Detail> {}
+
     /** Compares the ranges written since the fork with the fork's content. Takes time in proportion to them. */
     record DiffWithFork() implements GroupRequest<GroupReply.Diff> {}
 
@@ -28,8 +34,16 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * @param number starts at 1, and rises when an interrupted or {@code peer_unreachable} group is retried
      * @param term the group's term when the attempt was dispatched; a later primary aborts the attempt
      * @param expectedEpoch the local epoch when the request was first submitted
+     * @param requestRecordCount that of the group's status at the same time
      */
-    record Attempt(String requestId, int number, long term, long expectedEpoch, String operator, boolean dryRun) {}
+    record Attempt(
+            String requestId,
+            int number,
+            long term,
+            long expectedEpoch,
+            long requestRecordCount,
+            String operator,
+            boolean dryRun) {}
 
     record TakeOver(Attempt attempt, boolean force) implements GroupRequest<GroupReply.Command> {}
 
@@ -48,7 +62,8 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * Ends attempts up to {@code attemptNumber}. Answers {@code INTERRUPTED} once they can no longer act or, if one has
      * passed its point of no return, with its result.
      */
-    record AbortAttempt(String requestId, int attemptNumber) implements GroupRequest<GroupReply.Command> {}
+    record AbortAttempt(String requestId, int attemptNumber, long requestRecordCount)
+            implements GroupRequest<GroupReply.Command> {}
 
     /** Attaches to a live disk or, with {@code backupId}, a backup's. {@code epoch} is that of GROUP/DISK@EPOCH. */
     record Attach(

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupState {
     static final Cbor CODEC = new Cbor(List.of(GroupCommand.class));
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     /** A disk's only writing session, and the sequence number of its last write. */
     record Writer(long sessionId, long sequence) {

@@ -4,14 +4,21 @@ import dev.custody.group.GroupReply.HistoryEvent;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The latest attempt of every operator request that has reached a group. It is what makes a request act once. */
+/**
+ * The latest attempt of the recent operator requests that have reached a group. It is what makes a request act once. A
+ * request that may have been dropped from the table is never evaluated again.
+ */
 final class RequestTable {
+    static final int MAX_ENTRY_COUNT = 256;
+    static final int MAX_CUSTODY_CHANGE_COUNT = 1_000;
+
     enum Action {
         TAKEOVER,
         RELEASE,
@@ -38,6 +45,18 @@ final class RequestTable {
     }
 
     private final Map<String, Entry> entries = new LinkedHashMap<>();
+    private final List<HistoryEvent> custodyChanges = new ArrayList<>();
+    private long recordCount;
+
+    long getRecordCount() {
+        return recordCount;
+    }
+
+    /** Returns whether a request that was submitted at {@code submissionRecordCount} may have had an entry and lost it. */
+    boolean hasExpired(String requestId, long submissionRecordCount) {
+        // An entry is dropped only after MAX_ENTRY_COUNT - 1 later records, which follow its own.
+        return !entries.containsKey(requestId) && recordCount - submissionRecordCount >= MAX_ENTRY_COUNT;
+    }
 
     @Nullable
     Entry findEntry(String requestId) {
@@ -48,17 +67,36 @@ final class RequestTable {
         // Removed first, so that iteration follows the order of the latest attempts.
         entries.remove(entry.requestId());
         entries.put(entry.requestId(), entry);
+        recordCount++;
+        if (entries.size() > MAX_ENTRY_COUNT) {
+            dropOldestFinishedEntry();
+        }
+        if (entry.result().outcome() == Outcome.DONE) {
+            recordCustodyChange(entry);
+        }
     }
 
     List<HistoryEvent> listCustodyChanges() {
-        return entries.values().stream()
-                .filter(entry -> entry.result().outcome() == Outcome.DONE)
-                .map(entry -> new HistoryEvent(
-                        entry.action().name().toLowerCase(Locale.ROOT),
-                        entry.result().epoch(),
-                        entry.timeMillis(),
-                        entry.requestId(),
-                        entry.operator()))
-                .toList();
+        return List.copyOf(custodyChanges);
+    }
+
+    /** The seal of a running stand-down needs its entry. */
+    private void dropOldestFinishedEntry() {
+        entries.values().stream()
+                .filter(entry -> entry.result().outcome() != Outcome.RUNNING)
+                .findFirst()
+                .ifPresent(entry -> entries.remove(entry.requestId()));
+    }
+
+    private void recordCustodyChange(Entry entry) {
+        custodyChanges.add(new HistoryEvent(
+                entry.action().name().toLowerCase(Locale.ROOT),
+                entry.result().epoch(),
+                entry.timeMillis(),
+                entry.requestId(),
+                entry.operator()));
+        if (custodyChanges.size() > MAX_CUSTODY_CHANGE_COUNT) {
+            custodyChanges.removeFirst();
+        }
     }
 }

@@ -18,14 +18,23 @@ final class RunningCalls {
     private record CallKey(NodeId caller, long callId) {}
 
     private final Map<Class<?>, Set<CallKey>> callsByType = new HashMap<>();
+    private int callCount;
 
     /** Returns false if the call is already running. */
     boolean addCall(NodeId caller, Call call) {
-        return getCalls(call.request()).add(new CallKey(caller, call.callId()));
+        boolean isNew = getCalls(call.request()).add(new CallKey(caller, call.callId()));
+        callCount += isNew ? 1 : 0;
+        return isNew;
+    }
+
+    boolean isEmpty() {
+        return callCount == 0;
     }
 
     void removeCall(NodeId caller, Call call) {
-        getCalls(call.request()).remove(new CallKey(caller, call.callId()));
+        if (getCalls(call.request()).remove(new CallKey(caller, call.callId()))) {
+            callCount--;
+        }
     }
 
     /** Reads and writes never time out, so their clients' queue depths already limit them. */

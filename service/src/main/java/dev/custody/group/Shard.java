@@ -9,9 +9,10 @@ import dev.custody.model.Placement;
 import dev.custody.replication.ReplicaManager;
 import dev.custody.replication.ReplicationMessage;
 import dev.custody.storage.ShardStore;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 
 /** Runs the groups of one shard on one node: their replicas, their primaries, and calls to primaries elsewhere. */
 public final class Shard {
@@ -19,7 +20,6 @@ public final class Shard {
     public static final List<Class<?>> MESSAGE_TYPES = List.of(
             GroupMessage.class, GroupRequest.class, GroupReply.class, MirrorMessage.class, ReplicationMessage.class);
 
-    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
     private static final int DEFAULT_CHUNK_BLOCK_COUNT = 256;
 
     private final ShardContext context;
@@ -34,13 +34,16 @@ public final class Shard {
     /** {@code chunkBlockCount} is the most data blocks in one chunk of a delta. */
     public Shard(ShardContext context, ShardStore store, int chunkBlockCount) {
         this.context = context;
+        Map<UUID, GroupPrimary> primaries = new LinkedHashMap<>();
         this.services = new ShardServices(
                 context,
                 store,
                 new TransferScheduler(context.loop(), context.linkNetwork(), chunkBlockCount),
                 new WriteAdmission(context.loop(), store),
                 new ScanQueue(context.loop()),
-                new LinkedHashMap<>());
+                new SpaceReservations(),
+                new PrimaryTicker(context.loop(), context.linkNetwork(), primaries.values()),
+                primaries);
         this.client = new RoutingGroupClient(context.loop(), context.regionNetwork(), context.catalog());
         this.replicaManager = new ReplicaManager(
                 context.loop(),
@@ -55,7 +58,7 @@ public final class Shard {
         context.regionNetwork().registerHandler(GroupMessage.class, this::handleGroupMessage);
         context.linkNetwork().registerHandler(MirrorMessage.class, this::handleMirrorMessage);
         replicaManager.start();
-        context.loop().scheduleRepeatedly(TICK_INTERVAL, this::advancePrimaries);
+        services.ticker().start();
     }
 
     public ReplicaManager getReplicaManager() {
@@ -64,13 +67,6 @@ public final class Shard {
 
     public GroupClient getClient() {
         return client;
-    }
-
-    private void advancePrimaries() {
-        long nowMillis = context.loop().getMonotonicMillis();
-        for (GroupPrimary primary : services.primaries().values()) {
-            primary.advance(nowMillis);
-        }
     }
 
     private void handleGroupMessage(NodeId sender, GroupMessage message) {
@@ -109,7 +105,7 @@ public final class Shard {
     private boolean deliverToPrimary(String peerNode, MirrorMessage message) {
         GroupPrimary primary = services.primaries().get(message.groupId());
         if (primary != null) {
-            primary.getMirror().handleMessage(peerNode, message);
+            primary.handleMirrorMessage(peerNode, message);
         }
         return primary != null;
     }

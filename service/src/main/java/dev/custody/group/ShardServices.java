@@ -12,4 +12,6 @@ record ShardServices(
         TransferScheduler transfers,
         WriteAdmission admission,
         ScanQueue scans,
+        SpaceReservations reservations,
+        PrimaryTicker ticker,
         Map<UUID, GroupPrimary> primaries) {}

@@ -67,26 +67,43 @@ final class FakeRegion implements Region, GroupClient {
                 : new CompletableFuture<>();
     }
 
+    private static GroupReply.Status createStatus(Group group) {
+        return new GroupReply.Status(
+                group.name,
+                1,
+                group.spec == null ? null : group.spec.priority(),
+                group.spec == null ? Map.of() : group.spec.labels(),
+                group.state,
+                1,
+                group.split,
+                group.split ? Protection.SPLIT : Protection.PROTECTED,
+                0.0,
+                0.0,
+                0,
+                null,
+                null,
+                0,
+                List.of(),
+                group.backups.size(),
+                0);
+    }
+
+    /** Each page holds one backup. */
+    private static GroupReply.Detail createDetail(Group group, String afterBackupId) {
+        int startIndex = group.backups.stream().map(Backup::id).toList().indexOf(afterBackupId) + 1;
+        int endIndex = Math.min(startIndex + 1, group.backups.size());
+        return new GroupReply.Detail(
+                createStatus(group),
+                group.spec,
+                List.of(),
+                group.backups.subList(startIndex, endIndex),
+                endIndex < group.backups.size());
+    }
+
     private GroupReply answerRequest(Group group, GroupRequest<?> request) {
         return switch (request) {
-            case GroupRequest.GetStatus _ ->
-                new GroupReply.Status(
-                        group.name,
-                        1,
-                        group.spec,
-                        group.state,
-                        1,
-                        group.split,
-                        group.split ? Protection.SPLIT : Protection.PROTECTED,
-                        0.0,
-                        0.0,
-                        0,
-                        null,
-                        null,
-                        0,
-                        List.of(),
-                        group.backups,
-                        List.of());
+            case GroupRequest.GetStatus _, GroupRequest.GetQuickStatus _ -> createStatus(group);
+            case GroupRequest.GetDetail detail -> createDetail(group, detail.afterBackupId());
             case GroupRequest.ApplySpec apply -> applySpec(group, apply);
             case GroupRequest.StandDown command -> {
                 assertThat(command.attempt().dryRun())

@@ -301,7 +301,7 @@ final class GatewayTest {
         assertThat(node.client.countCalls()).isEqualTo(ExportListing.MAX_CALL_COUNT);
 
         QueuedCall unanswered = node.client.pollCall();
-        assertThat(unanswered.request()).isInstanceOf(GroupRequest.GetStatus.class);
+        assertThat(unanswered.request()).isInstanceOf(GroupRequest.GetDetail.class);
         unanswered.future().completeExceptionally(new TimeoutException());
         node.deliverCalls();
 

@@ -95,7 +95,7 @@ public final class InMemoryGroup {
     /** Returns null for a write that is ahead of its session's sequence, which a primary does not answer. */
     public synchronized GroupReply handleRequest(GroupRequest<?> request) {
         return switch (request) {
-            case GroupRequest.GetStatus _ -> createStatus();
+            case GroupRequest.GetDetail _ -> createDetail();
             case GroupRequest.Attach attach -> attachDisk(attach);
             case GroupRequest.OpenWriter open -> openWriter(open);
             case GroupRequest.Write write -> applyWrite(write);
@@ -165,15 +165,16 @@ public final class InMemoryGroup {
         return valid ? null : DiskError.NOT_ACTIVE;
     }
 
-    private GroupReply.Status createStatus() {
+    private GroupReply.Detail createDetail() {
         var server = new ServerSpec("db", 1, null, Map.of(), Map.of(), List.of(new DiskSpec("data", content.length)));
         var spec = new GroupSpec("orders", 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server));
         var backup =
                 new Backup(BACKUP_ID, "orders", "north", 1, List.of(1L), new UUID(0, 1), 0, 0, "r", "o", spec, 0, 0L);
-        return new GroupReply.Status(
+        var status = new GroupReply.Status(
                 "orders",
                 1,
-                spec,
+                5,
+                Map.of(),
                 CustodyState.ACTIVE,
                 activeSinceEpoch,
                 false,
@@ -185,7 +186,8 @@ public final class InMemoryGroup {
                 null,
                 0,
                 List.of(),
-                List.of(backup),
-                List.of());
+                1,
+                0);
+        return new GroupReply.Detail(status, spec, List.of(), List.of(backup), false);
     }
 }

@@ -9,6 +9,7 @@ import dev.custody.gateway.ExportName;
 import dev.custody.group.Attachment;
 import dev.custody.group.DiskError;
 import dev.custody.group.GroupReply;
+import dev.custody.group.GroupReply.Detail;
 import dev.custody.group.GroupReply.Status;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.Blocks;
@@ -52,7 +53,7 @@ final class Administrator {
             if (!stopped) {
                 SimulatedRegion region = sites.get(random.nextInt(sites.size())).region();
                 String groupName = groupNames.get(random.nextInt(groupNames.size()));
-                callGroup(region, groupName, new GroupRequest.GetStatus(), status -> runCommand(region, status));
+                callGroup(region, groupName, new GroupRequest.GetDetail(null), detail -> runCommand(region, detail));
                 start();
             }
         });
@@ -62,19 +63,19 @@ final class Administrator {
         stopped = true;
     }
 
-    private void runCommand(SimulatedRegion region, Status status) {
+    private void runCommand(SimulatedRegion region, Detail detail) {
+        Status status = detail.status();
         switch (random.nextInt(6)) {
-            case 0 -> changeSpec(region, status);
+            case 0 -> changeSpec(region, detail.spec());
             case 1 -> makeDryRun(region, status);
             case 2 -> checkDiff(region, status.name());
-            case 3 -> checkAllocation(region, status);
+            case 3 -> checkAllocation(region, status, detail.spec());
             default -> verifySnapshot(region, status.name());
         }
     }
 
     /** Grows the first disk and adds one of the maximum size. In a split, each side gives the number to another disk. */
-    private void changeSpec(SimulatedRegion region, Status status) {
-        GroupSpec spec = status.spec();
+    private void changeSpec(SimulatedRegion region, GroupSpec spec) {
         if (spec == null) {
             return;
         }
@@ -108,7 +109,8 @@ final class Administrator {
 
     /** {@link Operator#checkResults} fails if the request ID appears in the group's history. */
     private void makeDryRun(SimulatedRegion region, Status status) {
-        var attempt = new GroupRequest.Attempt("dry-run", 1, status.term(), status.epoch(), "simulator", true);
+        var attempt = new GroupRequest.Attempt(
+                "dry-run", 1, status.term(), status.epoch(), status.requestRecordCount(), "simulator", true);
         GroupRequest<GroupReply.Command> request = switch (random.nextInt(3)) {
             case 0 -> new GroupRequest.TakeOver(attempt, random.nextBoolean());
             case 1 -> new GroupRequest.Release(attempt);
@@ -129,11 +131,11 @@ final class Administrator {
     }
 
     /** Both ways to list a disk's data must make progress, and stay within the disk. */
-    private void checkAllocation(SimulatedRegion region, Status status) {
-        if (status.spec() == null) {
+    private void checkAllocation(SimulatedRegion region, Status status, GroupSpec spec) {
+        if (spec == null) {
             return;
         }
-        String diskName = status.spec().listDisks().getLast().name();
+        String diskName = spec.listDisks().getLast().name();
         callGroup(region, status.name(), new GroupRequest.Attach(diskName, null, null), attached -> {
             Attachment disk = attached.attachment();
             if (disk != null) {

@@ -2,8 +2,8 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.GroupReply.Detail;
 import dev.custody.group.GroupReply.HistoryEvent;
-import dev.custody.group.GroupReply.Status;
 import dev.custody.model.Backup;
 import java.util.Iterator;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.List;
 final class CustodyChecks {
     private CustodyChecks() {}
 
-    static void checkHistories(Status north, Status south) {
+    static void checkHistories(Detail north, Detail south) {
         assertThat(listIssuedEpochs(north))
                 .as("epochs issued in north")
                 .isSorted()
@@ -29,7 +29,7 @@ final class CustodyChecks {
     }
 
     /** Each stand-down followed a strictly higher takeover of the peer, and labelled its backup with its own epoch. */
-    private static void checkStandDowns(Status local, Status peer, String regionName) {
+    private static void checkStandDowns(Detail local, Detail peer, String regionName) {
         long heldEpoch = 0;
         Iterator<Backup> backups = local.backups().iterator();
         for (HistoryEvent event : local.history()) {
@@ -55,8 +55,8 @@ final class CustodyChecks {
         }
     }
 
-    private static List<Long> listIssuedEpochs(Status status) {
-        return status.history().stream()
+    private static List<Long> listIssuedEpochs(Detail detail) {
+        return detail.history().stream()
                 .filter(event ->
                         event.action().equals("create") || event.action().equals("takeover"))
                 .map(HistoryEvent::epoch)

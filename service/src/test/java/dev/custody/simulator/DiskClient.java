@@ -5,6 +5,7 @@ import static dev.custody.simulator.GroupOracle.CHECKED_BYTES;
 import static dev.custody.simulator.GroupOracle.DISK_NAMES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.GroupReply.Detail;
 import dev.custody.group.GroupReply.Status;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.CustodyState;
@@ -72,8 +73,9 @@ final class DiskClient {
         }
     }
 
-    /** Attaches once {@code status}, of an active region, is known. A stale one only makes the attach fail. */
-    private void connect(Status status) {
+    /** Attaches once {@code detail}, of an active region, is known. A stale one only makes the attach fail. */
+    private void connect(Detail detail) {
+        Status status = detail.status();
         disks = new DiskSet(region.chooseNode().getProcess(), () -> disks = null);
         DiskSet current = disks;
         Version mirrored = oracle.getMirroredVersion();
@@ -82,25 +84,26 @@ final class DiskClient {
                 status.epoch(),
                 null,
                 () -> current.fenceOtherWriters(() -> current.readImage(image -> {
-                    checkAfterAttach(status, oracle.identifyImage(image, region.getName()), mirrored);
+                    checkAfterAttach(detail, oracle.identifyImage(image, region.getName()), mirrored);
                     attachedEpoch = status.epoch();
                     runNextOperation(current);
                 })));
     }
 
-    private void checkAfterAttach(Status status, Version found, Version mirrored) {
+    private void checkAfterAttach(Detail detail, Version found, Version mirrored) {
+        Status status = detail.status();
         String context = "%s in %s at epoch %d holds %s"
                 .formatted(oracle.getGroupName(), region.getName(), status.epoch(), found);
-        long releaseCount = status.history().stream()
+        long releaseCount = detail.history().stream()
                 .filter(event -> event.action().equals("release"))
                 .count();
         boolean followsRelease = releaseCount > knownReleaseCount;
         assertThat(found.includes(mirrored))
                 .as("%s, but %s was reported as mirrored", context, mirrored)
                 .isTrue();
-        if (status.backups().size() > knownBackupCount) {
+        if (detail.backups().size() > knownBackupCount) {
             expectedBackups.add(new ExpectedBackup(
-                    status.backups().get(knownBackupCount).id(),
+                    detail.backups().get(knownBackupCount).id(),
                     acknowledged,
                     List.copyOf(unanswered),
                     followsRelease || !hasAttached));
@@ -116,7 +119,7 @@ final class DiskClient {
         found.acknowledge(scheduler.getTimeMillis());
         acknowledged = found;
         unanswered.clear();
-        knownBackupCount = status.backups().size();
+        knownBackupCount = detail.backups().size();
         knownReleaseCount = releaseCount;
         hasAttached = true;
         verifiedReadCount++;
@@ -219,10 +222,10 @@ final class DiskClient {
             disconnect();
         }
         if (disks == null) {
-            region.callGroup(oracle.getGroupName(), new GroupRequest.GetStatus())
-                    .thenAccept(status -> scheduler.schedule(Duration.ZERO, () -> {
-                        if (disks == null && status.state() == CustodyState.ACTIVE) {
-                            connect(status);
+            region.callGroup(oracle.getGroupName(), new GroupRequest.GetDetail(null))
+                    .thenAccept(detail -> scheduler.schedule(Duration.ZERO, () -> {
+                        if (disks == null && detail.status().state() == CustodyState.ACTIVE) {
+                            connect(detail);
                         }
                     }));
         }

@@ -7,6 +7,7 @@ import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobDefinition;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.control.jobs.JobSubmitter;
+import dev.custody.group.GroupReply.Detail;
 import dev.custody.group.GroupReply.HistoryEvent;
 import dev.custody.group.GroupReply.Status;
 import dev.custody.model.Backup;
@@ -40,7 +41,7 @@ final class Operator {
                 new JobParameters(action, force, status.name()),
                 "simulator",
                 scheduler.getTimeMillis(),
-                List.of(new JobDefinition.Group(status.name(), status.epoch())));
+                List.of(new JobDefinition.Group(status.name(), status.epoch(), status.requestRecordCount())));
         trace.accept("submit %s: %s %s at epoch %d, force=%s"
                 .formatted(definition.requestId(), action, status.name(), status.epoch(), force));
         jobs.add(definition);
@@ -67,7 +68,8 @@ final class Operator {
     }
 
     /** Checks that exactly the requests reported as done have changed the group, each once. */
-    void checkResults(Status status) {
+    void checkResults(Detail detail) {
+        Status status = detail.status();
         List<String> doneRequestIds = new ArrayList<>();
         List<String> reportedBackupIds = new ArrayList<>();
         for (JobDefinition definition : jobs) {
@@ -80,10 +82,10 @@ final class Operator {
                 }
             }
         }
-        assertThat(status.history().stream().map(HistoryEvent::requestId).filter(requestId -> !requestId.isEmpty()))
+        assertThat(detail.history().stream().map(HistoryEvent::requestId).filter(requestId -> !requestId.isEmpty()))
                 .as("requests that changed %s in %s", status.name(), region.getName())
                 .containsExactlyInAnyOrderElementsOf(doneRequestIds);
-        assertThat(status.backups().stream().map(Backup::id))
+        assertThat(detail.backups().stream().map(Backup::id))
                 .as("backups of %s in %s", status.name(), region.getName())
                 .containsExactlyInAnyOrderElementsOf(reportedBackupIds);
     }

@@ -17,7 +17,7 @@ class ReseedTest {
         pair.writeBytes(pair.north, 4096);
         pair.awaitMirrored();
         pair.south.operator().submitJob(JobAction.RESEED, false, pair.south.awaitStatus(PairFixture.GROUP_NAME));
-        while (pair.south.awaitStatus(PairFixture.GROUP_NAME).backups().isEmpty()) {
+        while (pair.south.awaitDetail(PairFixture.GROUP_NAME).backups().isEmpty()) {
             assertThat(pair.south.operator().isIdle())
                     .as("the job ended without a backup")
                     .isFalse();
@@ -40,11 +40,11 @@ class ReseedTest {
         pair.awaitStatus(pair.south, status -> status.protection() == Protection.RESYNCING);
         pair.north.region().listNodes().forEach(SimulatedNode::crash);
         pair.link.setDropFilter(_ -> false);
-        assertThat(pair.south.awaitStatus(PairFixture.GROUP_NAME).backups()).isEmpty();
+        assertThat(pair.south.awaitDetail(PairFixture.GROUP_NAME).backups()).isEmpty();
 
         Site.create(pair.scheduler, new RegionPair("north", "south", true), pair.link, List.of(), _ -> {});
 
         pair.south.awaitJobs();
-        assertThat(pair.south.awaitStatus(PairFixture.GROUP_NAME).backups()).hasSize(1);
+        assertThat(pair.south.awaitDetail(PairFixture.GROUP_NAME).backups()).hasSize(1);
     }
 }

@@ -32,7 +32,7 @@ class RestoredRegionTest {
         assertThat(status.lagSeconds()).isNull();
         pair.runJob(pair.south, JobAction.RESEED);
         pair.awaitMirrored();
-        assertThat(pair.south.awaitStatus(GROUP_NAME).backups()).hasSize(1);
+        assertThat(pair.south.awaitDetail(GROUP_NAME).backups()).hasSize(1);
     }
 
     @Test

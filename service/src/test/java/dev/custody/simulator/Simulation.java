@@ -98,7 +98,7 @@ final class Simulation {
 
     private int countBackups(String groupName) {
         return sites.stream()
-                .mapToInt(site -> site.awaitStatus(groupName).backups().size())
+                .mapToInt(site -> site.awaitStatus(groupName).backupCount())
                 .sum();
     }
 
@@ -256,10 +256,10 @@ final class Simulation {
             assertThat(standby.awaitVerifiedDisks(groupName))
                     .as("standby of %s", groupName)
                     .isEqualTo(survivors.get(groupName));
-            CustodyChecks.checkHistories(north.awaitStatus(groupName), south.awaitStatus(groupName));
+            CustodyChecks.checkHistories(north.awaitDetail(groupName), south.awaitDetail(groupName));
             for (Site site : sites) {
                 site.checkBackups(group);
-                site.operator().checkResults(site.awaitStatus(groupName));
+                site.operator().checkResults(site.awaitDetail(groupName));
             }
             record(groupName + " ends at " + survivors.get(groupName));
         }

@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.GroupReply;
+import dev.custody.group.GroupReply.Detail;
 import dev.custody.group.GroupReply.Status;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.Backup;
@@ -60,6 +61,10 @@ record Site(
         return awaitReply(groupName, new GroupRequest.GetStatus());
     }
 
+    Detail awaitDetail(String groupName) {
+        return awaitReply(groupName, new GroupRequest.GetDetail(null));
+    }
+
     void awaitFullReplication() {
         scheduler.runUntil(region.getName() + " is fully replicated", region::isFullyReplicated, RECOVERY_TIMEOUT);
     }
@@ -82,7 +87,7 @@ record Site(
 
     void checkBackups(GroupOracle group) {
         Map<String, Version> versions = new HashMap<>();
-        for (Backup backup : awaitStatus(group.getGroupName()).backups()) {
+        for (Backup backup : awaitDetail(group.getGroupName()).backups()) {
             versions.put(
                     backup.id(),
                     group.identifyImage(readBackup(group.getGroupName(), backup.id()), "backup " + backup.id()));

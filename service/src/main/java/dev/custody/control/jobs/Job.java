@@ -52,9 +52,15 @@ public record Job(JobDefinition definition, int eventCount, int attempt, List<Gr
     /** Creates the command for the group's current attempt, which carries the custody that the job has recorded. */
     public GroupRequest<GroupReply.Command> createCommand(int groupIndex, long term, boolean dryRun) {
         GroupProgress group = groups.get(groupIndex);
-        long expectedEpoch = requireNonNull(definition.groups().get(groupIndex).epoch());
+        JobDefinition.Group submitted = definition.groups().get(groupIndex);
         GroupRequest.Attempt current = new GroupRequest.Attempt(
-                getRequestId(), group.attempt(), term, expectedEpoch, definition.operator(), dryRun);
+                getRequestId(),
+                group.attempt(),
+                term,
+                requireNonNull(submitted.epoch()),
+                submitted.requestRecordCount(),
+                definition.operator(),
+                dryRun);
         return switch (definition.parameters().action()) {
             case TAKEOVER ->
                 new GroupRequest.TakeOver(current, definition.parameters().force());
@@ -62,6 +68,13 @@ public record Job(JobDefinition definition, int eventCount, int attempt, List<Gr
             case RESYNC -> new GroupRequest.StandDown(current, group.result().peerTakeoverId(), false);
             case RESEED -> new GroupRequest.StandDown(current, group.result().peerTakeoverId(), true);
         };
+    }
+
+    GroupRequest.AbortAttempt createAbort(int groupIndex) {
+        return new GroupRequest.AbortAttempt(
+                getRequestId(),
+                groups.get(groupIndex).attempt(),
+                definition.groups().get(groupIndex).requestRecordCount());
     }
 
     private static void applyProgress(JobEvent.Progress progress, List<GroupProgress> groups) {

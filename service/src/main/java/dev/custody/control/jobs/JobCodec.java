@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
-/** The stored form of job records: a format version byte, then gzipped CBOR. Results repeat, and are kept for good. */
+/** The stored form of job records: a format version byte, then gzipped CBOR. Results repeat. */
 final class JobCodec {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final Cbor CBOR = new Cbor(List.of(JobEvent.class));
 
     private JobCodec() {}

@@ -210,7 +210,7 @@ final class JobRunner {
         }
         if (group.getOutcome() == Outcome.QUEUED) {
             if (task.phase == Phase.IDLE) {
-                callGroup(groupName, task, Phase.READING_TERM, new GroupRequest.GetStatus(), status -> {
+                callGroup(groupName, task, Phase.READING_TERM, new GroupRequest.GetQuickStatus(), status -> {
                     task.term = status.term();
                     task.phase = Phase.TERM_KNOWN;
                 });
@@ -222,7 +222,7 @@ final class JobRunner {
                     groupName,
                     task,
                     Phase.ABORT_SENT,
-                    new GroupRequest.AbortAttempt(requestId, group.attempt()),
+                    storedJob.createAbort(groupIndex),
                     reply -> recordAnswer(task, reply.result()));
         } else if (!task.commandSent) {
             task.commandSent = true;

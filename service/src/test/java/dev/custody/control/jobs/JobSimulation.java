@@ -37,7 +37,7 @@ final class JobSimulation {
                 "operator",
                 0,
                 groupNames.stream()
-                        .map(name -> new JobDefinition.Group(name, ModelPrimaries.INITIAL_EPOCH))
+                        .map(name -> new JobDefinition.Group(name, ModelPrimaries.INITIAL_EPOCH, 0))
                         .toList());
     }
 

@@ -104,11 +104,12 @@ final class ModelPrimaries implements GroupClient {
 
     private static GroupReply answerRequest(Primary primary, GroupRequest<?> request) {
         return switch (request) {
-            case GroupRequest.GetStatus _ ->
+            case GroupRequest.GetQuickStatus _ ->
                 new GroupReply.Status(
                         "",
                         primary.term,
                         null,
+                        Map.of(),
                         CustodyState.ACTIVE,
                         INITIAL_EPOCH,
                         true,
@@ -120,8 +121,8 @@ final class ModelPrimaries implements GroupClient {
                         null,
                         0,
                         List.of(),
-                        List.of(),
-                        List.of());
+                        0,
+                        0);
             case GroupRequest.StandDown command -> standDown(primary, command);
             case GroupRequest.AbortAttempt abort -> {
                 primary.abortedAttempt = Math.max(primary.abortedAttempt, abort.attemptNumber());

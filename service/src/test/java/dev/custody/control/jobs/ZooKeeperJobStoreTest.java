@@ -123,7 +123,7 @@ class ZooKeeperJobStoreTest {
         List<JobDefinition.Group> groups = Stream.generate(() -> {
                     byte[] name = new byte[31];
                     random.nextBytes(name);
-                    return new JobDefinition.Group(HexFormat.of().formatHex(name), 3L);
+                    return new JobDefinition.Group(HexFormat.of().formatHex(name), 3L, 0);
                 })
                 .limit(groupCount)
                 .toList();

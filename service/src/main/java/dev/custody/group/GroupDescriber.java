@@ -1,0 +1,70 @@
+package dev.custody.group;
+
+import dev.custody.custody.RegionCustody;
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.model.Backup;
+import dev.custody.model.GroupSpec;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a group's committed state, in replies whose size does not depend on its number of backups. */
+record GroupDescriber(PrimaryContext context, GroupMirror mirror, Divergence divergence) {
+    /** A label holds a whole spec, of up to 2 MB, and a message between nodes is limited to 40 MiB. */
+    private static final int MAX_BACKUP_PAGE_BYTES = 4 << 20;
+
+    GroupReply.Status buildStatus(long divergedBytes) {
+        GroupState state = context.getCommitted();
+        RegionCustody custody = state.getCustody();
+        GroupSpec spec = findSpec();
+        Retained fork = custody.current().isStandby() ? null : state.findLikelyFork();
+        return new GroupReply.Status(
+                context.getGroupName(),
+                context.getLog().getTerm(),
+                spec == null ? null : spec.priority(),
+                spec == null ? Map.of() : spec.labels(),
+                custody.current().state(),
+                custody.current().epoch(),
+                custody.splitBrainRisk(),
+                mirror.computeProtection(),
+                mirror.computeLagSeconds(),
+                mirror.computeAgeSeconds(),
+                divergedBytes,
+                fork == null ? null : fork.snapshot().id(),
+                mirror.describePeer(),
+                mirror.getSender().getRemainingBytes(),
+                context.getShard().context().servers().listRunningServers(context.getGroupId()),
+                state.listBackups().size(),
+                state.getRequests().getRecordCount());
+    }
+
+    GroupReply.Detail buildDetail(@Nullable String afterBackupId) {
+        Iterator<StoredBackup> remaining = listBackupsAfter(afterBackupId).iterator();
+        List<Backup> page = new ArrayList<>();
+        for (int pageBytes = 0; pageBytes < MAX_BACKUP_PAGE_BYTES && remaining.hasNext(); ) {
+            page.add(divergence.describeBackup(remaining.next()));
+            pageBytes += GroupState.CODEC.encode(page.getLast()).length;
+        }
+        return new GroupReply.Detail(
+                buildStatus(divergence.countDivergedBytes()),
+                findSpec(),
+                context.getCommitted().listHistory(),
+                page,
+                remaining.hasNext());
+    }
+
+    private List<StoredBackup> listBackupsAfter(@Nullable String backupId) {
+        List<StoredBackup> backups = List.copyOf(context.getCommitted().listBackups());
+        List<String> backupIds =
+                backups.stream().map(backup -> backup.label().id()).toList();
+        return backups.subList(backupId == null ? 0 : backupIds.indexOf(backupId) + 1, backups.size());
+    }
+
+    private @Nullable GroupSpec findSpec() {
+        Layout layout = context.getCommitted().getChain().getLayout();
+        return layout == null ? null : layout.spec();
+    }
+}
