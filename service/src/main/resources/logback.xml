@@ -4,8 +4,9 @@
   <!-- Standard output carries only command results. -->
   <appender name="STDERR" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
+    <filter class="dev.custody.node.LogRateLimiter"/>
     <encoder>
-      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level [%thread] %logger{0}: %msg%n</pattern>
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level [%thread] %logger{0}: %msg%replace( %kvp{NONE}){'^ $', ''}%n</pattern>
     </encoder>
   </appender>
 
