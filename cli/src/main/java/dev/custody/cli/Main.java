@@ -1,5 +1,6 @@
 package dev.custody.cli;
 
+import dev.custody.config.ProductVersion;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "custody",
         description = "Two-region disaster recovery for block devices.",
+        versionProvider = Main.VersionProvider.class,
         synopsisSubcommandLabel = "COMMAND",
         footer = "%nExit codes: 0 done, 1 error, 2 usage, 3 refused, 4 timeout or interrupted.")
 public final class Main {
@@ -32,6 +34,16 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean helpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean versionRequested;
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"custody " + ProductVersion.readVersion()};
+        }
+    }
 
     private Main() {}
 
@@ -72,6 +84,13 @@ public final class Main {
         stdout.flush();
         stderr.flush();
         return exitCode;
+    }
+
+    /** Returns the model of all commands. */
+    public static CommandLine createCommandTree() {
+        CommandLine commandLine = new CommandLine(new Main());
+        selectCommandClasses(List.of()).forEach(commandLine::addSubcommand);
+        return commandLine;
     }
 
     /** Lets {@code --config} and {@code --json}, which belong to the subcommand, also be written before it. */

@@ -9,6 +9,7 @@ public final class ServiceCommands implements CommandProvider {
     public List<Class<?>> listCommandClasses() {
         return List.of(
                 BackupCommands.class,
+                CompletionCommand.class,
                 GroupCommands.class,
                 JobCommands.class,
                 NodeCommands.class,

@@ -4,22 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.lab.harness.CommandOutput;
-import dev.custody.lab.local.JavaCommands;
+import dev.custody.lab.harness.ReleaseArchive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs {@code custody demo} as a process of its own. */
+/** Runs {@code custody demo} from the unpacked release archive. */
 class DemoIT {
+    private static ReleaseArchive archive;
+
     @TempDir
     Path workingDirectory;
 
     private Path temporaryDirectory;
+
+    @BeforeAll
+    static void unpackArchive(@TempDir Path directory) throws IOException, InterruptedException {
+        archive = ReleaseArchive.unpackInto(directory);
+    }
 
     @BeforeEach
     void createTemporaryDirectory() throws IOException {
@@ -67,8 +75,11 @@ class DemoIT {
     }
 
     private String[] buildDemoCommand(String... options) {
-        List<String> command = new ArrayList<>(JavaCommands.buildCliCommand("demo"));
-        command.add(1, "-Djava.io.tmpdir=" + temporaryDirectory);
+        List<String> command = new ArrayList<>(List.of(
+                "env",
+                "CUSTODY_JAVA_OPTIONS=-Djava.io.tmpdir=" + temporaryDirectory,
+                archive.getPath("bin/custody"),
+                "demo"));
         command.addAll(List.of(options));
         return command.toArray(String[]::new);
     }
