@@ -18,9 +18,9 @@ import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.BlockSlice;
 import dev.custody.storage.Layers.ExtentSlice;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.LongFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers attachments and reads of live disks and backups from the committed state. */
@@ -93,91 +93,99 @@ final class DiskReader {
         return new Attached(null, "", attachment, state.getWriter(diskNumber).sessionId());
     }
 
-    Data read(GroupRequest.Read request) {
+    void read(GroupRequest.Read request, Consumer<? super Data> respond) {
+        Consumer<DiskError> fail = error -> respond.accept(new Data(error, new byte[0]));
         Attachment attachment = request.attachment();
-        Function<DiskError, Data> fail = error -> new Data(error, new byte[0]);
-        if (request.length() > Blocks.MAX_REQUEST_BYTES) {
-            return fail.apply(DiskError.OUT_OF_RANGE);
+        DiskError error = request.length() > Blocks.MAX_REQUEST_BYTES
+                ? DiskError.OUT_OF_RANGE
+                : checkAccess(context.getCommitted(), attachment, request.offset(), request.length());
+        if (error != null) {
+            fail.accept(error);
+            return;
         }
-        return readLayer(
-                attachment,
-                request.offset(),
-                request.length(),
-                fail,
-                layerId -> new Data(
-                        null,
-                        readBytes(
-                                context.getLayers(),
-                                layerId,
-                                attachment.diskNumber(),
-                                request.offset(),
-                                request.length())));
+        int skippedBytes = (int) (request.offset() % BLOCK_BYTES);
+        int endIndex = skippedBytes + request.length();
+        context.getLayers()
+                .readBlocks(
+                        findLayerId(attachment),
+                        Blocks.toAddress(attachment.diskNumber(), request.offset()),
+                        Math.ceilDiv(endIndex, BLOCK_BYTES),
+                        content -> respond.accept(new Data(
+                                null,
+                                content.length == request.length()
+                                        ? content
+                                        : Arrays.copyOfRange(content, skippedBytes, endIndex))),
+                        damage -> reportDamage(damage, fail));
     }
 
-    Allocation listAllocation(GroupRequest.ListAllocation request) {
+    void listAllocation(GroupRequest.ListAllocation request, Consumer<? super Allocation> respond) {
+        Consumer<DiskError> fail = error -> respond.accept(new Allocation(error, List.of(), 0));
+        DiskError error = checkAccess(context.getCommitted(), request.attachment(), request.offset(), request.length());
+        if (error != null) {
+            fail.accept(error);
+        } else if (request.length() == 0) {
+            respond.accept(new Allocation(null, List.of(), request.offset()));
+        } else {
+            context.getLayers()
+                    .listChangesInBackground(
+                            createQuery(request.attachment(), request.offset(), request.offset() + request.length()),
+                            slice -> respond.accept(toAllocation(request, slice)),
+                            damage -> reportDamage(damage, fail));
+        }
+    }
+
+    void readAllocated(GroupRequest.ReadAllocated request, Consumer<? super AllocatedData> respond) {
+        Consumer<DiskError> fail = error -> respond.accept(new AllocatedData(error, BlockBatch.EMPTY, 0));
+        Attachment attachment = request.attachment();
+        DiskError error = checkAccess(context.getCommitted(), attachment, request.offset(), 1);
+        if (error != null) {
+            fail.accept(error);
+            return;
+        }
+        context.getLayers()
+                .readChangesInBackground(
+                        createQuery(attachment, request.offset(), attachment.sizeBytes()),
+                        _ -> {},
+                        slice -> respond.accept(new AllocatedData(
+                                null,
+                                slice.blocks(),
+                                Math.min(
+                                        attachment.sizeBytes(),
+                                        Blocks.toOffset(attachment.diskNumber(), slice.endAddress())))),
+                        damage -> reportDamage(damage, fail));
+    }
+
+    private static Allocation toAllocation(GroupRequest.ListAllocation request, ExtentSlice slice) {
         int diskNumber = request.attachment().diskNumber();
         long endOffset = request.offset() + request.length();
-        return readLayer(
-                request.attachment(),
-                request.offset(),
-                request.length(),
-                error -> new Allocation(error, List.of(), 0),
-                layerId -> {
-                    if (request.length() == 0) {
-                        return new Allocation(null, List.of(), endOffset);
-                    }
-                    ExtentSlice slice = context.getLayers()
-                            .listChanges(
-                                    Layers.EMPTY,
-                                    layerId,
-                                    Blocks.toAddress(diskNumber, request.offset()),
-                                    Blocks.toEndAddress(diskNumber, endOffset),
-                                    MAX_LISTED_EXTENTS);
-                    List<ByteRange> ranges = new ArrayList<>();
-                    for (Extent extent : slice.extents()) {
-                        long start = Math.max(request.offset(), Blocks.toOffset(diskNumber, extent.startAddress()));
-                        long end = Math.min(endOffset, Blocks.toOffset(diskNumber, extent.endAddress()));
-                        ranges.add(new ByteRange(start, end - start));
-                    }
-                    return new Allocation(
-                            null, ranges, Math.min(endOffset, Blocks.toOffset(diskNumber, slice.endAddress())));
-                });
+        List<ByteRange> ranges = new ArrayList<>();
+        for (Extent extent : slice.extents()) {
+            long start = Math.max(request.offset(), Blocks.toOffset(diskNumber, extent.startAddress()));
+            long end = Math.min(endOffset, Blocks.toOffset(diskNumber, extent.endAddress()));
+            ranges.add(new ByteRange(start, end - start));
+        }
+        return new Allocation(null, ranges, Math.min(endOffset, Blocks.toOffset(diskNumber, slice.endAddress())));
     }
 
-    AllocatedData readAllocated(GroupRequest.ReadAllocated request) {
-        Attachment attachment = request.attachment();
-        int diskNumber = attachment.diskNumber();
-        return readLayer(
-                attachment, request.offset(), 1, error -> new AllocatedData(error, BlockBatch.EMPTY, 0), layerId -> {
-                    BlockSlice slice = context.getLayers()
-                            .readChanges(
-                                    Layers.EMPTY,
-                                    layerId,
-                                    Blocks.toAddress(diskNumber, request.offset()),
-                                    Blocks.toEndAddress(diskNumber, attachment.sizeBytes()),
-                                    EXPORT_BLOCK_COUNT);
-                    return new AllocatedData(
-                            null,
-                            slice.blocks(),
-                            Math.min(attachment.sizeBytes(), Blocks.toOffset(diskNumber, slice.endAddress())));
-                });
+    private Layers.Query createQuery(Attachment attachment, long offset, long endOffset) {
+        return new Layers.Query(
+                Layers.EMPTY,
+                findLayerId(attachment),
+                Blocks.toAddress(attachment.diskNumber(), offset),
+                Blocks.toEndAddress(attachment.diskNumber(), endOffset),
+                EXPORT_BLOCK_COUNT,
+                MAX_LISTED_EXTENTS);
     }
 
-    private <R> R readLayer(
-            Attachment attachment, long offset, long length, Function<DiskError, R> fail, LongFunction<R> read) {
+    private long findLayerId(Attachment attachment) {
         GroupState state = context.getCommitted();
-        DiskError error = checkAccess(state, attachment, offset, length);
-        if (error != null) {
-            return fail.apply(error);
-        }
         StoredBackup backup = attachment.backupId() == null ? null : state.findBackup(attachment.backupId());
-        try {
-            return read.apply(
-                    backup != null ? backup.layerId() : state.getChain().getHeadLayerId());
-        } catch (CorruptDataException exception) {
-            context.reportCorruption(exception);
-            return fail.apply(DiskError.CORRUPT_DATA);
-        }
+        return backup != null ? backup.layerId() : state.getChain().getHeadLayerId();
+    }
+
+    private void reportDamage(CorruptDataException damage, Consumer<DiskError> fail) {
+        context.reportCorruption(damage);
+        fail.accept(DiskError.CORRUPT_DATA);
     }
 
     private static Attached refuseAttach(DiskError error, String message) {

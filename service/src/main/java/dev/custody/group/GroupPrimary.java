@@ -67,10 +67,9 @@ final class GroupPrimary {
             case GroupRequest.Write write -> writer.write(write, respond, retryLater);
             case GroupRequest.OpenWriter open -> writer.openWriter(open, respond);
             case GroupRequest.Attach attach -> log.runUnderLease(() -> respond.accept(reader.attach(attach)));
-            case GroupRequest.Read read -> log.runUnderLease(() -> respond.accept(reader.read(read)));
-            case GroupRequest.ListAllocation list ->
-                log.runUnderLease(() -> respond.accept(reader.listAllocation(list)));
-            case GroupRequest.ReadAllocated read -> log.runUnderLease(() -> respond.accept(reader.readAllocated(read)));
+            case GroupRequest.Read read -> log.runUnderLease(() -> reader.read(read, respond));
+            case GroupRequest.ListAllocation list -> log.runUnderLease(() -> reader.listAllocation(list, respond));
+            case GroupRequest.ReadAllocated read -> log.runUnderLease(() -> reader.readAllocated(read, respond));
             case GroupRequest.GetStatus _ ->
                 log.runUnderLease(() -> respond.accept(describer.buildStatus(divergence.countDivergedBytes())));
             case GroupRequest.GetQuickStatus _ ->

@@ -41,8 +41,18 @@ public final class BlockBatch {
 
     /** Creates a batch from blocks whose checksums are already known. */
     public static BlockBatch create(List<Extent> extents, int[] checksums, byte[] data) {
+        return wrap(encodeIndex(extents, checksums, data.length).put(data).array());
+    }
+
+    /** Creates a batch whose data the caller fills in, through {@link #getBytes}, before anything else uses it. */
+    public static BlockBatch allocate(List<Extent> extents, int[] checksums) {
+        return wrap(encodeIndex(extents, checksums, Math.multiplyExact(checksums.length, BLOCK_BYTES))
+                .array());
+    }
+
+    private static ByteBuffer encodeIndex(List<Extent> extents, int[] checksums, int dataLength) {
         ByteBuffer output = ByteBuffer.allocate(
-                PREFIX_BYTES + extents.size() * EXTENT_BYTES + checksums.length * Integer.BYTES + data.length);
+                PREFIX_BYTES + extents.size() * EXTENT_BYTES + checksums.length * Integer.BYTES + dataLength);
         output.putInt(extents.size()).putInt(checksums.length);
         for (Extent extent : extents) {
             output.putLong(extent.startAddress()).putLong(extent.zero() ? -extent.countBlocks() : extent.countBlocks());
@@ -50,7 +60,7 @@ public final class BlockBatch {
         for (int checksum : checksums) {
             output.putInt(checksum);
         }
-        return wrap(output.put(data).array());
+        return output;
     }
 
     /** Takes ownership of encoded {@code bytes}; throws {@link IllegalArgumentException} if they are malformed. */

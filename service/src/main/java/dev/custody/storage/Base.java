@@ -23,7 +23,7 @@ record Base(NavigableMap<Long, Long> fileNumbers, long dataBlockCount) implement
 
     @Override
     public Cursor openCursor(StorageContext context, long endAddress) {
-        return new BaseCursor(this, context.volume(), endAddress);
+        return new BaseCursor(this, context, endAddress);
     }
 
     @Override

@@ -11,15 +11,15 @@ final class BaseCursor implements BlockSource.Cursor {
     private static final int ENTRIES_PER_PAGE = 512;
 
     private final Base base;
-    private final Volume volume;
+    private final StorageContext context;
     private final long endAddress;
     private ByteBuffer entries = ByteBuffer.allocate(0);
     private long entriesStartAddress;
     private long entriesEndAddress;
 
-    BaseCursor(Base base, Volume volume, long endAddress) {
+    BaseCursor(Base base, StorageContext context, long endAddress) {
         this.base = base;
-        this.volume = volume;
+        this.context = context;
         this.endAddress = endAddress;
     }
 
@@ -56,14 +56,15 @@ final class BaseCursor implements BlockSource.Cursor {
     private void readEntries(String checksumFileName, long address) {
         entriesStartAddress = address;
         entriesEndAddress = Math.min(endAddress, (address / ENTRIES_PER_PAGE + 1) * ENTRIES_PER_PAGE);
-        entries = volume.readBytes(
+        entries = context.readBytes(
                 checksumFileName,
                 address % Base.PARTITION_BLOCK_COUNT * Base.ENTRY_BYTES,
                 (int) (entriesEndAddress - address) * Base.ENTRY_BYTES);
     }
 
     private long findHoleEnd(String checksumFileName, long partitionStartAddress, long address) {
-        long position = volume.findData(checksumFileName, (address - partitionStartAddress) * Base.ENTRY_BYTES);
+        long position =
+                context.volume().findData(checksumFileName, (address - partitionStartAddress) * Base.ENTRY_BYTES);
         return partitionStartAddress + Math.min(position / Base.ENTRY_BYTES, Base.PARTITION_BLOCK_COUNT);
     }
 

@@ -20,7 +20,24 @@ final class BlockReader {
     private static final ByteBuffer ZERO_BLOCK =
             ByteBuffer.allocate(BLOCK_BYTES).asReadOnlyBuffer();
 
-    record Result(BlockBatch blocks, boolean hasLostBlocks) {}
+    /** {@code damagedBlocks} have one block each, which {@code blocks} holds with its recorded checksum. */
+    record Result(BlockBatch blocks, List<Mapping.Data> damagedBlocks) {}
+
+    /** Stored blocks and their offset in the target array. */
+    private record Transfer(Mapping.Data data, int offset) {}
+
+    /** One system call's worth of {@link Transfer}s. */
+    private record FileRange(String fileName, long position, int offset, int length) {
+        boolean isFollowedBy(FileRange next) {
+            return next.offset == offset + length
+                    && next.position == position + length
+                    && next.fileName.equals(fileName);
+        }
+
+        ByteBuffer wrapTarget(byte[] target) {
+            return ByteBuffer.wrap(target, offset, length);
+        }
+    }
 
     private final StorageContext context;
 
@@ -28,34 +45,37 @@ final class BlockReader {
         this.context = context;
     }
 
-    /** Reads the next blocks of a scan of {@code layerId}; throws {@link CorruptDataException} if any is damaged. */
-    BlockBatch readVerified(MergeScan scan, long layerId, int maxBlockCount) {
-        return readExceptLost(scan, layerId, maxBlockCount, _ -> false).blocks();
+    /** Reads a step of a scan of {@code layerId}; throws {@link CorruptDataException} if any block is damaged. */
+    BlockBatch readVerified(MergeScan.Step step, long layerId) {
+        return readExceptLost(step, layerId, _ -> false).blocks();
     }
 
     /** Like {@link #readVerified}, but a damaged block at a lost address is returned with its recorded checksum. */
-    Result readExceptLost(MergeScan scan, long layerId, int maxBlockCount, LongPredicate isLostAddress) {
-        MergeScan.Step step = scan.advance(maxBlockCount, maxBlockCount);
-        BlockBatch blocks = readUnverified(step);
-        List<Mapping.Data> damagedBlocks = findDamagedBlocks(step, blocks);
-        boolean hasLostBlocks = damagedBlocks.removeIf(block -> isLostAddress.test(block.startAddress()));
-        if (!damagedBlocks.isEmpty()) {
-            Mapping.Data first = damagedBlocks.getFirst();
-            throw new CorruptDataException(
-                    "block at address=%d in file=%s at position=%d fails its checksum"
-                            .formatted(first.startAddress(), first.fileName(), first.position()),
-                    new DamagedBlocks(
-                            layerId,
-                            first.startAddress(),
-                            damagedBlocks.getLast().endAddress()));
-        }
+    Result readExceptLost(MergeScan.Step step, long layerId, LongPredicate isLostAddress) {
+        Result result = readBatch(step);
+        checkUndamaged(
+                result.damagedBlocks().stream()
+                        .filter(block -> !isLostAddress.test(block.startAddress()))
+                        .toList(),
+                layerId);
         step.holes().forEach(this::verifyHole);
-        return new Result(blocks, hasLostBlocks);
+        return result;
     }
 
-    /** Lists the next extents of a scan. A client takes the ranges between them for zeroes, so those are verified. */
-    List<Extent> listVerified(MergeScan scan, int maxExtentCount) {
-        MergeScan.Step step = scan.advance(maxExtentCount, Long.MAX_VALUE);
+    /** Like {@link #readVerified}, but returns the plain content of the step's range, with zeroes in its gaps. */
+    byte[] readContent(MergeScan.Step step, long layerId) {
+        byte[] content = new byte[Math.toIntExact((step.endAddress() - step.startAddress()) * BLOCK_BYTES)];
+        List<Transfer> transfers = new ArrayList<>(step.data().size());
+        for (Mapping.Data data : step.data()) {
+            transfers.add(new Transfer(data, (int) (data.startAddress() - step.startAddress()) * BLOCK_BYTES));
+        }
+        checkUndamaged(runTransfers(transfers, content), layerId);
+        step.holes().forEach(this::verifyHole);
+        return content;
+    }
+
+    /** Lists a step's extents. A client takes the ranges between them for zeroes, so those are verified. */
+    List<Extent> listVerified(MergeScan.Step step) {
         step.holes().forEach(this::verifyHole);
         return step.extents();
     }
@@ -69,44 +89,89 @@ final class BlockReader {
         MergeScan scan = new MergeScan(context, sources, 0, END_ADDRESS);
         List<Long> damagedAddresses = new ArrayList<>();
         while (!scan.isFinished()) {
-            MergeScan.Step step = scan.advance(maxBlockCount, maxBlockCount);
-            BlockBatch blocks = readUnverified(step);
+            Result result = readBatch(scan.advance(maxBlockCount, maxBlockCount));
             if (damagedAddresses.size() < MAX_DAMAGED_ADDRESS_COUNT) {
-                findDamagedBlocks(step, blocks).forEach(block -> damagedAddresses.add(block.startAddress()));
+                result.damagedBlocks().forEach(block -> damagedAddresses.add(block.startAddress()));
             }
-            writer.accept(blocks);
+            writer.accept(result.blocks());
         }
         return damagedAddresses;
     }
 
-    private BlockBatch readUnverified(MergeScan.Step step) {
-        int blockCount =
-                (int) step.data().stream().mapToLong(Mapping::countBlocks).sum();
-        int[] checksums = new int[blockCount];
-        byte[] content = new byte[Math.multiplyExact(blockCount, BLOCK_BYTES)];
-        int blockIndex = 0;
-        for (Mapping.Data data : step.data()) {
-            int count = (int) data.countBlocks();
-            System.arraycopy(data.checksums(), data.checksumOffset(), checksums, blockIndex, count);
-            ByteBuffer target = ByteBuffer.wrap(content, blockIndex * BLOCK_BYTES, count * BLOCK_BYTES);
-            context.volume().readIfPresent(data.fileName(), data.position(), target);
-            blockIndex += count;
-        }
-        return BlockBatch.create(step.extents(), checksums, content);
-    }
-
-    private static List<Mapping.Data> findDamagedBlocks(MergeScan.Step step, BlockBatch blocks) {
-        List<Mapping.Data> damagedBlocks = new ArrayList<>();
+    /** A damaged block keeps its recorded checksum, so its copy is as detectable and repairable as the original. */
+    Result readBatch(MergeScan.Step step) {
+        BlockBatch blocks = BlockBatch.allocate(step.extents(), step.listChecksums());
+        List<Transfer> transfers = new ArrayList<>(step.data().size());
         int dataBlockIndex = 0;
         for (Mapping.Data data : step.data()) {
-            for (long address = data.startAddress(); address < data.endAddress(); address++, dataBlockIndex++) {
-                int checksum = BlockBatch.computeChecksum(blocks.getBytes(), blocks.getDataOffset(dataBlockIndex));
-                if (checksum != blocks.getChecksum(dataBlockIndex)) {
+            transfers.add(new Transfer(data, blocks.getDataOffset(dataBlockIndex)));
+            dataBlockIndex += (int) data.countBlocks();
+        }
+        return new Result(blocks, runTransfers(transfers, blocks.getBytes()));
+    }
+
+    /** Returns the damaged blocks. */
+    private List<Mapping.Data> runTransfers(List<Transfer> transfers, byte[] target) {
+        Volume volume = context.volume();
+        List<FileRange> missedRanges = new ArrayList<>();
+        for (FileRange range : joinTransfers(transfers)) {
+            if (!volume.readIfCached(range.fileName(), range.position(), range.wrapTarget(target))) {
+                context.checkMayBlock();
+                missedRanges.add(range);
+            }
+        }
+        if (missedRanges.size() > 1) {
+            // Announcing all the reads first lets the device work on them together.
+            missedRanges.forEach(range -> volume.prefetch(range.fileName(), range.position(), range.length()));
+        }
+        for (FileRange range : missedRanges) {
+            volume.readIfPresent(range.fileName(), range.position(), range.wrapTarget(target));
+        }
+        return findDamagedBlocks(transfers, target);
+    }
+
+    /** Joins the transfers that are adjacent both in their file and in the target, as those of a run usually are. */
+    private static List<FileRange> joinTransfers(List<Transfer> transfers) {
+        List<FileRange> ranges = new ArrayList<>();
+        for (Transfer transfer : transfers) {
+            Mapping.Data data = transfer.data();
+            int length = (int) data.countBlocks() * BLOCK_BYTES;
+            FileRange range = new FileRange(data.fileName(), data.position(), transfer.offset(), length);
+            if (!ranges.isEmpty() && ranges.getLast().isFollowedBy(range)) {
+                FileRange last = ranges.removeLast();
+                range = new FileRange(last.fileName(), last.position(), last.offset(), last.length() + length);
+            }
+            ranges.add(range);
+        }
+        return ranges;
+    }
+
+    private static List<Mapping.Data> findDamagedBlocks(List<Transfer> transfers, byte[] target) {
+        List<Mapping.Data> damagedBlocks = new ArrayList<>();
+        for (Transfer transfer : transfers) {
+            Mapping.Data data = transfer.data();
+            for (int blockIndex = 0; blockIndex < data.countBlocks(); blockIndex++) {
+                int offset = transfer.offset() + blockIndex * BLOCK_BYTES;
+                if (BlockBatch.computeChecksum(target, offset) != data.getChecksum(blockIndex)) {
+                    long address = data.startAddress() + blockIndex;
                     damagedBlocks.add(data.slice(address, address + 1));
                 }
             }
         }
         return damagedBlocks;
+    }
+
+    private static void checkUndamaged(List<Mapping.Data> damagedBlocks, long layerId) {
+        if (!damagedBlocks.isEmpty()) {
+            Mapping.Data first = damagedBlocks.getFirst();
+            throw new CorruptDataException(
+                    "block at address=%d in file=%s at position=%d fails its checksum"
+                            .formatted(first.startAddress(), first.fileName(), first.position()),
+                    new DamagedBlocks(
+                            layerId,
+                            first.startAddress(),
+                            damagedBlocks.getLast().endAddress()));
+        }
     }
 
     /** Keeps a lost page of checksums from turning data into zeroes. */
@@ -116,7 +181,7 @@ final class BlockReader {
         long position = volume.findData(hole.fileName(), hole.position());
         while (position < endPosition) {
             position -= position % BLOCK_BYTES;
-            if (!volume.readBytes(hole.fileName(), position, BLOCK_BYTES).equals(ZERO_BLOCK)) {
+            if (!context.readBytes(hole.fileName(), position, BLOCK_BYTES).equals(ZERO_BLOCK)) {
                 throw new CorruptDataException("block in file=%s at position=%d has data but no checksum"
                         .formatted(hole.fileName(), position));
             }

@@ -42,7 +42,8 @@ final class BlockRepair {
             }
             context.volume().syncFiles(changedFileNames);
             for (MergeScan scan = startScan(); !scan.isFinished(); ) {
-                new BlockReader(context).readVerified(scan, range.layerId(), STEP_BLOCK_COUNT);
+                new BlockReader(context)
+                        .readVerified(scan.advance(STEP_BLOCK_COUNT, STEP_BLOCK_COUNT), range.layerId());
             }
             return true;
         } catch (CorruptDataException _) {

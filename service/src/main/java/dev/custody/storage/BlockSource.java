@@ -1,10 +1,12 @@
 package dev.custody.storage;
 
+import static dev.custody.model.Blocks.END_ADDRESS;
+
 import java.util.Collection;
 import java.util.List;
 
 /** A sorted set of writes. A layer is a list of sources in which the later one wins. */
-sealed interface BlockSource permits Memtable, Run, Base {
+sealed interface BlockSource permits Memtable, Run, Base, Reversal {
     interface Cursor {
         /** Returns a mapping that contains {@code address}, which never decreases from one call to the next. */
         Mapping findMapping(long address);
@@ -19,5 +21,20 @@ sealed interface BlockSource permits Memtable, Run, Base {
 
     static List<String> listFiles(Collection<? extends BlockSource> sources) {
         return sources.stream().flatMap(source -> source.listFiles().stream()).toList();
+    }
+
+    /** Returns upper bounds for the merge of {@code sources}. */
+    static Layers.ChangeEstimate estimateMerge(List<? extends BlockSource> sources) {
+        long blockCount = 0;
+        long dataBlockCount = 0;
+        long extentCount = 0;
+        for (BlockSource source : sources) {
+            Layers.ChangeEstimate changes = source.estimateChanges();
+            blockCount = Math.min(blockCount + changes.blockCount(), END_ADDRESS);
+            dataBlockCount += changes.dataBlockCount();
+            // Each newer extent can also split an older one in two.
+            extentCount += changes.extentCount() * (extentCount == 0 ? 1 : 2);
+        }
+        return new Layers.ChangeEstimate(blockCount, dataBlockCount, Math.min(extentCount, blockCount));
     }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -164,6 +165,14 @@ final class DiskGroupStore implements GroupStore {
             reportDamage(damage);
             throw damage;
         }
+    }
+
+    /** Like {@link #readStoredData}, on another thread. */
+    <T> void submitRead(Supplier<T> read, Consumer<T> onResult, Consumer<CorruptDataException> onDamage) {
+        context.reads().submitRead(read, onResult, damage -> {
+            reportDamage(damage);
+            onDamage.accept(damage);
+        });
     }
 
     void reportDamage(CorruptDataException damage) {

@@ -1,23 +1,29 @@
 package dev.custody.storage;
 
-import static dev.custody.model.Blocks.END_ADDRESS;
-
 import dev.custody.model.BlockBatch;
-import dev.custody.model.Extent;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.ReplicaHeader.LayerLink;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Answers block queries from a group's {@link LayerTree}, synchronously on the event loop. */
+/** Answers block queries from a group's {@link LayerTree}. */
 final class DiskLayers implements Layers {
+    /** Copying and verifying more than this on the event loop would cost its other groups more than a hand-off does. */
+    private static final int MAX_INLINE_BLOCK_COUNT = 32;
+
     private final StorageContext context;
+    private final StorageContext nonBlockingContext;
     private final DiskGroupStore group;
     private final LayerTree tree;
     private final DiskGroupLog log;
 
     DiskLayers(StorageContext context, DiskGroupStore group, LayerTree tree, DiskGroupLog log) {
         this.context = context;
+        nonBlockingContext = context.withoutBlocking();
         this.group = group;
         this.tree = tree;
         this.log = log;
@@ -50,35 +56,64 @@ final class DiskLayers implements Layers {
     public ExtentSlice listChanges(
             long baseLayerId, long layerId, long startAddress, long endAddress, int maxExtentCount) {
         MergeScan scan = new MergeScan(context, tree.listSources(baseLayerId, layerId), startAddress, endAddress);
-        List<Extent> extents = group.readStoredData(() -> new BlockReader(context).listVerified(scan, maxExtentCount));
-        return new ExtentSlice(extents, scan.getAddress());
+        return group.readStoredData(() -> listSlice(scan, maxExtentCount));
     }
 
     @Override
     public BlockSlice readChanges(
             long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount) {
         MergeScan scan = new MergeScan(context, tree.listSources(baseLayerId, layerId), startAddress, endAddress);
-        BlockBatch blocks =
-                group.readStoredData(() -> new BlockReader(context).readVerified(scan, layerId, maxBlockCount));
-        return new BlockSlice(blocks, scan.getAddress());
+        return group.readStoredData(() -> readSlice(scan.advance(maxBlockCount, maxBlockCount), layerId));
+    }
+
+    @Override
+    public void listChangesInBackground(
+            Query query, Consumer<ExtentSlice> onSlice, Consumer<CorruptDataException> onDamage) {
+        MergeScan scan = captureScan(query);
+        group.submitRead(() -> listSlice(scan, query.maxExtentCount()), onSlice, onDamage);
+    }
+
+    @Override
+    public void readChangesInBackground(
+            Query query,
+            LongConsumer onScanned,
+            Consumer<BlockSlice> onSlice,
+            Consumer<CorruptDataException> onDamage) {
+        MergeScan scan = captureScan(query);
+        Supplier<BlockSlice> read = () -> {
+            MergeScan.Step step = scan.advance(query.maxExtentCount(), query.maxBlockCount());
+            context.loop().execute(() -> onScanned.accept(step.endAddress()));
+            return readSlice(step, query.layerId());
+        };
+        group.submitRead(read, onSlice, onDamage);
+    }
+
+    @Override
+    public void readBlocks(
+            long layerId,
+            long startAddress,
+            int blockCount,
+            Consumer<byte[]> onContent,
+            Consumer<CorruptDataException> onDamage) {
+        // With one extent allowed per block, a single step covers the whole range.
+        int maxCount = Math.max(1, blockCount);
+        Query query = new Query(EMPTY, layerId, startAddress, startAddress + blockCount, maxCount, maxCount);
+        byte[] content = blockCount <= MAX_INLINE_BLOCK_COUNT ? readContentIfCached(query) : null;
+        if (content != null) {
+            onContent.accept(content);
+        } else {
+            MergeScan scan = captureScan(query);
+            group.submitRead(() -> readContent(context, scan, query), onContent, onDamage);
+        }
     }
 
     @Override
     public ChangeEstimate estimateChanges(long baseLayerId, long layerId) {
-        long blockCount = 0;
-        long dataBlockCount = 0;
-        long extentCount = 0;
-        for (BlockSource source : tree.listSources(baseLayerId, layerId)) {
-            ChangeEstimate changes = source.estimateChanges();
-            blockCount = Math.min(blockCount + changes.blockCount(), END_ADDRESS);
-            dataBlockCount += changes.dataBlockCount();
-            // Each newer extent can also split an older one in two.
-            extentCount += changes.extentCount() * (extentCount == 0 ? 1 : 2);
-        }
-        if (baseLayerId == EMPTY) {
-            blockCount = dataBlockCount;
-        }
-        return new ChangeEstimate(blockCount, dataBlockCount, Math.min(extentCount, blockCount));
+        ChangeEstimate estimate = BlockSource.estimateMerge(tree.listSources(baseLayerId, layerId));
+        long dataBlockCount = estimate.dataBlockCount();
+        return baseLayerId == EMPTY
+                ? new ChangeEstimate(dataBlockCount, dataBlockCount, Math.min(estimate.extentCount(), dataBlockCount))
+                : estimate;
     }
 
     /**
@@ -100,5 +135,42 @@ final class DiskLayers implements Layers {
         for (long address : addresses) {
             tree.listLinks().forEach(layer -> verifyBlocks(layer, address, address + 1, 1));
         }
+    }
+
+    /** Returns a scan for another thread. It ends early where its copy of a writable memtable does. */
+    private MergeScan captureScan(Query query) {
+        long[] endAddress = {query.endAddress()};
+        int maxCount = Math.max(query.maxBlockCount(), query.maxExtentCount());
+        List<BlockSource> sources = tree.listSources(query.baseLayerId(), query.layerId(), memtable -> {
+            Memtable copy = new Memtable();
+            endAddress[0] = memtable.copyRange(query.startAddress(), endAddress[0], maxCount, copy);
+            return copy;
+        });
+        return new MergeScan(context, sources, query.startAddress(), endAddress[0]);
+    }
+
+    /** Leaves damage too to the background read, which reports it. */
+    private byte @Nullable [] readContentIfCached(Query query) {
+        List<BlockSource> sources = tree.listSources(EMPTY, query.layerId());
+        MergeScan scan = new MergeScan(nonBlockingContext, sources, query.startAddress(), query.endAddress());
+        try {
+            return readContent(nonBlockingContext, scan, query);
+        } catch (CacheMissException | CorruptDataException _) {
+            return null;
+        }
+    }
+
+    private static byte[] readContent(StorageContext readContext, MergeScan scan, Query query) {
+        MergeScan.Step step = scan.advance(query.maxExtentCount(), query.maxBlockCount());
+        return new BlockReader(readContext).readContent(step, query.layerId());
+    }
+
+    private ExtentSlice listSlice(MergeScan scan, int maxExtentCount) {
+        MergeScan.Step step = scan.advance(maxExtentCount, Long.MAX_VALUE);
+        return new ExtentSlice(new BlockReader(context).listVerified(step), step.endAddress());
+    }
+
+    private BlockSlice readSlice(MergeScan.Step step, long layerId) {
+        return new BlockSlice(new BlockReader(context).readVerified(step, layerId), step.endAddress());
     }
 }

@@ -52,7 +52,7 @@ final class DiskReplicaExport implements ReplicaExport {
         BlockReader.Result result;
         try {
             result = new BlockReader(context)
-                    .readExceptLost(layer.scan(), layer.layerId(), maxBlockCount, isLostAddress);
+                    .readExceptLost(layer.scan().advance(maxBlockCount, maxBlockCount), layer.layerId(), isLostAddress);
         } catch (CorruptDataException damage) {
             // The scan has passed the damaged blocks, so continuing would give a copy without them.
             close();
@@ -63,7 +63,11 @@ final class DiskReplicaExport implements ReplicaExport {
             remainingLayers.remove();
         }
         return new ReplicaChunk(
-                sequenceNumber++, layer.layerId(), result.blocks(), result.hasLostBlocks(), remainingLayers.isEmpty());
+                sequenceNumber++,
+                layer.layerId(),
+                result.blocks(),
+                !result.damagedBlocks().isEmpty(),
+                remainingLayers.isEmpty());
     }
 
     @Override

@@ -14,10 +14,12 @@ import java.util.function.Predicate;
 final class FileRegistry {
     private final EventLoop loop;
     private final Volume volume;
+    private final BackgroundReads reads;
     private final AtomicLong lastFileNumber;
     private final Map<String, Integer> holdCounts = new HashMap<>();
 
-    FileRegistry(EventLoop loop, Volume volume) {
+    FileRegistry(EventLoop loop, Volume volume, BackgroundReads reads) {
+        this.reads = reads;
         this.loop = loop;
         this.volume = volume;
         lastFileNumber = new AtomicLong(volume.listFiles().stream()
@@ -46,12 +48,12 @@ final class FileRegistry {
     void discardFiles(Collection<String> names) {
         List<String> garbage = names.stream().filter(name -> !isHeld(name)).toList();
         if (!garbage.isEmpty()) {
-            loop.runInBackground(
+            reads.runAfterPendingReads(() -> loop.runInBackground(
                     () -> {
                         garbage.forEach(volume::deleteFile);
                         return garbage;
                     },
-                    _ -> {});
+                    _ -> {}));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.custody.storage;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
+import dev.custody.storage.OpenFileCache.OpenFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -18,21 +19,23 @@ import java.util.stream.Stream;
 
 /** A {@link Volume} on a directory of a Linux file system. */
 public final class FileVolume implements Volume, AutoCloseable {
-    private static final int MAX_OPEN_FILE_COUNT = 512;
+    /** Each takes two descriptors. */
+    private static final int MAX_OPEN_FILE_COUNT = 1024;
 
     /** Above this count, one sync of the whole file system is cheaper than one sync per file. */
     private static final int MAX_INDIVIDUAL_SYNC_COUNT = 128;
 
     /** The JDK copies a heap buffer through a per-thread native buffer as large as the largest transfer. */
-    private static final int MAX_TRANSFER_BYTES = 2 << 20;
+    private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
     private final Path directory;
     private final FileStore fileStore;
-    private final ChannelCache channels = new ChannelCache(MAX_OPEN_FILE_COUNT);
+    private final OpenFileCache openFiles;
 
     /** Creates {@code directory} durably if it is missing. */
     public FileVolume(Path directory) {
         this.directory = directory.toAbsolutePath();
+        openFiles = new OpenFileCache(this.directory, MAX_OPEN_FILE_COUNT);
         try {
             createDirectories(this.directory);
             fileStore = Files.getFileStore(this.directory);
@@ -61,8 +64,8 @@ public final class FileVolume implements Volume, AutoCloseable {
     public void renameFile(String sourceName, String targetName) {
         Path target = directory.resolve(targetName);
         access("rename", sourceName, source -> {
-            channels.close(source);
-            channels.close(target);
+            openFiles.evictFile(sourceName);
+            openFiles.evictFile(targetName);
             return Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
         });
     }
@@ -70,7 +73,7 @@ public final class FileVolume implements Volume, AutoCloseable {
     @Override
     public void deleteFile(String name) {
         access("delete", name, path -> {
-            channels.close(path);
+            openFiles.evictFile(name);
             return Files.deleteIfExists(path);
         });
     }
@@ -83,9 +86,9 @@ public final class FileVolume implements Volume, AutoCloseable {
     @Override
     public void read(String name, long position, ByteBuffer target) {
         int firstPosition = target.position();
-        accessChannel("read", name, channel -> {
+        useFile("read", name, file -> {
             while (target.hasRemaining()) {
-                int byteCount = readChannel(channel, name, position + target.position() - firstPosition, target);
+                int byteCount = readChannel(file.channel(), name, position + target.position() - firstPosition, target);
                 if (byteCount < 0) {
                     target.put(new byte[target.remaining()]);
                 } else {
@@ -96,11 +99,37 @@ public final class FileVolume implements Volume, AutoCloseable {
     }
 
     @Override
+    public boolean readIfCached(String name, long position, ByteBuffer target) {
+        try (OpenFile file = openFiles.acquireIfOpen(name)) {
+            return file != null
+                    && target.remaining() <= LinuxFileCalls.MAX_CACHED_READ_BYTES
+                    && LinuxFileCalls.readIfCached(file.descriptor(), position, target);
+        } catch (IOException exception) {
+            throw translateFailure("close", name, exception);
+        }
+    }
+
+    @Override
+    public void prefetch(String name, long position, long length) {
+        try {
+            useFile("prefetch", name, file -> LinuxFileCalls.prefetch(file.descriptor(), position, length));
+        } catch (CorruptDataException _) {
+            // The read that follows finds the file missing too.
+        }
+    }
+
+    /** Drops the synced pages of a file from the page cache, for measurements with a cold cache. */
+    public void evictPages(String name) {
+        useFile("evict", name, file -> LinuxFileCalls.evictPages(file.descriptor()));
+    }
+
+    @Override
     public void write(String name, long position, ByteBuffer source) {
         int firstPosition = source.position();
-        accessChannel("write", name, channel -> {
+        useFile("write", name, file -> {
             while (source.hasRemaining()) {
-                int byteCount = channel.write(sliceTransfer(source), position + source.position() - firstPosition);
+                int byteCount =
+                        file.channel().write(sliceTransfer(source), position + source.position() - firstPosition);
                 source.position(source.position() + byteCount);
             }
         });
@@ -108,7 +137,8 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     @Override
     public void punchHole(String name, long position, long length) {
-        if (!access("punch a hole in", name, path -> LinuxFileCalls.punchHole(path, position, length))) {
+        if (!accessFile(
+                "punch a hole in", name, file -> LinuxFileCalls.punchHole(file.descriptor(), position, length))) {
             overwriteWithZeroes(name, position, length);
         }
     }
@@ -127,24 +157,24 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     /** Allocates the first {@code length} bytes without writing them. It does nothing where that is not supported. */
     public void allocateSpace(String name, long length) {
-        access("allocate space for", name, path -> LinuxFileCalls.allocateSpace(path, length));
+        accessFile("allocate space for", name, file -> LinuxFileCalls.allocateSpace(file.descriptor(), length));
     }
 
     @Override
     public long findData(String name, long position) {
-        return access("seek in", name, path -> LinuxFileCalls.findData(path, position));
+        return accessFile("seek in", name, file -> LinuxFileCalls.findData(file.descriptor(), position));
     }
 
     @Override
     public void syncFiles(Collection<String> names) {
         if (names.size() <= MAX_INDIVIDUAL_SYNC_COUNT) {
-            names.forEach(name -> accessChannel("sync", name, channel -> channel.force(false)));
+            names.forEach(name -> useFile("sync", name, file -> file.channel().force(false)));
             return;
         }
-        access("sync the file system of", "", path -> {
-            LinuxFileCalls.syncFileSystem(path);
-            return path;
-        });
+        useFile(
+                "sync the file system of",
+                names.iterator().next(),
+                file -> LinuxFileCalls.syncFileSystem(file.descriptor()));
     }
 
     @Override
@@ -165,7 +195,7 @@ public final class FileVolume implements Volume, AutoCloseable {
     @Override
     public void close() {
         access("close the files in", "", path -> {
-            channels.closeAll();
+            openFiles.evictAll();
             return path;
         });
     }
@@ -203,25 +233,40 @@ public final class FileVolume implements Volume, AutoCloseable {
         return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
     }
 
-    private void accessChannel(String verb, String name, ChannelCache.ChannelAction action) {
-        access(verb, name, path -> {
-            channels.runWithChannel(path, action);
-            return path;
+    private void useFile(String verb, String name, FileProcedure procedure) {
+        accessFile(verb, name, file -> {
+            procedure.run(file);
+            return name;
         });
     }
 
-    private <T> T access(String verb, String name, PathAction<T> action) {
-        Path path = directory.resolve(name);
-        try {
-            return action.run(path);
-        } catch (NoSuchFileException exception) {
-            throw new CorruptDataException("cannot %s missing file=%s".formatted(verb, exception.getFile()));
+    private <T> T accessFile(String verb, String name, Action<OpenFile, T> action) {
+        try (OpenFile file = openFiles.acquireFile(name)) {
+            return action.run(file);
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot %s path=%s".formatted(verb, path), exception);
+            throw translateFailure(verb, name, exception);
         }
     }
 
-    private interface PathAction<T> {
-        T run(Path path) throws IOException;
+    private <T> T access(String verb, String name, Action<Path, T> action) {
+        try {
+            return action.run(directory.resolve(name));
+        } catch (IOException exception) {
+            throw translateFailure(verb, name, exception);
+        }
+    }
+
+    private RuntimeException translateFailure(String verb, String name, IOException exception) {
+        return exception instanceof NoSuchFileException missing
+                ? new CorruptDataException("cannot %s missing file=%s".formatted(verb, missing.getFile()))
+                : new UncheckedIOException("cannot %s path=%s".formatted(verb, directory.resolve(name)), exception);
+    }
+
+    private interface Action<A, T> {
+        T run(A argument) throws IOException;
+    }
+
+    private interface FileProcedure {
+        void run(OpenFile file) throws IOException;
     }
 }

@@ -10,22 +10,20 @@ final class IndexCache {
 
     private record Key(String fileName, long position) {}
 
-    private final Volume volume;
     private final long maxBytes;
     private final LinkedHashMap<Key, ByteBuffer> entries = new LinkedHashMap<>(16, 0.75f, true);
     private long cachedBytes;
 
-    IndexCache(Volume volume, long maxBytes) {
-        this.volume = volume;
+    IndexCache(long maxBytes) {
         this.maxBytes = maxBytes;
     }
 
     /** Returns a shared buffer, for absolute reads only, with {@code length} bytes that end with their checksum. */
-    ByteBuffer readVerified(String fileName, long position, int length) {
+    ByteBuffer readVerified(StorageContext context, String fileName, long position, int length) {
         Key key = new Key(fileName, position);
         ByteBuffer content = findEntry(key);
         if (content == null) {
-            content = volume.readBytes(fileName, position, length);
+            content = context.readBytes(fileName, position, length);
             if (!Checksums.endsWithChecksum(content)) {
                 throw new CorruptDataException(
                         "index in file=%s at position=%d fails its checksum".formatted(fileName, position));

@@ -1,10 +1,15 @@
 package dev.custody.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.storage.ReplicaHeader.LayerLink;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The structure of a group's layers. It does no I/O. */
@@ -49,7 +54,9 @@ final class LayerTree {
     }
 
     void createLayer(long layerId, long parentLayerId) {
-        addLayer(layerId, getLayer(parentLayerId));
+        Layer parent = getLayer(parentLayerId);
+        addLayer(layerId, parent);
+        parent.writableMemtable = null;
     }
 
     Memtable getWritableMemtable(long layerId) {
@@ -87,20 +94,24 @@ final class LayerTree {
 
     /** Returns the sources, oldest first, that make up the changes from {@code baseLayerId} to {@code layerId}. */
     List<BlockSource> listSources(long baseLayerId, long layerId) {
-        List<BlockSource> newestFirst = new ArrayList<>();
-        for (Layer layer = getLayer(layerId); layer != null; layer = layer.parent) {
-            if (layer.id == baseLayerId) {
-                return newestFirst.reversed();
-            }
-            newestFirst.addAll(layer.memtables.reversed());
-            newestFirst.addAll(layer.runs.reversed());
+        return listSources(baseLayerId, layerId, UnaryOperator.identity());
+    }
+
+    /** {@code captureWritable} replaces each memtable that can still change. */
+    List<BlockSource> listSources(long baseLayerId, long layerId, UnaryOperator<Memtable> captureWritable) {
+        Layer layer = getLayer(layerId);
+        if (baseLayerId == Layers.EMPTY) {
+            return listSourcesBelow(null, layer, captureWritable);
         }
-        if (baseLayerId != Layers.EMPTY) {
-            throw new IllegalArgumentException(
-                    "baseLayerId=%d is not an ancestor of layerId=%d".formatted(baseLayerId, layerId));
+        Layer baseLayer = getLayer(baseLayerId);
+        Layer ancestor = findCommonAncestor(baseLayer, layer);
+        List<BlockSource> sources = listSourcesBelow(ancestor, layer, captureWritable);
+        if (ancestor != baseLayer) {
+            sources.addFirst(new Reversal(
+                    listSourcesBelow(ancestor, baseLayer, captureWritable),
+                    listSourcesBelow(null, ancestor, captureWritable)));
         }
-        newestFirst.add(base);
-        return newestFirst.reversed();
+        return sources;
     }
 
     /** Returns the runs of each layer, the root first. */
@@ -155,6 +166,37 @@ final class LayerTree {
     void replaceBase(Base foldedBase, int runCount) {
         base = foldedBase;
         layers.firstEntry().getValue().runs.subList(0, runCount).clear();
+    }
+
+    /** Lists the sources from the child of {@code ancestor}, or from the base if that is null, down to {@code layer}. */
+    private List<BlockSource> listSourcesBelow(
+            @Nullable Layer ancestor, Layer layer, UnaryOperator<Memtable> captureWritable) {
+        List<BlockSource> sources = new ArrayList<>();
+        for (Layer current = layer; current != null && current != ancestor; current = current.parent) {
+            for (Memtable memtable : current.memtables.reversed()) {
+                sources.add(memtable == current.writableMemtable ? captureWritable.apply(memtable) : memtable);
+            }
+            for (Run run : current.runs.reversed()) {
+                sources.add(run);
+            }
+        }
+        if (ancestor == null) {
+            sources.add(base);
+        }
+        Collections.reverse(sources);
+        return sources;
+    }
+
+    private static Layer findCommonAncestor(Layer first, Layer second) {
+        Set<Long> ancestorIds = new HashSet<>();
+        for (Layer layer = first; layer != null; layer = layer.parent) {
+            ancestorIds.add(layer.id);
+        }
+        Layer ancestor = second;
+        while (!ancestorIds.contains(ancestor.id)) {
+            ancestor = requireNonNull(ancestor.parent);
+        }
+        return ancestor;
     }
 
     private static LayerLink getLink(Layer layer) {

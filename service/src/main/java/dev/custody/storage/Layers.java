@@ -4,14 +4,20 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * A group's blocks as a tree of layers. A layer's content is its parent's content with its own writes on top. Only
  * leaves are written, so a layer with a child is a snapshot. The mutators are called only while a committed entry is
  * applied; they do no I/O and their cost does not depend on the amount of data.
  *
- * <p>In queries, {@code baseLayerId} is a retained ancestor of {@code layerId}, the layer itself, or {@link #EMPTY}.
- * Against {@code EMPTY} the result is the layer's whole content, and zero extents are omitted.
+ * <p>The changes between two retained layers are the ranges written on either side of their common ancestor, with the
+ * content that they have in {@code layerId}. Against {@link #EMPTY} they are the layer's whole content, and zero extents
+ * are omitted.
+ *
+ * <p>A background query answers for the moment of its call, even if the layers change before it completes. Exactly one
+ * of its result and damage callbacks runs, on the event loop and never inside the call.
  */
 public interface Layers {
     /** Stands for a group of zeroes. It is not a layer of the tree. */
@@ -29,6 +35,15 @@ public interface Layers {
     /** Upper bounds on the changes between two layers: a block overwritten after a checkpoint may count twice. */
     record ChangeEstimate(long blockCount, long dataBlockCount, long extentCount) {}
 
+    /** The parameters of {@link #readChanges}, with separate limits for data blocks and extents. */
+    record Query(
+            long baseLayerId,
+            long layerId,
+            long startAddress,
+            long endAddress,
+            int maxBlockCount,
+            int maxExtentCount) {}
+
     /** Adds an empty leaf under an existing layer. {@code layerId} has never been used in this group. */
     void createLayer(long layerId, long parentLayerId);
 
@@ -43,17 +58,39 @@ public interface Layers {
 
     /**
      * Lists the extents in {@code [startAddress, endAddress)} written between the two layers, reading no data. It always
-     * makes progress, and stops early after {@code maxExtentCount} extents or a comparable amount of work.
+     * makes progress, and stops early after {@code maxExtentCount} extents or a comparable amount of work. It may
+     * block the event loop.
      */
     ExtentSlice listChanges(long baseLayerId, long layerId, long startAddress, long endAddress, int maxExtentCount);
 
     /**
      * Reads the extents of {@link #listChanges} as they are in {@code layerId}, verifying checksums. It always makes
-     * progress, and stops early at {@code maxBlockCount} data blocks or extents.
+     * progress, and stops early at {@code maxBlockCount} data blocks or extents. It may block the event loop.
      *
      * @throws CorruptDataException if stored data fails its checksum
      */
     BlockSlice readChanges(long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount);
+
+    /** Like {@link #listChanges}, without blocking. It ignores the query's {@code maxBlockCount}. */
+    void listChangesInBackground(Query query, Consumer<ExtentSlice> onSlice, Consumer<CorruptDataException> onDamage);
+
+    /**
+     * Like {@link #readChanges}, without blocking. {@code onScanned} receives the slice's end address before its data
+     * has been read, so that {@link ChangeReader} can start the next query.
+     */
+    void readChangesInBackground(
+            Query query, LongConsumer onScanned, Consumer<BlockSlice> onSlice, Consumer<CorruptDataException> onDamage);
+
+    /**
+     * Reads a layer's verified content, zeroes included, without blocking. It is a background query, except that the
+     * callback runs inside this call if the range is short and in memory.
+     */
+    void readBlocks(
+            long layerId,
+            long startAddress,
+            int blockCount,
+            Consumer<byte[]> onContent,
+            Consumer<CorruptDataException> onDamage);
 
     /** Estimates the changes without reading any index, in time independent of their number. */
     ChangeEstimate estimateChanges(long baseLayerId, long layerId);

@@ -11,16 +11,23 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
-/** The system calls that {@code FileChannel} lacks. It hides its descriptor, so each call opens the file again. */
+/** The system calls that {@code FileChannel} lacks. */
 final class LinuxFileCalls {
-    private static final int O_RDONLY = 0;
-    private static final int O_WRONLY = 1;
+    /** The longest {@link #readIfCached}. */
+    static final int MAX_CACHED_READ_BYTES = 256 << 10;
+
+    private static final int O_RDWR = 2;
+    private static final int O_CLOEXEC = 0x80000;
     private static final int FALLOC_FL_KEEP_SIZE = 1;
     private static final int FALLOC_FL_PUNCH_HOLE = 2;
     private static final int SEEK_DATA = 3;
+    private static final int RWF_NOWAIT = 8;
+    private static final int POSIX_FADV_WILLNEED = 3;
+    private static final int POSIX_FADV_DONTNEED = 4;
     private static final int ENOENT = 2;
     private static final int EINTR = 4;
     private static final int ENXIO = 6;
@@ -28,63 +35,99 @@ final class LinuxFileCalls {
 
     private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
     private static final long ERRNO_OFFSET = CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
-
     private static final MethodHandle OPEN = link("open", JAVA_INT, ADDRESS, JAVA_INT);
     private static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
     private static final MethodHandle FALLOCATE = link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle LSEEK = link("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
     private static final MethodHandle SYNCFS = link("syncfs", JAVA_INT, JAVA_INT);
+    private static final MethodHandle FADVISE =
+            link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle PREADV2 =
+            link("preadv2", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT);
 
-    private LinuxFileCalls() {}
-
-    /** Returns false if the file system does not support it. */
-    static boolean punchHole(Path path, long position, long length) throws IOException {
-        return callFallocate(path, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, position, length);
-    }
-
-    /** Returns false if the file system does not support it. */
-    static boolean allocateSpace(Path path, long length) throws IOException {
-        return callFallocate(path, FALLOC_FL_KEEP_SIZE, 0, length);
-    }
-
-    private static boolean callFallocate(Path path, int mode, long position, long length) throws IOException {
-        long result = callOnFile(path, O_WRONLY, (state, descriptor) ->
-                (int) FALLOCATE.invokeExact(state, descriptor, mode, position, length));
-        return result != -EOPNOTSUPP && checkResult("fallocate", result) == 0;
-    }
-
-    static long findData(Path path, long position) throws IOException {
-        long result = callOnFile(path, O_RDONLY, (state, descriptor) ->
-                (long) LSEEK.invokeExact(state, descriptor, position, SEEK_DATA));
-        return result == -ENXIO ? Volume.NO_DATA : checkResult("lseek", result);
-    }
-
-    static void syncFileSystem(Path path) throws IOException {
-        long result = callOnFile(path, O_RDONLY, (state, descriptor) -> (int) SYNCFS.invokeExact(state, descriptor));
-        checkResult("syncfs", result);
-    }
-
-    private static long callOnFile(Path path, int flags, DescriptorCall call) throws IOException {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment state = arena.allocate(CALL_STATE);
-            MemorySegment pathName = arena.allocateFrom(path.toString());
-            long openResult = invokeCall(state, () -> (int) OPEN.invokeExact(state, pathName, flags));
-            if (openResult == -ENOENT) {
-                throw new NoSuchFileException(path.toString());
-            }
-            int descriptor = (int) checkResult("open", openResult);
-            long result = invokeCall(state, () -> call.invoke(state, descriptor));
-            checkResult("close", invokeCall(state, () -> (int) CLOSE.invokeExact(state, descriptor)));
-            return result;
+    /** One thread's native memory: the captured error number, a {@code struct iovec} and the buffer that it names. */
+    private record CallMemory(MemorySegment state, MemorySegment vector, MemorySegment buffer) {
+        static CallMemory allocate() {
+            Arena arena = Arena.ofAuto();
+            MemorySegment buffer = arena.allocate(MAX_CACHED_READ_BYTES);
+            MemorySegment vector = arena.allocateFrom(JAVA_LONG, buffer.address(), 0);
+            return new CallMemory(arena.allocate(CALL_STATE), vector, buffer);
         }
     }
 
+    private static final ThreadLocal<CallMemory> CALL_MEMORY = ThreadLocal.withInitial(CallMemory::allocate);
+
+    private LinuxFileCalls() {}
+
+    static int openFile(Path path) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment pathName = arena.allocateFrom(path.toString());
+            long result = invokeCall(state -> (int) OPEN.invokeExact(state, pathName, O_RDWR | O_CLOEXEC));
+            if (result == -ENOENT) {
+                throw new NoSuchFileException(path.toString());
+            }
+            return (int) checkResult("open", result);
+        }
+    }
+
+    static void closeFile(int descriptor) throws IOException {
+        checkResult("close", invokeCall(state -> (int) CLOSE.invokeExact(state, descriptor)));
+    }
+
+    /** Fills {@code target} from the page cache. After any failure it returns false, and a blocking read tells why. */
+    static boolean readIfCached(int descriptor, long position, ByteBuffer target) {
+        CallMemory memory = CALL_MEMORY.get();
+        int length = target.remaining();
+        memory.vector().setAtIndex(JAVA_LONG, 1, length);
+        long byteCount = invokeCall(
+                state -> (long) PREADV2.invokeExact(state, descriptor, memory.vector(), 1, position, RWF_NOWAIT));
+        if (byteCount == length) {
+            MemorySegment.copy(memory.buffer(), 0, MemorySegment.ofBuffer(target), 0, length);
+        }
+        return byteCount == length;
+    }
+
+    /** Starts reading a range into the page cache. It is advice, so a failure is ignored. */
+    static void prefetch(int descriptor, long position, long length) {
+        invokeCall(state -> (int) FADVISE.invokeExact(state, descriptor, position, length, POSIX_FADV_WILLNEED));
+    }
+
+    /** Drops a file's clean pages from the page cache. It is advice, so a failure is ignored. */
+    static void evictPages(int descriptor) {
+        invokeCall(state -> (int) FADVISE.invokeExact(state, descriptor, 0L, 0L, POSIX_FADV_DONTNEED));
+    }
+
+    /** Returns false if the file system does not support it. */
+    static boolean punchHole(int descriptor, long position, long length) throws IOException {
+        return callFallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, position, length);
+    }
+
+    /** Returns false if the file system does not support it. */
+    static boolean allocateSpace(int descriptor, long length) throws IOException {
+        return callFallocate(descriptor, FALLOC_FL_KEEP_SIZE, 0, length);
+    }
+
+    static long findData(int descriptor, long position) throws IOException {
+        long result = invokeCall(state -> (long) LSEEK.invokeExact(state, descriptor, position, SEEK_DATA));
+        return result == -ENXIO ? Volume.NO_DATA : checkResult("lseek", result);
+    }
+
+    static void syncFileSystem(int descriptor) throws IOException {
+        checkResult("syncfs", invokeCall(state -> (int) SYNCFS.invokeExact(state, descriptor)));
+    }
+
+    private static boolean callFallocate(int descriptor, int mode, long position, long length) throws IOException {
+        long result = invokeCall(state -> (int) FALLOCATE.invokeExact(state, descriptor, mode, position, length));
+        return result != -EOPNOTSUPP && checkResult("fallocate", result) == 0;
+    }
+
     /** Returns the call's result, or the negated error number if it failed. */
-    private static long invokeCall(MemorySegment state, SystemCall call) {
+    private static long invokeCall(SystemCall call) {
+        MemorySegment state = CALL_MEMORY.get().state();
         try {
             long result;
             do {
-                result = call.invoke();
+                result = call.invoke(state);
             } while (result < 0 && state.get(JAVA_INT, ERRNO_OFFSET) == EINTR);
             return result < 0 ? -state.get(JAVA_INT, ERRNO_OFFSET) : result;
         } catch (Throwable throwable) {
@@ -108,10 +151,6 @@ final class LinuxFileCalls {
     }
 
     private interface SystemCall {
-        long invoke() throws Throwable;
-    }
-
-    private interface DescriptorCall {
-        long invoke(MemorySegment state, int descriptor) throws Throwable;
+        long invoke(MemorySegment state) throws Throwable;
     }
 }

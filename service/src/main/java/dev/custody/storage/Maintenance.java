@@ -57,7 +57,10 @@ final class Maintenance {
             FileRegistry.Hold inputs = context.files().holdFiles(BlockSource.listFiles(task.runs()));
             inputs.addFiles(group.getTree().getBase().listFiles());
             Job job = new Job(group, task, inputs, new OutputFiles(context));
-            (job.countBytes() <= getBatchBytes() ? smallJobs : largeJobs).addJob(job);
+            // An earlier read may lack the runs that hide what a fold overwrites.
+            context.reads()
+                    .runAfterPendingReads(
+                            () -> (job.countBytes() <= getBatchBytes() ? smallJobs : largeJobs).addJob(job));
         }
     }
 

@@ -54,6 +54,21 @@ final class Memtable implements BlockSource {
         return fileNames;
     }
 
+    /**
+     * Copies to {@code target} at most {@code maxCount} mappings that overlap {@code [startAddress, endAddress)}, and
+     * returns the address up to which the copy is complete.
+     */
+    long copyRange(long startAddress, long endAddress, int maxCount, Memtable target) {
+        long firstAddress = findMapping(startAddress).startAddress();
+        for (Mapping mapping : mappings.subMap(firstAddress, endAddress).values()) {
+            if (target.mappings.size() == maxCount) {
+                return mapping.startAddress();
+            }
+            target.addMapping(mapping);
+        }
+        return endAddress;
+    }
+
     private Mapping findMapping(long address) {
         Map.Entry<Long, Mapping> floor = mappings.floorEntry(address);
         if (floor != null && floor.getValue().endAddress() > address) {

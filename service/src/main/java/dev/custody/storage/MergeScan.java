@@ -4,7 +4,6 @@ import static dev.custody.model.Blocks.END_ADDRESS;
 
 import dev.custody.model.Extent;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Walks several sources in address order, the newest winning. Queries, flushes, compactions and folds all use it. */
@@ -13,10 +12,27 @@ final class MergeScan {
     private static final int EXTRA_MAPPING_COUNT = 1024;
 
     /** The extents of one step, with adjacent ones joined, and the stored ranges that they depend on. */
-    record Step(List<Extent> extents, List<Mapping.Data> data, List<Mapping.Hole> holes) {}
+    record Step(
+            long startAddress,
+            long endAddress,
+            List<Extent> extents,
+            List<Mapping.Data> data,
+            List<Mapping.Hole> holes) {
+        int[] listChecksums() {
+            int[] checksums = new int
+                    [Math.toIntExact(
+                            data.stream().mapToLong(Mapping::countBlocks).sum())];
+            int blockIndex = 0;
+            for (Mapping.Data blocks : data) {
+                int blockCount = (int) blocks.countBlocks();
+                System.arraycopy(blocks.checksums(), blocks.checksumOffset(), checksums, blockIndex, blockCount);
+                blockIndex += blockCount;
+            }
+            return checksums;
+        }
+    }
 
-    private final List<BlockSource.Cursor> cursors;
-    private final Mapping[] currentMappings;
+    private final BlockSource.Cursor cursor;
     private final boolean omitsZeroes;
     private final long endAddress;
     private long address;
@@ -27,11 +43,7 @@ final class MergeScan {
             throw new IllegalArgumentException(
                     "invalid range: startAddress=%d, endAddress=%d".formatted(startAddress, endAddress));
         }
-        cursors = sources.reversed().stream()
-                .map(source -> source.openCursor(context, endAddress))
-                .toList();
-        currentMappings = new Mapping[cursors.size()];
-        Arrays.fill(currentMappings, new Mapping.Gap(0, 0));
+        cursor = new MergedCursor(context, sources, endAddress);
         omitsZeroes = !sources.isEmpty() && sources.getFirst() instanceof Base;
         this.endAddress = endAddress;
         address = startAddress;
@@ -51,11 +63,14 @@ final class MergeScan {
         if (maxExtentCount < 1) {
             throw new IllegalArgumentException("maxExtentCount=%d must be positive".formatted(maxExtentCount));
         }
-        Step step = new Step(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        long startAddress = address;
+        List<Extent> extents = new ArrayList<>();
+        List<Mapping.Data> dataMappings = new ArrayList<>();
+        List<Mapping.Hole> holes = new ArrayList<>();
         long remainingBlockCount = maxDataBlockCount;
         long remainingMappingCount = 2L * maxExtentCount + EXTRA_MAPPING_COUNT;
         while (!isFinished() && remainingMappingCount-- > 0) {
-            Mapping mapping = findNewestMapping();
+            Mapping mapping = findNextMapping();
             boolean isData = mapping instanceof Mapping.Data;
             if (isData && remainingBlockCount == 0) {
                 break;
@@ -63,35 +78,24 @@ final class MergeScan {
             if (isData && mapping.countBlocks() > remainingBlockCount) {
                 mapping = mapping.slice(address, address + remainingBlockCount);
             }
-            boolean isListed = isData || (mapping instanceof Mapping.Zero && !omitsZeroes);
-            if (isListed && !addExtent(step.extents(), mapping.endAddress(), !isData, maxExtentCount)) {
+            boolean isListed = isData || !(omitsZeroes || mapping instanceof Mapping.Gap);
+            if (isListed && !addExtent(extents, mapping.endAddress(), !isData, maxExtentCount)) {
                 break;
             }
             if (mapping instanceof Mapping.Data data) {
-                step.data().add(data);
+                dataMappings.add(data);
                 remainingBlockCount -= data.countBlocks();
             } else if (mapping instanceof Mapping.Hole hole) {
-                step.holes().add(hole);
+                holes.add(hole);
             }
             address = mapping.endAddress();
         }
-        return step;
+        return new Step(startAddress, address, extents, dataMappings, holes);
     }
 
-    /** Returns the mapping that starts at the current address and ends before any newer source takes over. */
-    private Mapping findNewestMapping() {
-        long limit = endAddress;
-        for (int sourceIndex = 0; sourceIndex < currentMappings.length; sourceIndex++) {
-            if (currentMappings[sourceIndex].endAddress() <= address) {
-                currentMappings[sourceIndex] = cursors.get(sourceIndex).findMapping(address);
-            }
-            Mapping mapping = currentMappings[sourceIndex];
-            limit = Math.min(limit, mapping.endAddress());
-            if (!(mapping instanceof Mapping.Gap)) {
-                return mapping.slice(address, limit);
-            }
-        }
-        return new Mapping.Gap(address, limit);
+    private Mapping findNextMapping() {
+        Mapping mapping = cursor.findMapping(address);
+        return mapping.endAddress() > endAddress ? mapping.slice(address, endAddress) : mapping;
     }
 
     private boolean addExtent(List<Extent> extents, long extentEndAddress, boolean zero, int maxExtentCount) {

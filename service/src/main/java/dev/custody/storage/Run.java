@@ -25,7 +25,7 @@ record Run(
 
     @Override
     public Cursor openCursor(StorageContext context, long scanEndAddress) {
-        return new RunCursor(this, context.indexCache());
+        return new RunCursor(this, context);
     }
 
     @Override

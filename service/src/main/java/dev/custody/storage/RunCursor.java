@@ -13,12 +13,12 @@ final class RunCursor implements BlockSource.Cursor {
     private record Fence(long startAddress, long endAddress, long position, int indexLength) {}
 
     private final Run run;
-    private final IndexCache indexCache;
+    private final StorageContext context;
     private @Nullable SegmentCursor segment;
 
-    RunCursor(Run run, IndexCache indexCache) {
+    RunCursor(Run run, StorageContext context) {
         this.run = run;
-        this.indexCache = indexCache;
+        this.context = context;
     }
 
     @Override
@@ -56,10 +56,12 @@ final class RunCursor implements BlockSource.Cursor {
     private Fence readFence(int segmentIndex) {
         int pageIndex = segmentIndex / Run.FENCES_PER_PAGE;
         int fenceCount = Math.min(Run.FENCES_PER_PAGE, run.segmentCount() - pageIndex * Run.FENCES_PER_PAGE);
-        ByteBuffer page = indexCache.readVerified(
-                run.fileName(),
-                run.fenceTablePosition() + (long) pageIndex * FULL_PAGE_BYTES,
-                fenceCount * Run.FENCE_BYTES + Integer.BYTES);
+        ByteBuffer page = context.indexCache()
+                .readVerified(
+                        context,
+                        run.fileName(),
+                        run.fenceTablePosition() + (long) pageIndex * FULL_PAGE_BYTES,
+                        fenceCount * Run.FENCE_BYTES + Integer.BYTES);
         ByteBuffer fence = page.slice(segmentIndex % Run.FENCES_PER_PAGE * Run.FENCE_BYTES, Run.FENCE_BYTES);
         return new Fence(fence.getLong(), fence.getLong(), fence.getLong(), fence.getInt());
     }
@@ -73,7 +75,7 @@ final class RunCursor implements BlockSource.Cursor {
 
         SegmentCursor(Fence fence) {
             this.fence = fence;
-            index = indexCache.readVerified(run.fileName(), fence.position(), fence.indexLength());
+            index = context.indexCache().readVerified(context, run.fileName(), fence.position(), fence.indexLength());
             checksums = new int[index.getInt(Integer.BYTES)];
             int checksumsPosition = extentPosition + index.getInt(0) * Run.EXTENT_BYTES;
             index.slice(checksumsPosition, checksums.length * Integer.BYTES)

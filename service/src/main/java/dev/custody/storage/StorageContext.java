@@ -1,17 +1,52 @@
 package dev.custody.storage;
 
 import dev.custody.runtime.EventLoop;
+import java.nio.ByteBuffer;
 
-/** What the parts of one shard's store share. */
+/**
+ * What the parts of one shard's store share.
+ *
+ * @param mayBlock false for a read that must throw {@link CacheMissException} instead of waiting for the disk
+ */
 record StorageContext(
-        EventLoop loop, Volume volume, StorageOptions options, FileRegistry files, IndexCache indexCache) {
+        EventLoop loop,
+        Volume volume,
+        StorageOptions options,
+        BackgroundReads reads,
+        FileRegistry files,
+        IndexCache indexCache,
+        boolean mayBlock) {
     static StorageContext create(EventLoop loop, Volume volume, StorageOptions options) {
+        BackgroundReads reads = new BackgroundReads(loop);
         return new StorageContext(
                 loop,
                 volume,
                 options,
-                new FileRegistry(loop, volume),
-                new IndexCache(volume, options.cacheBytes() / 4));
+                reads,
+                new FileRegistry(loop, volume, reads),
+                new IndexCache(options.cacheBytes() / 4),
+                true);
+    }
+
+    StorageContext withoutBlocking() {
+        return new StorageContext(loop, volume, options, reads, files, indexCache, false);
+    }
+
+    void checkMayBlock() {
+        if (!mayBlock) {
+            throw new CacheMissException();
+        }
+    }
+
+    ByteBuffer readBytes(String fileName, long position, int length) {
+        if (mayBlock) {
+            return volume.readBytes(fileName, position, length);
+        }
+        ByteBuffer content = ByteBuffer.allocate(length);
+        if (!volume.readIfCached(fileName, position, content)) {
+            throw new CacheMissException();
+        }
+        return content.clear();
     }
 
     long getReservedBytes() {

@@ -31,6 +31,15 @@ public interface Volume {
     /** Fills {@code target}. Bytes beyond the end of the file read as zero. */
     void read(String name, long position, ByteBuffer target);
 
+    /**
+     * Fills {@code target}, whose position is then unspecified, unless that might wait for the disk. It may return false
+     * for any reason, and does so in place of every failure.
+     */
+    boolean readIfCached(String name, long position, ByteBuffer target);
+
+    /** Announces a read, without waiting for it. */
+    void prefetch(String name, long position, long length);
+
     /** Writes all of {@code source}. */
     void write(String name, long position, ByteBuffer source);
 

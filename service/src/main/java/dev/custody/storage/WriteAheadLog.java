@@ -86,7 +86,8 @@ final class WriteAheadLog {
 
     void releaseSegmentsBefore(long firstSegmentNumber) {
         List<String> obsoleteNames = segments.takeFiles(name -> FileKind.parseNumber(name) < firstSegmentNumber);
-        context.files().discardFiles(writer.replaceSpareSegments(obsoleteNames));
+        context.reads()
+                .runAfterPendingReads(() -> context.files().discardFiles(writer.replaceSpareSegments(obsoleteNames)));
     }
 
     void discardSpareSegments() {

@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 class DeltaTransferTest {
@@ -101,6 +103,31 @@ class DeltaTransferTest {
         @Override
         public ExtentSlice listChanges(
                 long baseLayerId, long layerId, long startAddress, long endAddress, int maxExtentCount) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void listChangesInBackground(
+                Query query, Consumer<ExtentSlice> onSlice, Consumer<CorruptDataException> onDamage) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void readChangesInBackground(
+                Query query,
+                LongConsumer onScanned,
+                Consumer<BlockSlice> onSlice,
+                Consumer<CorruptDataException> onDamage) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void readBlocks(
+                long layerId,
+                long startAddress,
+                int blockCount,
+                Consumer<byte[]> onContent,
+                Consumer<CorruptDataException> onDamage) {
             throw new UnsupportedOperationException();
         }
 

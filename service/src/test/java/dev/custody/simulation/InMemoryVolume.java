@@ -36,6 +36,7 @@ public final class InMemoryVolume implements Volume {
     private long remainingChangeCount = Long.MAX_VALUE;
     private Runnable writeListener = () -> {};
     private long readByteCount;
+    private long cacheLookupCount;
 
     /** Models a power loss: each unsynced sector and directory change independently survives or is lost. */
     public void crash(RandomGenerator random) {
@@ -130,6 +131,19 @@ public final class InMemoryVolume implements Volume {
         readByteCount += target.remaining();
         getFile(name).read(position, target);
     }
+
+    /** Misses regularly, so that both the inline and the background path run. */
+    @Override
+    public boolean readIfCached(String name, long position, ByteBuffer target) {
+        boolean isCached = ++cacheLookupCount % 5 != 0 && files.containsKey(name);
+        if (isCached) {
+            read(name, position, target);
+        }
+        return isCached;
+    }
+
+    @Override
+    public void prefetch(String name, long position, long length) {}
 
     @Override
     public void write(String name, long position, ByteBuffer source) {

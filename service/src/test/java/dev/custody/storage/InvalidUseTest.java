@@ -35,7 +35,7 @@ class InvalidUseTest {
 
         assertThatThrownBy(() -> layers.createLayer(1, 2)).hasMessageContaining("layerId=1 is reserved or in use");
         assertThatThrownBy(() -> layers.retainLayers(Set.of(1L, 9L))).hasMessageContaining("nonempty subset");
-        assertThatThrownBy(() -> layers.estimateChanges(1, 2)).hasMessageContaining("not an ancestor");
+        assertThatThrownBy(() -> layers.estimateChanges(9, 2)).hasMessageContaining("layerId=9 is not among");
         assertThatThrownBy(() -> fixture.write(ROOT, BLOCKS)).hasMessageContaining("has a child");
     }
 

@@ -1,11 +1,13 @@
 package dev.custody.storage;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -17,6 +19,7 @@ final class RandomWorkload {
 
     private final RandomGenerator random;
     private long lastSerialNumber;
+    private int backgroundCheckCount;
 
     RandomWorkload(RandomGenerator random) {
         this.random = random;
@@ -51,7 +54,7 @@ final class RandomWorkload {
         for (long layerId : reference.listLayerIds()) {
             assertThat(TestBlocks.readVersions(layers, layerId))
                     .isEqualTo(reference.getVersions(Layers.EMPTY, layerId));
-            long baseLayerId = chooseFrom(reference.listBaseIds(layerId));
+            long baseLayerId = chooseFrom(reference.listBaseIds());
             long first = random.nextBoolean() ? 0 : drawAddress();
             long second = random.nextBoolean() ? END_ADDRESS : drawAddress();
             Query query = new Query(
@@ -59,7 +62,35 @@ final class RandomWorkload {
             query.checkList(layers, reference);
             query.checkRead(layers, reference);
             query.checkEstimate(layers, reference);
+            query.checkInBackground(layers, reference, () -> backgroundCheckCount++);
+            checkContentInBackground(layers, reference, layerId);
         }
+    }
+
+    /** Returns how many background reads have completed and matched the state at the time of their call. */
+    int getBackgroundCheckCount() {
+        return backgroundCheckCount;
+    }
+
+    private void checkContentInBackground(Layers layers, ReferenceLayers reference, long layerId) {
+        long startAddress = drawAddress();
+        int blockCount = random.nextInt(40);
+        byte[] expected = new byte[blockCount * BLOCK_BYTES];
+        reference
+                .getVersions(Layers.EMPTY, layerId)
+                .subMap(startAddress, startAddress + blockCount)
+                .forEach((address, version) ->
+                        TestBlocks.createData(address, 1, version).copyTo(startAddress, 0, expected));
+        layers.readBlocks(
+                layerId,
+                startAddress,
+                blockCount,
+                content -> assertThat(Arrays.mismatch(content, expected)).isEqualTo(-1),
+                RandomWorkload::rejectDamage);
+    }
+
+    private static void rejectDamage(CorruptDataException damage) {
+        throw new AssertionError("a background read of an intact volume failed", damage);
     }
 
     private long drawAddress() {
@@ -97,16 +128,40 @@ final class RandomWorkload {
         void checkRead(Layers layers, ReferenceLayers reference) {
             for (long address = startAddress; address < endAddress; ) {
                 Layers.BlockSlice slice = layers.readChanges(baseLayerId, layerId, address, endAddress, maxCount);
-                assertThat(slice.blocks().getDataBlockCount()).isLessThanOrEqualTo(maxCount);
-                assertThat(slice.endAddress()).isBetween(address + 1, endAddress);
-                assertThat(slice.blocks().listExtents())
-                        .as("%s", this)
-                        .isEqualTo(reference.listChanges(baseLayerId, layerId, address, slice.endAddress()));
-                assertThat(TestBlocks.decodeVersions(slice.blocks()))
-                        .as("%s", this)
-                        .isEqualTo(reference.getVersions(baseLayerId, layerId).subMap(address, slice.endAddress()));
+                checkSlice(slice, address, reference);
                 address = slice.endAddress();
             }
+        }
+
+        void checkInBackground(Layers layers, ReferenceLayers reference, Runnable onChecked) {
+            if (startAddress == endAddress) {
+                return;
+            }
+            var query = new Layers.Query(baseLayerId, layerId, startAddress, endAddress, maxCount, 2 * maxCount);
+            layers.listChangesInBackground(
+                    query,
+                    slice -> assertThat(slice.extents())
+                            .isEqualTo(reference.listChanges(baseLayerId, layerId, startAddress, slice.endAddress())),
+                    RandomWorkload::rejectDamage);
+            layers.readChangesInBackground(
+                    query,
+                    _ -> {},
+                    slice -> {
+                        checkSlice(slice, startAddress, reference);
+                        onChecked.run();
+                    },
+                    RandomWorkload::rejectDamage);
+        }
+
+        void checkSlice(Layers.BlockSlice slice, long address, ReferenceLayers reference) {
+            assertThat(slice.blocks().getDataBlockCount()).isLessThanOrEqualTo(maxCount);
+            assertThat(slice.endAddress()).isBetween(address + 1, endAddress);
+            assertThat(slice.blocks().listExtents())
+                    .as("%s", this)
+                    .isEqualTo(reference.listChanges(baseLayerId, layerId, address, slice.endAddress()));
+            assertThat(TestBlocks.decodeVersions(slice.blocks()))
+                    .as("%s", this)
+                    .isEqualTo(reference.getVersions(baseLayerId, layerId).subMap(address, slice.endAddress()));
         }
 
         void checkEstimate(Layers layers, ReferenceLayers reference) {

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -32,27 +33,24 @@ final class ReferenceLayers {
                 .toList();
     }
 
-    /** Returns every {@code baseLayerId} that a query on {@code layerId} accepts. */
-    List<Long> listBaseIds(long layerId) {
-        Stream<Long> ancestorIds = layers.get(layerId).ancestorIds().stream().filter(layers::containsKey);
-        return Stream.concat(ancestorIds, Stream.of(layerId, Layers.EMPTY)).toList();
+    /** Returns every {@code baseLayerId} that a query accepts. */
+    List<Long> listBaseIds() {
+        return Stream.concat(layers.keySet().stream(), Stream.of(Layers.EMPTY)).toList();
     }
 
     /** Returns the changes in a range as joined extents. */
     List<Extent> listChanges(long baseLayerId, long layerId, long startAddress, long endAddress) {
-        List<Extent> written = listBatches(baseLayerId, layerId).stream()
-                .flatMap(batch -> batch.listExtents().stream())
-                .toList();
+        List<Extent> written = listExtents(listChangedBatches(baseLayerId, layerId));
+        List<Extent> content = listExtents(layers.get(layerId).batches());
         TreeSet<Long> boundaries = new TreeSet<>(List.of(startAddress, endAddress));
-        written.forEach(extent -> boundaries.addAll(List.of(extent.startAddress(), extent.endAddress())));
+        Stream.concat(written.stream(), content.stream())
+                .forEach(extent -> boundaries.addAll(List.of(extent.startAddress(), extent.endAddress())));
         List<Extent> changes = new ArrayList<>();
         for (long address : boundaries.subSet(startAddress, endAddress)) {
-            written.reversed().stream()
-                    .filter(extent -> extent.startAddress() <= address && address < extent.endAddress())
-                    .findFirst()
-                    .filter(extent -> !extent.zero() || baseLayerId != Layers.EMPTY)
-                    .ifPresent(extent ->
-                            appendJoined(changes, new Extent(address, boundaries.higher(address), extent.zero())));
+            boolean zero = findNewest(content, address).map(Extent::zero).orElse(true);
+            if (findNewest(written, address).isPresent() && !(zero && baseLayerId == Layers.EMPTY)) {
+                appendJoined(changes, new Extent(address, boundaries.higher(address), zero));
+            }
         }
         return changes;
     }
@@ -60,7 +58,7 @@ final class ReferenceLayers {
     /** Returns the versions of the changed data blocks. */
     NavigableMap<Long, Long> getVersions(long baseLayerId, long layerId) {
         NavigableMap<Long, Long> versions = new TreeMap<>();
-        for (BlockBatch batch : listBatches(baseLayerId, layerId)) {
+        for (BlockBatch batch : layers.get(layerId).batches()) {
             for (Extent extent : batch.listExtents()) {
                 versions.subMap(extent.startAddress(), extent.endAddress()).clear();
                 for (long address = extent.startAddress(); !extent.zero() && address < extent.endAddress(); address++) {
@@ -68,6 +66,8 @@ final class ReferenceLayers {
                 }
             }
         }
+        List<Extent> written = listExtents(listChangedBatches(baseLayerId, layerId));
+        versions.keySet().removeIf(address -> findNewest(written, address).isEmpty());
         return versions;
     }
 
@@ -79,13 +79,30 @@ final class ReferenceLayers {
         extents.add(new Extent(startAddress, extent.endAddress(), extent.zero()));
     }
 
-    private List<BlockBatch> listBatches(long baseLayerId, long layerId) {
+    /** Lists the batches that exactly one of the two layers has. */
+    private List<BlockBatch> listChangedBatches(long baseLayerId, long layerId) {
         List<BlockBatch> batches = layers.get(layerId).batches();
-        return batches.subList(
-                baseLayerId == Layers.EMPTY
-                        ? 0
-                        : layers.get(baseLayerId).batches().size(),
-                batches.size());
+        List<BlockBatch> baseBatches = baseLayerId == Layers.EMPTY
+                ? List.of()
+                : layers.get(baseLayerId).batches();
+        int commonCount = 0;
+        while (commonCount < Math.min(batches.size(), baseBatches.size())
+                && batches.get(commonCount) == baseBatches.get(commonCount)) {
+            commonCount++;
+        }
+        return Stream.concat(
+                        batches.stream().skip(commonCount), baseBatches.stream().skip(commonCount))
+                .toList();
+    }
+
+    private static List<Extent> listExtents(List<BlockBatch> batches) {
+        return batches.stream().flatMap(batch -> batch.listExtents().stream()).toList();
+    }
+
+    private static Optional<Extent> findNewest(List<Extent> extents, long address) {
+        return extents.reversed().stream()
+                .filter(extent -> extent.startAddress() <= address && address < extent.endAddress())
+                .findFirst();
     }
 
     private void applyEntry(LogEntry entry) {
