@@ -5,15 +5,21 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import dev.custody.model.Blocks;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.stream.LongStream;
 
 /** One block-aligned write to a group. {@code contentSeed} is unique, so no two writes put the same data in a block. */
 record DiskWrite(int diskIndex, long offset, int blockCount, long contentSeed) {
     static long countDistinctBlocks(Collection<DiskWrite> writes) {
-        return writes.stream()
-                .flatMapToLong(DiskWrite::streamAddresses)
-                .distinct()
-                .count();
+        long blockCount = 0;
+        long endAddress = 0;
+        for (DiskWrite write : writes.stream()
+                .sorted(Comparator.comparingLong(DiskWrite::getStartAddress))
+                .toList()) {
+            blockCount += Math.max(0, write.getEndAddress() - Math.max(endAddress, write.getStartAddress()));
+            endAddress = Math.max(endAddress, write.getEndAddress());
+        }
+        return blockCount;
     }
 
     long getStartAddress() {

@@ -3,27 +3,30 @@ package dev.custody.lab.bench;
 import dev.custody.lab.nbd.NbdClient;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.URI;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** One thread's NBD connections to the disks of a group or of a backup, opened on first use. */
 final class GroupDisks implements Closeable {
-    static final int QUEUE_DEPTH = 16;
+    static final int QUEUE_DEPTH = 32;
 
     private record PendingWrite(DiskWrite write, CompletableFuture<Void> reply) {}
 
-    private final URI gateway;
+    private final Gateways gateways;
+    private final String region;
     private final String exportPrefix;
-    private final Map<Integer, NbdClient> clientsByDiskIndex = new HashMap<>();
+    private final Map<Integer, NbdClient> clientsByDiskIndex = new ConcurrentHashMap<>();
+    private int gatewayIndex;
 
     /** {@code exportPrefix} is {@code GROUP} or {@code backup:ID}. */
-    GroupDisks(URI gateway, String exportPrefix) {
-        this.gateway = gateway;
+    GroupDisks(Gateways gateways, String region, int gatewayIndex, String exportPrefix) {
+        this.gateways = gateways;
+        this.region = region;
+        this.gatewayIndex = gatewayIndex;
         this.exportPrefix = exportPrefix;
     }
 
@@ -34,7 +37,7 @@ final class GroupDisks implements Closeable {
     NbdClient connectDisk(int diskIndex) throws IOException {
         NbdClient client = clientsByDiskIndex.get(diskIndex);
         if (client == null) {
-            client = NbdClient.connect(gateway, formatExportName(diskIndex));
+            client = gateways.connectExport(region, gatewayIndex, formatExportName(diskIndex));
             clientsByDiskIndex.put(diskIndex, client);
         }
         return client;
@@ -56,11 +59,19 @@ final class GroupDisks implements Closeable {
         }
     }
 
+    /** Moves to another gateway, as a server's host does when its own has failed. */
+    void switchGateway() throws IOException {
+        // An unanswered write can take effect for as long as its connection is open.
+        close();
+        gatewayIndex++;
+    }
+
     @Override
     public void close() throws IOException {
         for (NbdClient client : clientsByDiskIndex.values()) {
             client.close();
         }
+        clientsByDiskIndex.clear();
     }
 
     private void awaitWrite(PendingWrite pending) throws IOException {

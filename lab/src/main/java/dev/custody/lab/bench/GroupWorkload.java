@@ -1,27 +1,45 @@
 package dev.custody.lab.bench;
 
-import dev.custody.lab.local.LocalCluster;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * The writes of one split group, each list in the order in which it takes effect.
+ * The writes of one group. On each side they take effect in the order of the components.
  *
- * @param ongoingSource continues the survivor's writes during the resync
- * @param ongoingShare the group's fraction of {@code --write-rate}
+ * @param mirroredWrites reach both regions before the cut, as does {@code referenceSchedule}
+ * @param survivorWrites the surviving side's divergence
+ * @param survivorSchedule runs until the end of the storm
+ * @param loserSchedule runs until the losing side is fenced
  */
 record GroupWorkload(
-        int groupIndex,
-        String survivorRegion,
+        StormGroup group,
         List<DiskWrite> mirroredWrites,
+        WriteSchedule referenceSchedule,
         List<DiskWrite> survivorWrites,
         List<DiskWrite> loserWrites,
-        WriteSource ongoingSource,
-        double ongoingShare) {
-    String getName() {
-        return StormParameters.formatGroupName(groupIndex);
+        WriteSchedule survivorSchedule,
+        WriteSchedule loserSchedule) {
+    List<DiskWrite> getDivergentWrites(Side side) {
+        return side == Side.SURVIVOR ? survivorWrites : loserWrites;
     }
 
-    String getLoserRegion() {
-        return LocalCluster.getPeerRegion(survivorRegion);
+    WriteSchedule getSchedule(Side side) {
+        return side == Side.SURVIVOR ? survivorSchedule : loserSchedule;
+    }
+
+    /** Returns what {@code side} wrote after the fork, up to the first {@code scheduledCount} writes of its schedule. */
+    List<DiskWrite> listWritesSinceFork(Side side, int scheduledCount) {
+        return Stream.concat(getDivergentWrites(side).stream(), getSchedule(side).listWrites(scheduledCount).stream())
+                .toList();
+    }
+
+    /** The same, preceded by the writes that both sides hold. */
+    List<DiskWrite> listAllWrites(Side side, int scheduledCount) {
+        return Stream.of(
+                        mirroredWrites,
+                        referenceSchedule.listWrites(Integer.MAX_VALUE),
+                        listWritesSinceFork(side, scheduledCount))
+                .flatMap(List::stream)
+                .toList();
     }
 }

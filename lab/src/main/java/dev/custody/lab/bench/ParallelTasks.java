@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 
 /** Runs blocking tasks on virtual threads. */
 public final class ParallelTasks {
@@ -17,7 +18,22 @@ public final class ParallelTasks {
         void runTask(T item) throws IOException;
     }
 
+    @FunctionalInterface
+    public interface Action {
+        void runAction() throws IOException;
+    }
+
     private ParallelTasks() {}
+
+    /** Runs {@code action} in the background. Cancelling the result interrupts it. */
+    public static Future<?> startTask(Action action) {
+        FutureTask<Void> task = new FutureTask<>(() -> {
+            action.runAction();
+            return null;
+        });
+        Thread.startVirtualThread(task);
+        return task;
+    }
 
     /** Returns when {@code task} has run for every item. The first failure interrupts the rest and is rethrown. */
     public static <T> void runForEach(Collection<T> items, int concurrency, Task<T> task) throws IOException {

@@ -1,68 +1,187 @@
 package dev.custody.lab.bench;
 
+import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.GroupView;
 import dev.custody.api.model.JobView;
-import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.GroupApplier;
+import dev.custody.cli.client.GroupCondition;
 import dev.custody.cli.client.GroupWaiter;
 import dev.custody.cli.client.IncompleteException;
 import dev.custody.cli.client.JobRunner;
 import dev.custody.cli.client.MergedGroup;
 import dev.custody.lab.local.LocalCluster;
-import dev.custody.lab.local.LocalNode;
+import dev.custody.lab.local.Polling;
 import dev.custody.model.JobAction;
 import dev.custody.model.NameLists;
 import dev.custody.model.Outcome;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The operations of a storm, through the API and NBD only. Each throws unless it succeeds for every group. */
+/** The API operations of a storm. Each throws unless it succeeds for every group. */
 final class StormCluster {
+    /** The groups that one load host writes in bulk, attaches or verifies at a time. */
+    static final int CONCURRENT_GROUP_COUNT = 32;
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    /** Enough groups that a failed node is not mistaken for a cut. */
+    private static final int LINK_PROBE_GROUP_COUNT = 32;
+
     private final ClusterClient client;
-    private final Map<String, List<LocalNode>> nodesByRegion;
     private final Duration timeout;
     private final Consumer<String> warningListener;
 
-    StormCluster(LocalCluster cluster, Duration timeout, Consumer<String> warningListener) {
-        this.client = cluster.createClient();
-        this.nodesByRegion = cluster.readState().nodes().stream().collect(Collectors.groupingBy(LocalNode::region));
+    StormCluster(ClusterClient client, Duration timeout, Consumer<String> warningListener) {
+        this.client = client;
         this.timeout = timeout;
         this.warningListener = warningListener;
     }
 
-    ApiClient getRegion(String region) {
-        return client.getRegion(region);
+    Duration getTimeout() {
+        return timeout;
     }
 
-    Deadline startDeadline() {
-        return new Deadline(timeout);
+    Gateways listGateways(Duration replyTimeout) {
+        return new Gateways(client, replyTimeout);
     }
 
-    GroupDisks openDisks(GroupWorkload group, String region) {
-        return new GroupDisks(selectGateway(group, region), group.getName());
+    /** Returns no group while the region does not answer, as after the failure of a node. */
+    List<GroupView> queryGroups(String region, Collection<StormGroup> groups) {
+        try {
+            return client.getRegion(region).queryGroups(selectGroups(groups)).groups();
+        } catch (ApiException exception) {
+            if (!exception.isUnavailable()) {
+                throw exception;
+            }
+            warningListener.accept(String.valueOf(exception.getMessage()));
+            return List.of();
+        }
     }
 
-    GroupDisks openBackupDisks(GroupWorkload group, String backupId) {
-        return new GroupDisks(selectGateway(group, group.getLoserRegion()), "backup:" + backupId);
+    /** Creates all the groups, active in north, with one unmanaged server per disk, and waits until they are protected. */
+    void createGroups(StormParameters parameters, PhaseTimer timer) throws IOException {
+        List<GroupFile.Group> groups = IntStream.range(0, parameters.groupCount())
+                .mapToObj(groupIndex -> defineGroup(parameters, groupIndex))
+                .toList();
+        for (GroupApplier.Result result : new GroupApplier(client, new Deadline(timeout), warningListener)
+                .applyFile(new GroupFile(groups), false)) {
+            if (result.outcome() != Outcome.DONE) {
+                throw new IOException("cannot create a group: " + result);
+            }
+        }
+        timer.finishPhase("create");
+        awaitGroups(
+                GroupSelection.selectNames(
+                        groups.stream().map(GroupFile.Group::name).toList()),
+                GroupCondition.PROTECTED);
+        timer.finishPhase("first_protection");
     }
 
-    /** Creates all the groups, active in north, with one unmanaged server per disk. */
-    void createGroups(StormParameters parameters) throws IOException {
-        List<GroupFile.Server> servers = IntStream.range(0, parameters.disksPerGroup())
+    void awaitMirrored(List<StormGroup> groups) {
+        if (!groups.isEmpty()) {
+            awaitGroups(selectGroups(groups), GroupCondition.MIRRORED);
+        }
+    }
+
+    /** Waits until north's groups report the link as {@code connected}, or as cut. */
+    void awaitLink(StormParameters parameters, boolean connected) throws IOException {
+        List<StormGroup> probeGroups = StormGroup.listSplitGroups(parameters).stream()
+                .limit(LINK_PROBE_GROUP_COUNT)
+                .toList();
+        waitUntil(connected ? "the link is not healed" : "the link is not cut", () -> {
+            List<GroupView.Status> statuses = queryGroups(LocalCluster.NORTH, probeGroups).stream()
+                    .map(GroupView::status)
+                    .filter(Objects::nonNull)
+                    .toList();
+            return !statuses.isEmpty() && statuses.stream().anyMatch(StormCluster::isPeerReachable) == connected;
+        });
+    }
+
+    /** Waits until both regions show every group as split, and its peer as reachable. */
+    void awaitSplits(List<StormGroup> groups) throws IOException {
+        for (String region : LocalCluster.REGIONS) {
+            waitUntil(
+                    "region=%s does not see its peer's custody".formatted(region),
+                    () -> queryGroups(region, groups).stream()
+                                    .map(GroupView::status)
+                                    .filter(status ->
+                                            status != null && status.splitBrainRisk() && isPeerReachable(status))
+                                    .count()
+                            == groups.size());
+        }
+    }
+
+    /** Runs one job in each region that {@code getRegion} names, concurrently. */
+    void runJobs(JobAction action, List<StormGroup> groups, Function<StormGroup, String> getRegion) throws IOException {
+        ParallelTasks.runForEach(
+                groups.stream().collect(Collectors.groupingBy(getRegion)).entrySet(),
+                LocalCluster.REGIONS.size(),
+                entry -> runJob(action, entry.getKey(), entry.getValue()));
+    }
+
+    /** Returns, by group name, the backups that the losing regions hold. */
+    Map<String, List<String>> listBackupIds(List<StormGroup> groups) {
+        return groups.stream().collect(Collectors.groupingBy(StormGroup::getLoserRegion)).entrySet().stream()
+                .flatMap(entry ->
+                        client
+                                .getRegion(entry.getKey())
+                                .queryBackups(selectGroups(entry.getValue()))
+                                .backups()
+                                .stream())
+                .collect(Collectors.groupingBy(
+                        BackupView::group, Collectors.mapping(BackupView::id, Collectors.toList())));
+    }
+
+    private void runJob(JobAction action, String region, List<StormGroup> groups) throws IOException {
+        JobRunner runner = new JobRunner(client.getRegion(region), new Deadline(timeout), warningListener);
+        var order = new JobRunner.Order(UUID.randomUUID().toString(), action, selectGroups(groups), false, false);
+        List<JobView.Result> failures = runner.awaitJob(runner.submitJob(order), _ -> {}).results().stream()
+                .filter(result -> result.outcome() != Outcome.DONE)
+                .toList();
+        if (!failures.isEmpty()) {
+            throw new IOException("action=%s in region=%s is not done for %d groups; the first is %s"
+                    .formatted(action, region, failures.size(), failures.getFirst()));
+        }
+    }
+
+    private void awaitGroups(GroupSelection selection, GroupCondition condition) {
+        List<MergedGroup> pendingGroups = new GroupWaiter(client, new Deadline(timeout), warningListener)
+                .awaitGroups(selection, condition::isMetBy, _ -> {}).stream()
+                        .filter(group -> !condition.isMetBy(group))
+                        .toList();
+        if (!pendingGroups.isEmpty()) {
+            throw new IncompleteException("timeout: not %s: %s; the first is %s"
+                    .formatted(
+                            condition,
+                            NameLists.abbreviateNames(pendingGroups.stream()
+                                    .map(MergedGroup::name)
+                                    .toList()),
+                            pendingGroups.getFirst()));
+        }
+    }
+
+    private void waitUntil(String problem, Polling.Condition condition) throws IOException {
+        if (!Polling.waitUntil(timeout, POLL_INTERVAL, condition)) {
+            throw new IncompleteException("timeout: " + problem);
+        }
+    }
+
+    private static GroupFile.Group defineGroup(StormParameters parameters, int groupIndex) {
+        List<GroupFile.Server> servers = IntStream.range(0, parameters.countDisks(groupIndex))
                 .mapToObj(diskIndex -> new GroupFile.Server(
                         "server-" + diskIndex,
                         null,
@@ -72,76 +191,22 @@ final class StormCluster {
                         List.of(new GroupFile.Disk(
                                 StormParameters.formatDiskName(diskIndex), Long.toString(parameters.diskBytes())))))
                 .toList();
-        List<GroupFile.Group> groups = IntStream.range(0, parameters.groupCount())
-                .mapToObj(groupIndex -> new GroupFile.Group(
-                        StormParameters.formatGroupName(groupIndex),
-                        LocalCluster.NORTH,
-                        null,
-                        StormParameters.RPO_SECONDS + "s",
-                        null,
-                        null,
-                        servers))
-                .toList();
-        for (GroupApplier.Result result :
-                new GroupApplier(client, startDeadline(), warningListener).applyFile(new GroupFile(groups), false)) {
-            if (result.outcome() != Outcome.DONE) {
-                throw new IOException("cannot create a group: " + result);
-            }
-        }
+        return new GroupFile.Group(
+                StormParameters.formatGroupName(groupIndex),
+                LocalCluster.NORTH,
+                null,
+                StormParameters.RPO.toSeconds() + "s",
+                null,
+                null,
+                servers);
     }
 
-    void awaitGroups(GroupSelection selection, String expectation, Predicate<MergedGroup> condition) {
-        List<MergedGroup> pendingGroups = new GroupWaiter(client, startDeadline(), warningListener)
-                .awaitGroups(selection, condition, _ -> {}).stream()
-                        .filter(condition.negate())
-                        .toList();
-        if (!pendingGroups.isEmpty()) {
-            throw new IncompleteException("timeout: not %s: %s; the first is %s"
-                    .formatted(
-                            expectation,
-                            NameLists.abbreviateNames(pendingGroups.stream()
-                                    .map(MergedGroup::name)
-                                    .toList()),
-                            pendingGroups.getFirst()));
-        }
+    private static boolean isPeerReachable(GroupView.Status status) {
+        return status.peer() != null && status.peer().reachable();
     }
 
-    /** Runs one job in each region that {@code getRegion} names, concurrently, and returns the results by group. */
-    Map<String, JobView.Result> runJobs(
-            JobAction action, List<GroupWorkload> groups, Function<GroupWorkload, String> getRegion)
-            throws IOException {
-        Map<String, JobView.Result> resultsByGroup = new ConcurrentHashMap<>();
-        ParallelTasks.runForEach(
-                groups.stream().collect(Collectors.groupingBy(getRegion)).entrySet(),
-                LocalCluster.REGIONS.size(),
-                entry -> runJob(action, entry.getKey(), entry.getValue())
-                        .results()
-                        .forEach(result -> resultsByGroup.put(result.group(), result)));
-        return resultsByGroup;
-    }
-
-    static GroupSelection selectGroups(List<GroupWorkload> groups) {
+    private static GroupSelection selectGroups(Collection<StormGroup> groups) {
         return GroupSelection.selectNames(
-                groups.stream().map(GroupWorkload::getName).toList());
-    }
-
-    private JobView runJob(JobAction action, String region, List<GroupWorkload> groups) throws IOException {
-        JobRunner runner = new JobRunner(getRegion(region), startDeadline(), warningListener);
-        var order = new JobRunner.Order(UUID.randomUUID().toString(), action, selectGroups(groups), false, false);
-        JobView job = runner.awaitJob(runner.submitJob(order), _ -> {});
-        List<JobView.Result> failures = job.results().stream()
-                .filter(result -> result.outcome() != Outcome.DONE)
-                .toList();
-        if (!failures.isEmpty()) {
-            throw new IOException("action=%s in region=%s is not done for %d groups; the first is %s"
-                    .formatted(action, region, failures.size(), failures.getFirst()));
-        }
-        return job;
-    }
-
-    /** Like a server's host, the gateway is independent of where the group's primary is. */
-    private URI selectGateway(GroupWorkload group, String region) {
-        List<LocalNode> nodes = Objects.requireNonNull(nodesByRegion.get(region), region);
-        return nodes.get(group.groupIndex() % nodes.size()).nbdUrl();
+                groups.stream().map(StormGroup::getName).toList());
     }
 }

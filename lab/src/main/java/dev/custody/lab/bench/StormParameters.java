@@ -6,28 +6,36 @@ import dev.custody.api.model.GroupFileValidator;
 import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.model.Blocks;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
-/** Everything that defines a run. {@link StormCommand} describes the components. */
+/** Everything that defines a run's workload and limits. {@link StormOptions} describes the components. */
 record StormParameters(
         int groupCount,
         int splitCount,
         int disksPerGroup,
+        int diskCount,
         long diskBytes,
         long mirroredBytes,
         long survivorBytes,
         long loserBytes,
         double skew,
         List<Long> writeSizesBytes,
+        @Nullable String traceFile,
         DataKind data,
         Survivor survivor,
         long cutDurationMillis,
         long writeBytesPerSecond,
+        long unsplitWriteBytesPerSecond,
+        int writtenDisksPerGroup,
+        long loserWriteIntervalMillis,
+        long referenceDurationMillis,
         LinkSettings link,
         int nodeCount,
         long seed) {
-    static final long RPO_SECONDS = 60;
+    static final Duration RPO = Duration.ofSeconds(60);
     private static final int MAX_SKEW = 10;
 
     /** Every written block has an entry in the model that the disks are compared with. */
@@ -47,6 +55,8 @@ record StormParameters(
         checkRange("--groups", groupCount, 1, GroupFileValidator.MAX_GROUP_COUNT);
         checkRange("--split", splitCount, 1, groupCount);
         checkRange("--disks-per-group", disksPerGroup, 1, Blocks.MAX_DISK_COUNT);
+        checkRange("--disks", diskCount, groupCount, (long) groupCount * Blocks.MAX_DISK_COUNT);
+        checkRange("--written-disks", writtenDisksPerGroup, 1, disksPerGroup);
         checkBlockMultiple("--disk-size", diskBytes, Blocks.MAX_DISK_BYTES);
         checkRange("--mirrored-bytes", mirroredBytes, 0, MAX_TOTAL_BYTES);
         checkRange("--survivor-bytes", survivorBytes, BLOCK_BYTES, MAX_TOTAL_BYTES);
@@ -59,6 +69,25 @@ record StormParameters(
         for (long sizeBytes : writeSizesBytes) {
             checkBlockMultiple("--write-sizes", sizeBytes, Math.min(diskBytes, Blocks.MAX_REQUEST_BYTES));
         }
+    }
+
+    /** Spreads {@code diskCount} evenly, so that the counts of two groups differ by at most 1. */
+    int countDisks(int groupIndex) {
+        return (int) ((groupIndex + 1L) * diskCount / groupCount - (long) groupIndex * diskCount / groupCount);
+    }
+
+    /** Counts the groups that are written and verified. They have the lowest indexes, and the others stay empty. */
+    int countWrittenGroups() {
+        return unsplitWriteBytesPerSecond > 0 ? groupCount : splitCount;
+    }
+
+    boolean isSplit(int groupIndex) {
+        return groupIndex < splitCount;
+    }
+
+    /** Returns the region that is active after the resync. A group that never splits stays active in north. */
+    String getSurvivorRegion(int groupIndex) {
+        return isSplit(groupIndex) ? survivor.selectRegion(groupIndex) : LocalCluster.NORTH;
     }
 
     long countBlocksPerDisk() {

@@ -1,80 +1,109 @@
 package dev.custody.lab.bench;
 
-import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.lab.bench.StormClock.toSeconds;
 
-import java.time.Duration;
-import java.util.ArrayList;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.custody.lab.bench.ProtectionSampler.Sample;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The figures of a verified run. All times count from the resync command.
- *
- * @param protectionSeconds over the split groups; its {@code max} is the last group
- * @param samplingErrorSeconds by how much a group's reported time can exceed its true time
- * @param writeLatencySeconds of the ongoing writes; null if there was none
+ * The figures of a verified run; docs/performance.md defines each. Times count from the resync command. A component is
+ * null if the run did not measure it.
  */
 record StormScore(
         double standDownSeconds,
+        @Nullable Fencing fencing,
         Distribution protectionSeconds,
         Distribution samplingErrorSeconds,
+        long relapsedGroupCount,
         LinkLimit linkLimit,
         double meanToLimitRatio,
         double lastToLimitRatio,
-        long linkBytes,
-        long northToSouthBytes,
-        long southToNorthBytes,
+        LinkLimit sharedLinkLimit,
+        @Nullable Unsplit unsplit,
         long ongoingWriteBytes,
-        @Nullable Distribution writeLatencySeconds) {
-    static StormScore computeScore(
-            StormParameters parameters, List<GroupWorkload> groups, TimedResync resync, OngoingWrites ongoingWrites) {
-        var samples = groups.stream().map(resync::getSample).toList();
-        var protection = Distribution.summarizeValues(
-                samples.stream().mapToDouble(sample -> toSeconds(sample.protectedNanos() - resync.commandNanos())));
-        var samplingError = Distribution.summarizeValues(
-                samples.stream().mapToDouble(sample -> toSeconds(sample.protectedNanos() - sample.unprotectedNanos())));
-        var bytesByDirection = groups.stream()
-                .collect(Collectors.groupingBy(
-                        GroupWorkload::survivorRegion,
-                        Collectors.mapping(
-                                group -> countRequiredBytes(group, resync, ongoingWrites), Collectors.toList())));
-        LinkLimit limit = LinkLimit.computeLimit(bytesByDirection.values(), parameters.link());
-        long northToSouthBytes =
-                resync.linkAtCut().northToSouthBytes() - resync.linkAtCommand().northToSouthBytes();
-        long southToNorthBytes =
-                resync.linkAtCut().southToNorthBytes() - resync.linkAtCommand().southToNorthBytes();
-        var writes = groups.stream()
-                .flatMap(group -> ongoingWrites.listWrites(group).stream())
-                .toList();
+        @Nullable Distribution writeLatencySeconds,
+        @Nullable Distribution referenceWriteLatencySeconds,
+        RecoveryAudit audit,
+        @JsonUnwrapped MachineMeter.@Nullable Readings machine) {
+    /** The last fence lies between the two times, as NBD clients of the losing sides saw it. */
+    record Fencing(double lastAcceptedSeconds, double lastRefusedSeconds) {}
+
+    /** The groups that never split. Their times count from the heal. */
+    record Unsplit(
+            Distribution protectionSeconds,
+            LinkLimit linkLimit,
+            long relapsedGroupCount,
+            double maxAgeSeconds,
+            long writeBytes) {}
+
+    static StormScore computeScore(WorkloadGenerator generator, StormRecord record, RecoveryAudit audit) {
+        StormParameters parameters = generator.getParameters();
+        TimedResync resync = record.resync();
+        List<StormGroup> groups = StormGroup.listSplitGroups(parameters);
+        List<Sample> samples = groups.stream().map(resync::getSample).toList();
+        Distribution protection = summarizeProtection(samples, resync.commandNanos());
+        LinkDemand demand = new LinkDemand(generator, record);
+        LinkLimit limit = demand.computeExclusiveLimit();
         return new StormScore(
                 toSeconds(resync.stoodDownNanos() - resync.commandNanos()),
+                parameters.loserWriteIntervalMillis() == 0 ? null : measureFencing(record),
                 protection,
-                samplingError,
+                Distribution.summarizeValues(samples.stream()
+                        .mapToDouble(sample -> toSeconds(sample.protectedNanos() - sample.unprotectedNanos()))),
+                samples.stream().filter(Sample::relapsed).count(),
                 limit,
                 protection.mean() / limit.meanSeconds(),
                 protection.max() / limit.lastSeconds(),
-                northToSouthBytes + southToNorthBytes,
-                northToSouthBytes,
-                southToNorthBytes,
-                writes.stream().mapToLong(write -> write.write().blockCount()).sum() * BLOCK_BYTES,
-                writes.isEmpty()
-                        ? null
-                        : Distribution.summarizeValues(writes.stream()
-                                .mapToDouble(write -> toSeconds(write.replyNanos() - write.sendNanos()))));
+                demand.computeSharedLimit(),
+                measureUnsplit(StormGroup.listUnsplitGroups(parameters), resync, demand),
+                demand.countScheduledBytes(groups),
+                summarizeLatencies(record.servers().survivorLogs().values().stream()
+                        .flatMapToDouble(log -> log.streamLatencySeconds(resync.commandNanos(), resync.endNanos()))
+                        .toArray()),
+                summarizeLatencies(record.referenceLatencySeconds()),
+                audit,
+                record.machine());
     }
 
-    static double toSeconds(long nanos) {
-        return nanos / 1e9;
+    private static Fencing measureFencing(StormRecord record) {
+        Collection<WriteLog> logs = record.servers().loserLogs().values();
+        long acceptedNanos = logs.stream()
+                .flatMapToLong(log -> Arrays.stream(log.sendNanos()))
+                .max()
+                .orElseThrow();
+        long refusedNanos = logs.stream()
+                .mapToLong(log -> Objects.requireNonNull(log.fencedNanos()))
+                .max()
+                .orElseThrow();
+        long commandNanos = record.resync().commandNanos();
+        return new Fencing(
+                toSeconds(Math.max(0, acceptedNanos - commandNanos)), toSeconds(refusedNanos - commandNanos));
     }
 
-    /** The survivor's blocks at the command, and those written later that were older than the RPO at protection. */
-    private static long countRequiredBytes(GroupWorkload group, TimedResync resync, OngoingWrites ongoingWrites) {
-        long rpoNanos = Duration.ofSeconds(StormParameters.RPO_SECONDS).toNanos();
-        long requiredUntilNanos =
-                Math.max(resync.commandNanos(), resync.getSample(group).unprotectedNanos() - rpoNanos);
-        List<DiskWrite> writes = new ArrayList<>(group.survivorWrites());
-        writes.addAll(ongoingWrites.listWritesBefore(group, requiredUntilNanos));
-        return DiskWrite.countDistinctBlocks(writes) * BLOCK_BYTES;
+    private static @Nullable Unsplit measureUnsplit(List<StormGroup> groups, TimedResync resync, LinkDemand demand) {
+        if (groups.isEmpty()) {
+            return null;
+        }
+        List<Sample> samples = groups.stream().map(resync::getSample).toList();
+        return new Unsplit(
+                summarizeProtection(samples, resync.healNanos()),
+                demand.computeUnsplitLimit(),
+                samples.stream().filter(Sample::relapsed).count(),
+                samples.stream().mapToDouble(Sample::maxAgeSeconds).max().orElseThrow(),
+                demand.countScheduledBytes(groups));
+    }
+
+    private static Distribution summarizeProtection(List<Sample> samples, long startNanos) {
+        return Distribution.summarizeValues(
+                samples.stream().mapToDouble(sample -> toSeconds(sample.protectedNanos() - startNanos)));
+    }
+
+    private static @Nullable Distribution summarizeLatencies(double[] seconds) {
+        return seconds.length == 0 ? null : Distribution.summarizeValues(Arrays.stream(seconds));
     }
 }

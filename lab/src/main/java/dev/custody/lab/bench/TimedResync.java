@@ -1,56 +1,75 @@
 package dev.custody.lab.bench;
 
-import dev.custody.api.model.JobView;
-import dev.custody.lab.link.LinkControl;
-import dev.custody.lab.link.LinkStatus;
+import dev.custody.cli.client.IncompleteException;
+import dev.custody.lab.local.Polling;
 import dev.custody.model.JobAction;
+import dev.custody.model.NameLists;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.FutureTask;
 
 /**
- * The measured part of a storm, from the resync command to the cut that follows the last group's protection. The times
- * are those of {@link System#nanoTime}.
+ * The measured part of a storm, from the heal until every group is protected. The times are those of {@link StormClock}.
  *
  * @param stoodDownNanos when the answer arrived that every losing side is sealed
- * @param cutNanos a time just before the cut
+ * @param samplesByGroupIndex of every written group
  */
 record TimedResync(
+        long healNanos,
         long commandNanos,
         long stoodDownNanos,
-        long cutNanos,
-        LinkStatus linkAtCommand,
-        LinkStatus linkAtCut,
-        Map<String, JobView.Result> resultsByGroup,
-        Map<String, ProtectionSampler.Sample> samplesByGroup) {
-    /** It cuts the link at once, so that what is verified afterwards is what {@code protected} claimed. */
-    static TimedResync runResync(StormCluster cluster, LinkControl link, List<GroupWorkload> groups)
+        long endNanos,
+        Map<Integer, ProtectionSampler.Sample> samplesByGroupIndex) {
+    private static final Duration END_POLL_INTERVAL = Duration.ofMillis(5);
+
+    /** Called just before the resync command, and as soon as every group is protected. */
+    interface Listener {
+        Listener NONE = new Listener() {};
+
+        default void startMeasurement() throws IOException {}
+
+        default void finishMeasurement() throws IOException {}
+    }
+
+    /** Like an operator, it issues the resync once both regions show the split. */
+    static TimedResync runResync(
+            StormCluster cluster, StormParameters parameters, long healNanos, Listener listener, PhaseTimer timer)
             throws IOException {
-        LinkStatus linkAtCommand = link.getStatus();
-        long commandNanos = System.nanoTime();
-        var sampling =
-                new FutureTask<>(() -> new ProtectionSampler(cluster, commandNanos).sampleUntilProtected(groups));
-        Thread.startVirtualThread(sampling);
-        try {
-            var results = cluster.runJobs(JobAction.RESYNC, groups, GroupWorkload::getLoserRegion);
-            long stoodDownNanos = System.nanoTime();
-            var samples = ParallelTasks.awaitTask(sampling);
-            long cutNanos = System.nanoTime();
-            return new TimedResync(
-                    commandNanos, stoodDownNanos, cutNanos, linkAtCommand, link.cutLink(), results, samples);
-        } finally {
-            sampling.cancel(true);
+        List<StormGroup> splitGroups = StormGroup.listSplitGroups(parameters);
+        try (var unsplitSampler = new ProtectionSampler(cluster, StormGroup.listUnsplitGroups(parameters), healNanos)) {
+            cluster.awaitSplits(splitGroups);
+            timer.finishPhase("detect_split");
+            listener.startMeasurement();
+            long commandNanos = StormClock.readNanos();
+            try (var splitSampler = new ProtectionSampler(cluster, splitGroups, commandNanos)) {
+                cluster.runJobs(JobAction.RESYNC, splitGroups, StormGroup::getLoserRegion);
+                long stoodDownNanos = StormClock.readNanos();
+                awaitProtection(cluster.getTimeout(), splitSampler, unsplitSampler);
+                long endNanos = StormClock.readNanos();
+                listener.finishMeasurement();
+                Map<Integer, ProtectionSampler.Sample> samples = new HashMap<>(splitSampler.getSamples());
+                samples.putAll(unsplitSampler.getSamples());
+                timer.finishPhase("resync");
+                return new TimedResync(healNanos, commandNanos, stoodDownNanos, endNanos, samples);
+            }
         }
     }
 
-    ProtectionSampler.Sample getSample(GroupWorkload group) {
-        return Objects.requireNonNull(samplesByGroup.get(group.getName()), group::getName);
+    ProtectionSampler.Sample getSample(StormGroup group) {
+        return Objects.requireNonNull(samplesByGroupIndex.get(group.index()), group::getName);
     }
 
-    String getBackupId(GroupWorkload group) {
-        JobView.Result result = Objects.requireNonNull(resultsByGroup.get(group.getName()), group::getName);
-        return Objects.requireNonNull(result.backupId(), () -> "no backup ID in " + result);
+    private static void awaitProtection(
+            Duration timeout, ProtectionSampler splitSampler, ProtectionSampler unsplitSampler) throws IOException {
+        if (!Polling.waitUntil(
+                timeout, END_POLL_INTERVAL, () -> splitSampler.areAllProtected() && unsplitSampler.areAllProtected())) {
+            List<String> names = new ArrayList<>(splitSampler.listUnprotectedNames());
+            names.addAll(unsplitSampler.listUnprotectedNames());
+            throw new IncompleteException("timeout: not protected: " + NameLists.abbreviateNames(names));
+        }
     }
 }

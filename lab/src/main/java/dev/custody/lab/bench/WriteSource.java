@@ -11,17 +11,28 @@ import java.util.SplittableRandom;
 /** Draws the writes of one side of a group. Half overwrite mirrored data, and half land anywhere on its disks. */
 final class WriteSource {
     private final StormParameters parameters;
+    private final int diskCount;
     private final List<DiskWrite> mirroredWrites;
     private final SplittableRandom random;
 
-    WriteSource(StormParameters parameters, List<DiskWrite> mirroredWrites, SplittableRandom random) {
+    /** It writes only to the group's first {@code diskCount} disks. */
+    WriteSource(StormParameters parameters, int diskCount, List<DiskWrite> mirroredWrites, SplittableRandom random) {
         this.parameters = parameters;
-        this.mirroredWrites = mirroredWrites;
+        this.diskCount = diskCount;
+        this.mirroredWrites = mirroredWrites.stream()
+                .filter(write -> write.diskIndex() < diskCount)
+                .toList();
         this.random = random;
     }
 
     DiskWrite drawWrite() {
         return drawWrite(Long.MAX_VALUE);
+    }
+
+    /** Returns a write of one block anywhere on disk {@code diskIndex}. */
+    DiskWrite drawBlockWrite(int diskIndex) {
+        return new DiskWrite(
+                diskIndex, random.nextLong(parameters.countBlocksPerDisk()) * BLOCK_BYTES, 1, random.nextLong());
     }
 
     /** Returns writes that cover exactly {@code distinctBlockCount} blocks, some of them more than once. */
@@ -44,7 +55,7 @@ final class WriteSource {
     private DiskWrite drawWrite(long maxBlockCount) {
         List<Long> sizesBytes = parameters.writeSizesBytes();
         int blockCount = (int) Math.min(maxBlockCount, sizesBytes.get(random.nextInt(sizesBytes.size())) / BLOCK_BYTES);
-        int diskIndex = random.nextInt(parameters.disksPerGroup());
+        int diskIndex = random.nextInt(diskCount);
         long blockIndex = random.nextLong(parameters.countBlocksPerDisk());
         if (!mirroredWrites.isEmpty() && random.nextBoolean()) {
             DiskWrite mirrored = mirroredWrites.get(random.nextInt(mirroredWrites.size()));

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A new {@link LocalCluster} whose processes end when this object is closed or the JVM exits, as on Ctrl-C. */
 public final class ScopedCluster implements Closeable {
+    /** Creates and starts a cluster in a directory. A failure must leave no process running. */
+    @FunctionalInterface
+    public interface ClusterFactory {
+        LocalCluster createCluster(Path directory) throws IOException;
+    }
+
     private final Path directory;
     private final Thread shutdownHook = new Thread(this::closeOnExit, "cluster-shutdown");
     private final boolean keepFiles;
@@ -24,6 +30,10 @@ public final class ScopedCluster implements Closeable {
 
     /** Starts a cluster in {@code directory}, whose files stay, or if it is null in a temporary one that is deleted. */
     public static ScopedCluster start(@Nullable Path directory, ClusterOptions options) throws IOException {
+        return start(directory, clusterDirectory -> LocalCluster.create(clusterDirectory, options));
+    }
+
+    public static ScopedCluster start(@Nullable Path directory, ClusterFactory factory) throws IOException {
         if (directory != null && LocalCluster.isClusterDirectory(directory)) {
             throw new IllegalArgumentException(directory + " already holds a cluster; choose an empty directory");
         }
@@ -31,7 +41,7 @@ public final class ScopedCluster implements Closeable {
                 directory == null ? Files.createTempDirectory("custody-") : directory, directory != null);
         Runtime.getRuntime().addShutdownHook(scope.shutdownHook);
         try {
-            scope.createCluster(options);
+            scope.createCluster(factory);
         } catch (IOException | RuntimeException failure) {
             scope.close();
             throw failure;
@@ -63,8 +73,8 @@ public final class ScopedCluster implements Closeable {
     }
 
     /** Holds the monitor, so that a shutdown during the start waits for it and then stops every process. */
-    private synchronized void createCluster(ClusterOptions options) throws IOException {
-        cluster = LocalCluster.create(directory, options);
+    private synchronized void createCluster(ClusterFactory factory) throws IOException {
+        cluster = factory.createCluster(directory);
     }
 
     private synchronized void stopCluster() throws IOException {

@@ -13,9 +13,11 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -46,10 +48,13 @@ public final class NbdClient implements Closeable {
     private static final short CMD_WRITE_ZEROES = 6;
     private static final short CMD_BLOCK_STATUS = 7;
     private static final long MAX_BLOCK_STATUS_BYTES = (1L << 32) - (1 << 20);
+    private static final int BLOCK_STATUS_QUEUE_DEPTH = 32;
     private static final byte[] NO_PAYLOAD = new byte[0];
 
     /** A range of the export. If {@code zero} is false, its content is unknown and may still be zero. */
     public record Extent(long offset, long length, boolean zero) {}
+
+    private record StatusRequest(long offset, long endOffset, CompletableFuture<PendingRequest.Reply> reply) {}
 
     private final Socket socket;
     private final DataInputStream input;
@@ -139,16 +144,16 @@ public final class NbdClient implements Closeable {
     /** Returns, in order, all the extents of the export that block status does not report as zero. */
     public List<Extent> listDataExtents() throws IOException {
         List<Extent> dataExtents = new ArrayList<>();
-        long offset = 0;
-        while (offset < getSizeBytes()) {
-            long length = Math.min(MAX_BLOCK_STATUS_BYTES, getSizeBytes() - offset);
-            List<Extent> extents = awaitReply(sendRequest(CMD_BLOCK_STATUS, offset, length, NO_PAYLOAD))
-                    .extents();
-            if (extents.isEmpty()) {
-                throw new ProtocolException("block status at offset=" + offset + " has no extent");
+        Queue<StatusRequest> requests = new ArrayDeque<>();
+        long nextOffset = 0;
+        while (nextOffset < getSizeBytes() || !requests.isEmpty()) {
+            if (nextOffset < getSizeBytes() && requests.size() < BLOCK_STATUS_QUEUE_DEPTH) {
+                long endOffset = Math.min(nextOffset + MAX_BLOCK_STATUS_BYTES, getSizeBytes());
+                requests.add(requestStatus(nextOffset, endOffset));
+                nextOffset = endOffset;
+            } else {
+                collectDataExtents(requests.remove(), dataExtents);
             }
-            extents.stream().filter(extent -> !extent.zero()).forEach(dataExtents::add);
-            offset = extents.getLast().offset() + extents.getLast().length();
         }
         return dataExtents;
     }
@@ -172,6 +177,28 @@ public final class NbdClient implements Closeable {
     @Override
     public void close() throws IOException {
         socket.close();
+    }
+
+    private StatusRequest requestStatus(long offset, long endOffset) {
+        return new StatusRequest(
+                offset, endOffset, sendRequest(CMD_BLOCK_STATUS, offset, endOffset - offset, NO_PAYLOAD));
+    }
+
+    /** A reply may describe only the start of the requested range, so this asks again for the rest. */
+    private void collectDataExtents(StatusRequest firstRequest, List<Extent> dataExtents) throws IOException {
+        StatusRequest request = firstRequest;
+        while (true) {
+            List<Extent> extents = awaitReply(request.reply()).extents();
+            if (extents.isEmpty()) {
+                throw new ProtocolException("block status at offset=" + request.offset() + " has no extent");
+            }
+            extents.stream().filter(extent -> !extent.zero()).forEach(dataExtents::add);
+            long offset = extents.getLast().offset() + extents.getLast().length();
+            if (offset >= request.endOffset()) {
+                return;
+            }
+            request = requestStatus(offset, request.endOffset());
+        }
     }
 
     private CompletableFuture<PendingRequest.Reply> sendRequest(

@@ -6,6 +6,7 @@ import java.io.IOException;
 public final class NbdException extends IOException {
     public static final int EINVAL = 22;
     public static final int ENOSPC = 28;
+    public static final int ESHUTDOWN = 108;
 
     private final int errorCode;
 

@@ -1,7 +1,10 @@
 package dev.custody.lab.bench;
 
-import dev.custody.lab.link.LinkSettings;
+import dev.custody.model.Units;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import picocli.CommandLine;
 
 /** Small storms for tests. */
 final class StormFixtures {
@@ -11,23 +14,20 @@ final class StormFixtures {
 
     private StormFixtures() {}
 
-    static StormParameters createParameters(int groupCount, long diskBytes, double skew, long seed) {
-        return new StormParameters(
-                groupCount,
-                groupCount,
-                2,
-                diskBytes,
-                MIRRORED_BYTES,
-                SURVIVOR_BYTES,
-                LOSER_BYTES,
-                skew,
-                List.of(4096L, 65_536L),
-                DataKind.RANDOM,
-                StormParameters.Survivor.BOTH,
-                0,
-                0,
-                LinkSettings.DEFAULT,
-                3,
-                seed);
+    /** {@code options} are those of {@code bench storm}, and override the small defaults. */
+    static WorkloadGenerator createGenerator(String... options) {
+        List<String> arguments = new ArrayList<>(List.of(
+                "--mirrored-bytes=" + MIRRORED_BYTES,
+                "--survivor-bytes=" + SURVIVOR_BYTES,
+                "--loser-bytes=" + LOSER_BYTES,
+                "--survivor=both"));
+        arguments.addAll(List.of(options));
+        StormOptions stormOptions = new StormOptions();
+        new CommandLine(stormOptions)
+                .registerConverter(Duration.class, Units::parseDuration)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setOverwrittenOptionsAllowed(true)
+                .parseArgs(arguments.toArray(String[]::new));
+        return new WorkloadGenerator(stormOptions.collectParameters());
     }
 }

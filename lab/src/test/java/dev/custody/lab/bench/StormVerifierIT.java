@@ -9,12 +9,14 @@ import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The benchmark's score rests on this comparison, so each kind of damage must make it fail. */
 class StormVerifierIT {
     private static final long DISK_BYTES = 64L << 30;
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     @FunctionalInterface
     private interface Damage {
@@ -24,15 +26,17 @@ class StormVerifierIT {
     @RegisterExtension
     final TestCluster testCluster = new TestCluster();
 
-    private final StormParameters parameters = StormFixtures.createParameters(2, DISK_BYTES, 0, 1);
-    private final GroupWorkload group =
-            new WorkloadGenerator(parameters).generateWorkloads().get(1);
-    private StormCluster cluster;
+    private final WorkloadGenerator generator =
+            StormFixtures.createGenerator("--groups=2", "--disk-size=" + DISK_BYTES, "--skew=0");
+    private final StormParameters parameters = generator.getParameters();
+    private final GroupWorkload group = generator.generateWorkload(1);
+    private Gateways gateways;
 
     @Test
     void reportsEachKindOfDamage() throws IOException {
-        cluster = new StormCluster(testCluster.getLocalCluster(), Duration.ofMinutes(2), _ -> {});
-        cluster.createGroups(parameters);
+        var cluster = new StormCluster(testCluster.getLocalCluster().createClient(), TIMEOUT, _ -> {});
+        cluster.createGroups(parameters, new PhaseTimer(_ -> {}));
+        gateways = cluster.listGateways(TIMEOUT);
         DiskWrite lastWrite = group.survivorWrites().getLast();
         long offset = lastWrite.offset();
         byte[] flippedByte = {(byte) (lastWrite.generateData(parameters.data())[100] ^ 1)};
@@ -54,13 +58,13 @@ class StormVerifierIT {
 
     /** Writes the survivor's data afresh, damages the disk of its last write, and verifies it. */
     private List<String> findMismatches(Damage damage) throws IOException {
-        try (GroupDisks disks = cluster.openDisks(group, NORTH)) {
+        try (GroupDisks disks = gateways.openDisks(group.group(), NORTH)) {
             disks.applyWrites(group.mirroredWrites(), parameters.data());
             disks.applyWrites(group.survivorWrites(), parameters.data());
             damage.applyTo(disks.connectDisk(group.survivorWrites().getLast().diskIndex()));
         }
-        var verifier = new StormVerifier(cluster, parameters, new OngoingWrites(cluster, parameters, List.of(group)));
+        var verifier = new StormVerifier(gateways, parameters, new ServerLogs(Map.of(), Map.of(), 0));
         verifier.verifySurvivor(group);
-        return verifier.listMismatches();
+        return verifier.getResult().mismatches();
     }
 }

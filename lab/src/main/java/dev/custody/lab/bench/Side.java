@@ -1,0 +1,7 @@
+package dev.custody.lab.bench;
+
+/** One of the two copies of a split group. */
+enum Side {
+    SURVIVOR,
+    LOSER
+}
