@@ -40,6 +40,7 @@ class ArchitectureTest {
             "storage",
             "transport",
             "runtime",
+            "security",
             "config",
             "model");
 

@@ -1,15 +1,18 @@
 package dev.custody.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.Json;
 import dev.custody.model.Units;
+import dev.custody.security.Caller;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -25,10 +28,26 @@ final class ApiCall {
     private static final Pattern DECIMAL = Pattern.compile("\\d{1,18}(\\.\\d{1,9})?");
     private static final Pattern INTEGER = Pattern.compile("\\d{1,18}");
 
+    private static final String CALLER_ATTRIBUTE = "custody.caller";
+    private static final String BODY_ATTRIBUTE = "custody.body";
+
     private final Context context;
+
+    private interface BodyParser<T> {
+        T parseBytes(byte[] body) throws IOException;
+    }
 
     ApiCall(Context context) {
         this.context = context;
+    }
+
+    void setCaller(Caller caller) {
+        context.attribute(CALLER_ATTRIBUTE, caller);
+    }
+
+    /** Returns the holder of the request's token. A public route has none. */
+    Caller getCaller() {
+        return requireNonNull(context.attribute(CALLER_ATTRIBUTE));
     }
 
     String getPathParameter(String name) {
@@ -60,23 +79,37 @@ final class ApiCall {
     }
 
     <T> T readBody(Class<T> type) {
-        try {
-            T value = Json.MAPPER.readValue(readBodyBytes(), type);
-            if (value == null) {
-                throw ApiException.createInvalidRequest("request body: expected a JSON object");
-            }
-            return value;
-        } catch (JsonProcessingException exception) {
-            throw ApiException.createInvalidRequest(describeJsonError(exception));
-        } catch (IOException exception) {
-            throw ApiException.createInvalidRequest("request body cannot be read: " + exception.getMessage());
+        T value = parseBody(bytes -> Json.MAPPER.readValue(bytes, type));
+        if (value == null) {
+            throw ApiException.createInvalidRequest("request body: expected a JSON object");
         }
+        return value;
+    }
+
+    /** Returns a missing node if the body is empty. */
+    JsonNode readBodyTree() {
+        return parseBody(Json.MAPPER::readTree);
     }
 
     /** Jackson leaves an absent component null, whatever its declaration says. */
     static void checkPresent(String field, @Nullable Object value) {
         if (value == null) {
             throw ApiException.createInvalidRequest("request body: " + field + " is required");
+        }
+    }
+
+    private <T> T parseBody(BodyParser<T> parser) {
+        try {
+            byte[] body = context.attribute(BODY_ATTRIBUTE);
+            if (body == null) {
+                body = readBodyBytes();
+                context.attribute(BODY_ATTRIBUTE, body);
+            }
+            return parser.parseBytes(body);
+        } catch (JsonProcessingException exception) {
+            throw ApiException.createInvalidRequest(describeJsonError(exception));
+        } catch (IOException exception) {
+            throw ApiException.createInvalidRequest("request body cannot be read: " + exception.getMessage());
         }
     }
 
@@ -93,11 +126,16 @@ final class ApiCall {
     }
 
     private String getQueryParameter(String name, String defaultValue) {
+        return requireNonNullElse(findQueryParameter(name), defaultValue);
+    }
+
+    @Nullable
+    String findQueryParameter(String name) {
         List<String> values = context.queryParams(name);
         if (values.size() > 1) {
             throw createParameterError(name, values.toString(), "a single value");
         }
-        return values.isEmpty() ? defaultValue : values.getFirst();
+        return values.isEmpty() ? null : values.getFirst();
     }
 
     private static ApiException createParameterError(String name, String text, String expected) {

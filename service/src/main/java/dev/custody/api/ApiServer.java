@@ -3,39 +3,49 @@ package dev.custody.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.CallerView;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.Readiness;
+import dev.custody.control.AuditTrail;
 import dev.custody.control.Maintenance;
 import dev.custody.control.Region;
 import dev.custody.control.RegionException;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.RequestIdConflictException;
 import dev.custody.group.GroupClient;
+import dev.custody.security.AccessTokens;
+import dev.custody.security.Caller;
+import dev.custody.security.Role;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
-import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's HTTP API. It speaks for the node's own region. Each request runs on its own virtual thread, and may block. */
 public final class ApiServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
-    private static final String READINESS_PATH = "/v1/ready";
 
-    /** A {@code port} of 0 picks a free one. */
-    public record Settings(String nodeName, String bindHost, int port, ApiToken token) {}
+    /** A {@code port} of 0 picks a free one. A null {@code tls} means plain HTTP. */
+    public record Settings(
+            String nodeName,
+            String bindHost,
+            int port,
+            AccessTokens tokens,
+            @Nullable SSLContext tls) {}
 
     private final Settings settings;
     private final BooleanSupplier readiness;
     private final List<Route> routes = new ArrayList<>();
+    private final RequestAuditor auditor;
     private final Javalin javalin;
     private volatile boolean started;
 
@@ -45,19 +55,23 @@ public final class ApiServer implements AutoCloseable {
             Maintenance maintenance,
             GroupClient groupClient,
             JobStore jobStore,
+            AuditTrail auditTrail,
             BooleanSupplier readiness) {
         this.settings = settings;
         this.readiness = readiness;
+        auditor = new RequestAuditor(auditTrail);
         GroupCalls calls = new GroupCalls(groupClient);
         GroupFinder finder = new GroupFinder(region, calls);
-        routes.add(new Route(HandlerType.GET, READINESS_PATH, Set.of(), this::serveReadiness));
-        routes.add(new Route(HandlerType.GET, "/v1/openapi.yaml", Set.of(), ApiServer::serveOpenApi));
-        routes.addAll(new RegionRoutes(settings.nodeName(), region, finder).listRoutes());
+        routes.add(Route.createPublic("/v1/ready", this::serveReadiness));
+        routes.add(Route.createRawGet("/v1/openapi.yaml", Role.VIEWER, ApiServer::serveOpenApi));
+        routes.add(Route.createGet("/v1/caller", ApiServer::describeCaller).allowWhileStarting());
+        routes.addAll(new RegionRoutes(settings.nodeName(), settings.tls() != null, region, finder).listRoutes());
         routes.addAll(new GroupRoutes(region, finder, calls).listRoutes());
         routes.addAll(new VerifyRoutes(finder, calls).listRoutes());
         routes.addAll(new JobRoutes(region, finder, calls, jobStore).listRoutes());
         routes.addAll(new BackupRoutes(region, finder, calls).listRoutes());
         routes.addAll(new MaintenanceRoutes(region, maintenance).listRoutes());
+        routes.addAll(new AuditRoutes(region, auditTrail).listRoutes());
         javalin = Javalin.create(this::configureJavalin);
     }
 
@@ -68,8 +82,9 @@ public final class ApiServer implements AutoCloseable {
             Maintenance maintenance,
             GroupClient groupClient,
             JobStore jobStore,
+            AuditTrail auditTrail,
             BooleanSupplier readiness) {
-        ApiServer server = new ApiServer(settings, region, maintenance, groupClient, jobStore, readiness);
+        ApiServer server = new ApiServer(settings, region, maintenance, groupClient, jobStore, auditTrail, readiness);
         server.javalin.start(settings.bindHost(), settings.port());
         return server;
     }
@@ -94,30 +109,59 @@ public final class ApiServer implements AutoCloseable {
         config.concurrency.useVirtualThreads = true;
         config.http.compressionStrategy = CompressionStrategy.NONE;
         config.jsonMapper(new JavalinJackson(Json.MAPPER, true));
-        config.routes.before(this::checkAccess);
-        routes.forEach(route -> config.routes.addHttpHandler(route.method(), route.path(), route::handleRequest));
+        SSLContext tls = settings.tls();
+        if (tls != null) {
+            config.jetty.addConnector(new HttpsConnector(tls, settings.bindHost(), settings.port())::createConnector);
+        }
+        routes.forEach(route ->
+                config.routes.addHttpHandler(route.method(), route.path(), context -> serveRoute(route, context)));
         // Javalin has its own handler for HttpResponseException, which only one for the same class replaces.
         config.routes.exception(HttpResponseException.class, ApiServer::serveError);
         config.routes.exception(Exception.class, ApiServer::serveError);
     }
 
-    private void checkAccess(Context context) {
-        if (context.path().equals(READINESS_PATH)) {
-            return;
+    private void serveRoute(Route route, Context context) throws Exception {
+        Role role = route.role();
+        if (role != null) {
+            checkAccess(role, context);
         }
-        if (!settings.token().matchesHeader(context.header("Authorization"))) {
+        if (!route.servedWhileStarting()) {
+            checkStarted();
+        }
+        route.checkQuery(context);
+        String auditAction = route.auditAction();
+        if (auditAction == null) {
+            route.handler().handle(context);
+        } else {
+            auditor.runAudited(route, auditAction, context);
+        }
+    }
+
+    private void checkAccess(Role requiredRole, Context context) {
+        Caller caller = settings.tokens().findCaller(context.header("Authorization"));
+        if (caller == null) {
             context.header("WWW-Authenticate", "Bearer");
             throw new ApiException(
                     ApiError.Code.UNAUTHORIZED,
-                    "missing or wrong token; send the content of the node's api_token_file as \"Authorization: Bearer TOKEN\"");
+                    "missing, wrong or expired token; send one that the node's tokens_file lists as \"Authorization: Bearer TOKEN\"");
         }
-        if (context.path().equals(MaintenanceRoutes.REGION_RECOVERY_PATH)) {
-            return;
+        if (!caller.role().includesRole(requiredRole)) {
+            throw new ApiException(
+                    ApiError.Code.FORBIDDEN,
+                    "token %s is a viewer's; this request needs an operator's".formatted(caller.name()));
         }
+        new ApiCall(context).setCaller(caller);
+    }
+
+    private void checkStarted() {
         if (!started && !readiness.getAsBoolean()) {
             throw new ApiException(ApiError.Code.UNAVAILABLE, "node %s is starting".formatted(settings.nodeName()));
         }
         started = true;
+    }
+
+    private static CallerView describeCaller(ApiCall call) {
+        return new CallerView(call.getCaller().name(), call.getCaller().role());
     }
 
     private void serveReadiness(Context context) {
@@ -145,7 +189,7 @@ public final class ApiServer implements AutoCloseable {
         context.status(code.getHttpStatus()).json(new ApiError(code, message));
     }
 
-    private static ApiError.Code classifyError(Exception exception) {
+    static ApiError.Code classifyError(Exception exception) {
         return switch (exception) {
             case ApiException failure -> failure.getCode();
             case RequestIdConflictException _ -> ApiError.Code.REQUEST_ID_CONFLICT;

@@ -11,14 +11,13 @@ import dev.custody.group.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Names;
+import dev.custody.security.Role;
 import io.javalin.http.Context;
-import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /** Listing, showing and downloading divergence backups. */
 final class BackupRoutes {
@@ -35,14 +34,15 @@ final class BackupRoutes {
     List<Route> listRoutes() {
         return List.of(
                 Route.createGet("/v1/backups", _ -> listBackups(finder.listAllGroups())),
-                Route.createPost("/v1/backups/query", call -> listBackups(finder.queryGroups(call)), "ignore_missing"),
+                Route.createQuery(
+                        "/v1/backups/query",
+                        Role.VIEWER,
+                        call -> listBackups(finder.queryGroups(call)),
+                        "ignore_missing"),
                 Route.createGet(
                         "/v1/backups/{id}", call -> BackupView.describeBackup(getBackup(call.getPathParameter("id")))),
-                new Route(
-                        HandlerType.GET,
-                        "/v1/backups/{id}/disks/{disk}/content",
-                        Set.of("offset"),
-                        this::serveContent));
+                Route.createRawGet(
+                        "/v1/backups/{id}/disks/{disk}/content", Role.OPERATOR, this::serveContent, "offset"));
     }
 
     private BackupList listBackups(List<GroupFinder.FoundGroup> groups) {

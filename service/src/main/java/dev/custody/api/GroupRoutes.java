@@ -13,6 +13,7 @@ import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.security.Role;
 import java.time.Duration;
 import java.util.List;
 
@@ -34,10 +35,14 @@ final class GroupRoutes {
         GroupFileApplier applier = new GroupFileApplier(region, calls);
         return List.of(
                 Route.createGet("/v1/groups", _ -> describeGroups(finder.listAllGroups())),
-                Route.createPost(
-                        "/v1/groups/query", call -> describeGroups(finder.queryGroups(call)), "ignore_missing"),
-                Route.createPost(
+                Route.createQuery(
+                        "/v1/groups/query",
+                        Role.VIEWER,
+                        call -> describeGroups(finder.queryGroups(call)),
+                        "ignore_missing"),
+                Route.createChange(
                         "/v1/groups/apply",
+                        "apply_groups",
                         call -> applier.applyFile(call.readBody(GroupFile.class), call.getFlag("dry_run")),
                         "dry_run"),
                 Route.createGet("/v1/groups/{name}", call -> showGroup(call.getPathParameter("name"))),

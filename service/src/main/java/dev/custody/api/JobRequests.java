@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 
 /** Validates the body of a job submission, and reduces it to the parameters that a retry must repeat. */
 final class JobRequests {
-    private static final Pattern OPERATOR = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,128}");
+    private static final Pattern CLIENT_USER = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,128}");
     private static final int MAX_ATTEMPT = 1_000_000;
 
     private JobRequests() {}
@@ -29,9 +29,10 @@ final class JobRequests {
         if (request.force() && request.action() != JobAction.TAKEOVER) {
             throw ApiException.createInvalidRequest("force applies only to action takeover");
         }
-        if (request.operator() != null && !OPERATOR.matcher(request.operator()).matches()) {
+        if (request.clientUser() != null
+                && !CLIENT_USER.matcher(request.clientUser()).matches()) {
             throw ApiException.createInvalidRequest(
-                    "operator: expected 1 to 128 characters without control characters or unpaired surrogates");
+                    "client_user: expected 1 to 128 characters without control characters or unpaired surrogates");
         }
         if (request.attempt() != null && (request.attempt() < 1 || request.attempt() > MAX_ATTEMPT)) {
             throw ApiException.createInvalidRequest(

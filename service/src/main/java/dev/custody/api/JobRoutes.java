@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 
 /** Submitting, watching and cancelling jobs. */
 final class JobRoutes {
-    private static final String DEFAULT_OPERATOR = "unknown";
+
     private static final int MAX_WAIT_SECONDS = 60;
     private static final int DEFAULT_LIST_LIMIT = 100;
     private static final int MAX_LIST_LIMIT = 10_000;
@@ -42,24 +42,25 @@ final class JobRoutes {
 
     List<Route> listRoutes() {
         return List.of(
-                Route.createPost("/v1/jobs", call -> submitJob(call.readBody(JobRequest.class))),
+                Route.createChange(
+                        "/v1/jobs",
+                        "submit_job",
+                        call -> submitJob(
+                                call.readBody(JobRequest.class),
+                                call.getCaller().name())),
                 Route.createGet(
                         "/v1/jobs",
                         call -> listJobs((int) call.getInteger("limit", DEFAULT_LIST_LIMIT, MAX_LIST_LIMIT)),
                         "limit"),
                 Route.createGet("/v1/jobs/{request_id}", this::showJob, "wait_seconds"),
-                Route.createPost("/v1/jobs/{request_id}/cancel", this::cancelJob));
+                Route.createChange("/v1/jobs/{request_id}/cancel", "cancel_job", this::cancelJob));
     }
 
-    private JobView submitJob(JobRequest request) {
+    private JobView submitJob(JobRequest request, String operator) {
         JobRequests.checkRequest(request);
         JobParameters parameters = JobRequests.deriveParameters(request);
         Supplier<JobDefinition> resolveDefinition = () -> new JobDefinition(
-                request.requestId(),
-                parameters,
-                requireNonNullElse(request.operator(), DEFAULT_OPERATOR),
-                System.currentTimeMillis(),
-                resolveGroups(request.groups()));
+                request.requestId(), parameters, operator, System.currentTimeMillis(), resolveGroups(request.groups()));
         Job job = request.dryRun()
                 ? dryRun.evaluateJob(submitter.previewJob(request.requestId(), parameters, resolveDefinition))
                 : submitter.submitJob(request.requestId(), parameters, request.attempt(), resolveDefinition);

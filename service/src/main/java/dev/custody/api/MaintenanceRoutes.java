@@ -17,8 +17,6 @@ import java.util.function.BiFunction;
 
 /** Draining and removing nodes, and recovering groups and the region. */
 final class MaintenanceRoutes {
-    /** A node that waits for a ZooKeeper quorum is not ready, and must serve this path all the same. */
-    static final String REGION_RECOVERY_PATH = "/v1/region/recover";
 
     private static final String DRY_RUN = "dry_run";
 
@@ -35,13 +33,16 @@ final class MaintenanceRoutes {
                 createNodeRoute("drain", (name, dryRun) -> maintenance.setDraining(name, true, dryRun)),
                 createNodeRoute("undrain", (name, dryRun) -> maintenance.setDraining(name, false, dryRun)),
                 createNodeRoute("remove", (name, dryRun) -> maintenance.removeNode(name, dryRun)),
-                Route.createPost("/v1/groups/recover", this::recoverGroups, DRY_RUN),
-                Route.createPost(REGION_RECOVERY_PATH, this::recoverRegion, DRY_RUN));
+                Route.createChange("/v1/groups/recover", "recover_groups", this::recoverGroups, DRY_RUN),
+                // A node that waits for a ZooKeeper quorum is not ready.
+                Route.createChange("/v1/region/recover", "recover_region", this::recoverRegion, DRY_RUN)
+                        .allowWhileStarting());
     }
 
     private static Route createNodeRoute(String action, BiFunction<String, Boolean, NodeChange> operation) {
-        return Route.createPost(
+        return Route.createChange(
                 "/v1/nodes/{node}/" + action,
+                action + "_node",
                 call -> {
                     String name =
                             ApiException.validateInput(() -> Names.checkName("node", call.getPathParameter("node")));

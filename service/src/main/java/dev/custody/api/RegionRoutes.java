@@ -21,11 +21,13 @@ final class RegionRoutes {
     private static final int MAX_NODE_COUNT = 1024;
 
     private final String nodeName;
+    private final boolean encrypted;
     private final Region region;
     private final GroupFinder finder;
 
-    RegionRoutes(String nodeName, Region region, GroupFinder finder) {
+    RegionRoutes(String nodeName, boolean encrypted, Region region, GroupFinder finder) {
         this.nodeName = nodeName;
+        this.encrypted = encrypted;
         this.region = region;
         this.finder = finder;
     }
@@ -33,7 +35,8 @@ final class RegionRoutes {
     List<Route> listRoutes() {
         return List.of(
                 Route.createGet("/v1/region", _ -> describeRegion(region.findRegionPair())),
-                Route.createPost("/v1/region/pair", call -> pairRegion(call.readBody(PairRequest.class))),
+                Route.createChange(
+                        "/v1/region/pair", "pair_region", call -> pairRegion(call.readBody(PairRequest.class))),
                 Route.createGet("/v1/status", _ -> summarizeRegion()),
                 Route.createGet("/v1/nodes", _ -> listNodes()));
     }
@@ -111,8 +114,8 @@ final class RegionRoutes {
                                 node.storage(),
                                 node.draining(),
                                 node.name().equals(controllerName),
-                                "http://" + node.apiAddress(),
-                                "nbd://" + node.nbdAddress(),
+                                (encrypted ? "https://" : "http://") + node.apiAddress(),
+                                (encrypted ? "nbds://" : "nbd://") + node.nbdAddress(),
                                 node.replicaCount(),
                                 node.primaryCount()))
                         .toList());

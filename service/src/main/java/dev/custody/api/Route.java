@@ -2,6 +2,7 @@ package dev.custody.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.custody.security.Role;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
@@ -10,18 +11,61 @@ import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** One operation of the API. A query parameter outside {@code queryParameters} is refused, so a typo changes nothing. */
-record Route(HandlerType method, String path, Set<String> queryParameters, Handler handler) {
+/**
+ * One operation of the API. A query parameter outside {@code queryParameters} is refused, so a typo changes nothing.
+ *
+ * @param role what the caller's token must allow; null if the route needs no token
+ * @param auditAction the action under which its requests enter the audit trail; null if it changes nothing
+ * @param servedWhileStarting whether it is served before the node has first been ready
+ */
+record Route(
+        HandlerType method,
+        String path,
+        Set<String> queryParameters,
+        @Nullable Role role,
+        @Nullable String auditAction,
+        boolean servedWhileStarting,
+        Handler handler) {
+    /** A GET that anyone may send at any time. */
+    static Route createPublic(String path, Handler handler) {
+        return new Route(HandlerType.GET, path, Set.of(), null, null, true, handler);
+    }
+
+    /** A GET that writes its own response. */
+    static Route createRawGet(String path, Role role, Handler handler, String... queryParameters) {
+        return new Route(HandlerType.GET, path, Set.of(queryParameters), role, null, false, handler);
+    }
+
     static Route createGet(String path, Function<ApiCall, Object> operation, String... queryParameters) {
-        return createJsonRoute(HandlerType.GET, path, operation, queryParameters);
+        return createRawGet(path, Role.VIEWER, respondWithJson(operation), queryParameters);
     }
 
-    static Route createPost(String path, Function<ApiCall, Object> operation, String... queryParameters) {
-        return createJsonRoute(HandlerType.POST, path, operation, queryParameters);
+    /** A POST that only reads. It is not audited, so {@code AccessControlTest} lists each one. */
+    static Route createQuery(String path, Role role, Function<ApiCall, Object> operation, String... queryParameters) {
+        return new Route(
+                HandlerType.POST, path, Set.of(queryParameters), role, null, false, respondWithJson(operation));
     }
 
-    void handleRequest(Context context) throws Exception {
+    /** A POST that changes something. It needs an operator's token, and is audited unless it is a dry run. */
+    static Route createChange(
+            String path, String auditAction, Function<ApiCall, Object> operation, String... queryParameters) {
+        return new Route(
+                HandlerType.POST,
+                path,
+                Set.of(queryParameters),
+                Role.OPERATOR,
+                auditAction,
+                false,
+                respondWithJson(operation));
+    }
+
+    Route allowWhileStarting() {
+        return new Route(method, path, queryParameters, role, auditAction, true, handler);
+    }
+
+    void checkQuery(Context context) {
         // Javalin drops a parameter that it cannot decode, which would turn dry_run=%zz into a real run.
         ApiException.validateInput(
                 () -> URLDecoder.decode(requireNonNullElse(context.queryString(), ""), StandardCharsets.UTF_8));
@@ -31,12 +75,9 @@ record Route(HandlerType method, String path, Set<String> queryParameters, Handl
                         .formatted(name, path, new TreeSet<>(queryParameters)));
             }
         }
-        handler.handle(context);
     }
 
-    private static Route createJsonRoute(
-            HandlerType method, String path, Function<ApiCall, Object> operation, String... queryParameters) {
-        return new Route(
-                method, path, Set.of(queryParameters), context -> context.json(operation.apply(new ApiCall(context))));
+    private static Handler respondWithJson(Function<ApiCall, Object> operation) {
+        return context -> context.json(operation.apply(new ApiCall(context)));
     }
 }

@@ -7,6 +7,7 @@ import dev.custody.api.model.PinnedSnapshot;
 import dev.custody.api.model.RangeDigest;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
+import dev.custody.security.Role;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -15,13 +16,16 @@ import java.util.List;
 record VerifyRoutes(GroupFinder finder, GroupCalls calls) {
     private static final Duration DIGEST_TIMEOUT = Duration.ofSeconds(45);
 
+    /** A viewer is refused, because the digests of small ranges reveal their content. */
     List<Route> listRoutes() {
         return List.of(
-                Route.createPost(
+                Route.createQuery(
                         "/v1/groups/{name}/pins",
+                        Role.OPERATOR,
                         call -> pinSnapshot(getGroupName(call), call.readBody(PinRequest.class))),
-                Route.createPost(
+                Route.createQuery(
                         "/v1/groups/{name}/digest",
+                        Role.OPERATOR,
                         call -> digestRange(getGroupName(call), call.readBody(DigestRequest.class))));
     }
 

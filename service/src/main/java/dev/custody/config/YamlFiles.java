@@ -3,14 +3,9 @@ package dev.custody.config;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 
 /**
  * Reads and writes records as YAML or, for a file name ending in {@code .json}, as JSON. Keys are the record's
@@ -56,18 +51,10 @@ public final class YamlFiles {
 
     /** Replaces the file atomically and durably, accessible only to its owner. Null components are omitted. */
     public static void write(Path file, Object value) {
-        ObjectMapper mapper = Mappers.selectMapper(file.toString());
         try {
-            byte[] content = mapper.writeValueAsBytes(value);
-            Path directory = file.toAbsolutePath().getParent();
-            Path temporaryFile = Files.createTempFile(directory, ".custody-", ".tmp");
-            Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-            try (FileChannel directoryChannel = FileChannel.open(directory)) {
-                directoryChannel.force(true);
-            }
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot write " + file + ": " + exception, exception);
+            TextFiles.replaceFile(file, Mappers.selectMapper(file.toString()).writeValueAsBytes(value));
+        } catch (JsonProcessingException exception) {
+            throw new UncheckedIOException("cannot encode " + file + ": " + exception, exception);
         }
     }
 }

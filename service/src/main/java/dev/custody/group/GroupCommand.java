@@ -37,7 +37,7 @@ sealed interface GroupCommand {
     /** Records a refused or aborted attempt, so that a delayed copy of it cannot act later. */
     record CloseAttempt(RequestTable.Entry request) implements GroupCommand {}
 
-    record ObservePeer(PeerRecord peer) implements GroupCommand {}
+    record ObservePeer(PeerRecord peer, long timeMillis) implements GroupCommand {}
 
     record SetEnforcement(boolean enforcing) implements GroupCommand {}
 
@@ -46,6 +46,9 @@ sealed interface GroupCommand {
     /** Stages the entry's blocks and, with {@code completed}, commits the delta. */
     record StageChunk(
             Delta delta, long endAddress, @Nullable Snapshot completed) implements GroupCommand {}
+
+    /** The audit trail durably holds the group's changes up to {@code logIndex}. */
+    record ConfirmAudit(long logIndex) implements GroupCommand {}
 
     record PinSnapshot(UUID snapshotId) implements GroupCommand {}
 

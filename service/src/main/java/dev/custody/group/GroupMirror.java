@@ -247,7 +247,8 @@ final class GroupMirror {
         peerReport = report;
         channel.recordContact(peerNode);
         if (isRolledBack || record.supersedes(context.getProposed().getCustody().peer())) {
-            context.propose(new GroupCommand.ObservePeer(record));
+            context.propose(
+                    new GroupCommand.ObservePeer(record, context.getLoop().getWallClockMillis()));
         }
     }
 

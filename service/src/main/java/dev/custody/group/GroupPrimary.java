@@ -18,6 +18,7 @@ final class GroupPrimary {
     private final SpecChanges specs;
     private final Divergence divergence;
     private final SnapshotDigests digests;
+    private final AuditExport audit;
 
     private final GroupDescriber describer;
     private final RunningCalls runningCalls = new RunningCalls();
@@ -33,6 +34,7 @@ final class GroupPrimary {
         this.specs = new SpecChanges(context);
         this.divergence = new Divergence(context);
         this.digests = new SnapshotDigests(context);
+        this.audit = new AuditExport(context);
         this.describer = new GroupDescriber(context, mirror, divergence);
         markBusy();
     }
@@ -113,6 +115,7 @@ final class GroupPrimary {
         lag.advance(nowMillis);
         servers.advance(nowMillis, mirror.isPeerReachable());
         commands.advance();
+        audit.advance();
         divergence.compareNewBackups(nowMillis);
         digests.releaseIdlePins(nowMillis);
     }
@@ -134,6 +137,7 @@ final class GroupPrimary {
         context.stop();
         mirror.stop();
         servers.stop();
+        audit.stop();
     }
 
     private void markBusy() {

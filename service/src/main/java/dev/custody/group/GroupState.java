@@ -2,6 +2,7 @@ package dev.custody.group;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.custody.CustodyRecord;
 import dev.custody.custody.Demotion;
 import dev.custody.custody.PeerRecord;
 import dev.custody.custody.RegionCustody;
@@ -19,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -49,6 +51,7 @@ final class GroupState {
     private final Map<Integer, Writer> writers = new TreeMap<>();
     private final Map<String, StoredBackup> backups = new LinkedHashMap<>();
     private final Map<UUID, Retained> pinnedSnapshots = new LinkedHashMap<>();
+    private final NavigableMap<Long, AuditedChange> unconfirmedChanges = new TreeMap<>();
 
     static GroupState decode(byte[] bytes) {
         GroupState state = bytes.length == 0 ? new GroupState() : CODEC.decode(bytes, GroupState.class);
@@ -106,6 +109,11 @@ final class GroupState {
         return List.copyOf(pinnedSnapshots.keySet());
     }
 
+    /** Returns the changes that the audit trail may lack, by log index. */
+    NavigableMap<Long, AuditedChange> getUnconfirmedChanges() {
+        return unconfirmedChanges;
+    }
+
     List<HistoryEvent> listHistory() {
         return Stream.concat(Stream.ofNullable(creation), requests.listCustodyChanges().stream())
                 .toList();
@@ -151,6 +159,15 @@ final class GroupState {
     }
 
     void apply(long index, GroupCommand command, LayerEditor editor) {
+        CustodyRecord before = custody.current();
+        applyCommand(index, command, editor);
+        AuditedChange change = AuditedChange.describeCommand(command, before, custody.current());
+        if (change != null) {
+            unconfirmedChanges.put(index, change);
+        }
+    }
+
+    private void applyCommand(long index, GroupCommand command, LayerEditor editor) {
         logIndex = index;
         switch (command) {
             case GroupCommand.WriteBlocks(int diskNumber, long sequence, long timeMillis) -> {
@@ -188,7 +205,9 @@ final class GroupState {
             }
             case GroupCommand.Seal seal -> applySeal(seal, editor);
             case GroupCommand.CloseAttempt(RequestTable.Entry request) -> requests.putEntry(request);
-            case GroupCommand.ObservePeer(PeerRecord peer) -> applyPeerRecord(peer);
+            case GroupCommand.ObservePeer observation -> applyPeerRecord(observation.peer());
+            case GroupCommand.ConfirmAudit confirmation ->
+                unconfirmedChanges.headMap(confirmation.logIndex(), true).clear();
             case GroupCommand.SetEnforcement enforcement -> enforcing = enforcement.enforcing();
             case GroupCommand.TakeSnapshot(UUID snapshotId, long timeMillis) -> {
                 chain.freezeHead(snapshotId, custody.current().epoch(), timeMillis);

@@ -18,4 +18,5 @@ public record ShardContext(
         Network linkNetwork,
         Catalog catalog,
         ServerSupervisor servers,
-        Supplier<@Nullable RegionPair> regionPair) {}
+        Supplier<@Nullable RegionPair> regionPair,
+        AuditSink audit) {}

@@ -3,6 +3,7 @@ package dev.custody.nbd;
 import dev.custody.gateway.Gateway;
 import dev.custody.model.Shards;
 import dev.custody.runtime.ShardLoops;
+import dev.custody.security.ChannelSecurity;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -18,15 +19,17 @@ public final class NbdServer {
 
     private final ShardLoops loops;
     private final List<ShardEndpoint> shards;
+    private final ChannelSecurity security;
     private final Duration clientTimeout;
 
     /** {@code gateways} has one element for each shard. */
-    public NbdServer(ShardLoops loops, List<Gateway> gateways) {
-        this(loops, gateways, DEFAULT_CLIENT_TIMEOUT);
+    public NbdServer(ShardLoops loops, List<Gateway> gateways, ChannelSecurity security) {
+        this(loops, gateways, security, DEFAULT_CLIENT_TIMEOUT);
     }
 
     /** {@code clientTimeout} limits each step of a negotiation, and how long a silent client can hold scarce memory. */
-    NbdServer(ShardLoops loops, List<Gateway> gateways, Duration clientTimeout) {
+    NbdServer(ShardLoops loops, List<Gateway> gateways, ChannelSecurity security, Duration clientTimeout) {
+        this.security = security;
         this.loops = loops;
         this.clientTimeout = clientTimeout;
         shards = IntStream.range(0, Shards.COUNT)
@@ -44,6 +47,6 @@ public final class NbdServer {
     private void acceptChannel(Channel channel) {
         var connection = new ClientConnection(channel);
         channel.pipeline().addLast(connection);
-        new Negotiation(connection, loops.getAcceptorLoop(), shards, clientTimeout).sendGreeting();
+        new Negotiation(connection, loops.getAcceptorLoop(), shards, security, clientTimeout).sendGreeting();
     }
 }

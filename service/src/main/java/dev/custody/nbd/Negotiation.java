@@ -3,6 +3,8 @@ package dev.custody.nbd;
 import dev.custody.gateway.AttachResult;
 import dev.custody.gateway.DiskHandle;
 import dev.custody.gateway.ExportName;
+import dev.custody.security.CertificateGrants;
+import dev.custody.security.ChannelSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -27,16 +29,24 @@ final class Negotiation implements Phase {
     private final Channel channel;
     private final Executor acceptor;
     private final List<ShardEndpoint> shards;
+    private final ChannelSecurity security;
     private final Duration clientTimeout;
     private @Nullable Future<?> timeout;
     private @Nullable Integer clientFlags;
     private boolean answering;
+    private boolean tlsStarted;
     private boolean structuredReplies;
 
     /** The export for which the client selected {@code base:allocation}. */
     private @Nullable String allocationExportName;
 
-    Negotiation(ClientConnection connection, Executor acceptor, List<ShardEndpoint> shards, Duration clientTimeout) {
+    Negotiation(
+            ClientConnection connection,
+            Executor acceptor,
+            List<ShardEndpoint> shards,
+            ChannelSecurity security,
+            Duration clientTimeout) {
+        this.security = security;
         this.connection = connection;
         this.acceptor = acceptor;
         this.shards = shards;
@@ -96,7 +106,11 @@ final class Negotiation implements Phase {
             byte[] payload = new byte[(int) length];
             input.skipBytes(OPTION_HEADER_BYTES).readBytes(payload);
             answering = true;
-            handleOption(option, payload);
+            if (security.isEncrypted() && !tlsStarted) {
+                handleOptionBeforeTls(option, payload, input.isReadable());
+            } else {
+                handleOption(option, payload);
+            }
         }
         return Step.PAUSE;
     }
@@ -111,10 +125,33 @@ final class Negotiation implements Phase {
         sendLastAnswer(OptionReplies.encodeError(option, Protocol.REP_ERR_TOO_BIG, message));
     }
 
+    /** The protocol's FORCEDTLS mode. Input that follows STARTTLS in plaintext must never count as authenticated. */
+    private void handleOptionBeforeTls(int option, byte[] payload, boolean hasMoreInput) {
+        boolean fixedNewstyle = clientFlags != null && (clientFlags & Protocol.FLAG_FIXED_NEWSTYLE) != 0;
+        if (!fixedNewstyle || option == Protocol.OPT_EXPORT_NAME || (option == Protocol.OPT_STARTTLS && hasMoreInput)) {
+            channel.close();
+        } else if (option == Protocol.OPT_ABORT) {
+            handleOption(option, payload);
+        } else if (option != Protocol.OPT_STARTTLS) {
+            sendError(option, Protocol.REP_ERR_TLS_REQD, "this server requires TLS and a client certificate");
+        } else if (payload.length > 0) {
+            sendMalformedError(option);
+        } else {
+            sendAnswer(OptionReplies.encodeAck(option));
+            security.secureAcceptedChannel(channel);
+            tlsStarted = true;
+        }
+    }
+
     private void handleOption(int option, byte[] payload) {
         switch (option) {
             case Protocol.OPT_EXPORT_NAME -> attachExport(option, new String(payload, StandardCharsets.UTF_8));
             case Protocol.OPT_ABORT -> sendLastAnswer(OptionReplies.encodeAck(option));
+            case Protocol.OPT_STARTTLS ->
+                sendError(
+                        option,
+                        tlsStarted ? Protocol.REP_ERR_INVALID : Protocol.REP_ERR_POLICY,
+                        tlsStarted ? "TLS is already in use" : "this node has no tls_directory");
             case Protocol.OPT_LIST, Protocol.OPT_STRUCTURED_REPLY -> handleEmptyOption(option, payload);
             case Protocol.OPT_INFO, Protocol.OPT_GO -> handleInfo(option, OptionPayload.parseInfo(payload));
             case Protocol.OPT_LIST_META_CONTEXT, Protocol.OPT_SET_META_CONTEXT ->
@@ -128,7 +165,7 @@ final class Negotiation implements Phase {
             sendError(option, Protocol.REP_ERR_INVALID, "option=%d takes no payload".formatted(option));
         } else if (option == Protocol.OPT_LIST) {
             cancelTimeout();
-            listExports(0, new ArrayList<>());
+            listExports(0, security.getPeerGrants(channel), new ArrayList<>());
         } else {
             structuredReplies = true;
             sendAnswer(OptionReplies.encodeAck(option));
@@ -136,7 +173,7 @@ final class Negotiation implements Phase {
     }
 
     /** Visits the shards one after another, so {@code exportNames} is used by one thread at a time. */
-    private void listExports(int shardIndex, List<String> exportNames) {
+    private void listExports(int shardIndex, CertificateGrants grants, List<String> exportNames) {
         if (shardIndex == shards.size()) {
             acceptor.execute(() -> sendAnswer(
                     OptionReplies.encodeExportList(exportNames.stream().sorted().toList())));
@@ -145,8 +182,10 @@ final class Negotiation implements Phase {
         ShardEndpoint shard = shards.get(shardIndex);
         shard.loop()
                 .execute(() -> shard.gateway().listExports(exports -> {
-                    exports.forEach(export -> exportNames.add(export.toString()));
-                    listExports(shardIndex + 1, exportNames);
+                    exports.stream()
+                            .filter(export -> grants.allowsGroup(export.groupName()))
+                            .forEach(export -> exportNames.add(export.toString()));
+                    listExports(shardIndex + 1, grants, exportNames);
                 }));
     }
 
@@ -183,7 +222,17 @@ final class Negotiation implements Phase {
     private void attachExport(int option, String exportName) {
         ExportName export = ExportName.parseName(exportName);
         if (export == null) {
-            refuseExport(option, "export name \"%.200s\" is invalid: use %s".formatted(exportName, ExportName.SYNTAX));
+            refuseExport(
+                    option,
+                    Protocol.REP_ERR_UNKNOWN,
+                    "export name \"%.200s\" is invalid: use %s".formatted(exportName, ExportName.SYNTAX));
+            return;
+        }
+        if (!security.getPeerGrants(channel).allowsGroup(export.groupName())) {
+            refuseExport(
+                    option,
+                    Protocol.REP_ERR_POLICY,
+                    "the client certificate does not allow group \"%s\"".formatted(export.groupName()));
             return;
         }
         cancelTimeout();
@@ -195,7 +244,8 @@ final class Negotiation implements Phase {
                                 export,
                                 result -> acceptor.execute(() -> {
                                     switch (result) {
-                                        case AttachResult.Refused(var message) -> refuseExport(option, message);
+                                        case AttachResult.Refused(var message) ->
+                                            refuseExport(option, Protocol.REP_ERR_UNKNOWN, message);
                                         case AttachResult.Attached(var handle) ->
                                             acceptExport(option, shard, handle, features);
                                     }
@@ -203,11 +253,11 @@ final class Negotiation implements Phase {
     }
 
     /** EXPORT_NAME has no error reply. */
-    private void refuseExport(int option, String message) {
+    private void refuseExport(int option, int errorType, String message) {
         if (option == Protocol.OPT_EXPORT_NAME) {
             channel.close();
         } else {
-            sendError(option, Protocol.REP_ERR_UNKNOWN, message);
+            sendError(option, errorType, message);
         }
     }
 

@@ -31,6 +31,7 @@ final class ConfigurationChecks {
         ConfigurationChecks checks = new ConfigurationChecks(file, configuration);
         checks.checkNode();
         checks.checkEnsemble();
+        checks.checkAuthentication();
     }
 
     private void checkNode() {
@@ -59,6 +60,15 @@ final class ConfigurationChecks {
                         Units.parseBitsPerSecond(configuration.linkRate()) >= MIN_LINK_BITS_PER_SECOND,
                         "expected at least 1mbit"));
         configuration.drivers().keySet().forEach(name -> checkKey("drivers", () -> Names.checkName("driver", name)));
+    }
+
+    private void checkAuthentication() {
+        checkKey(
+                "bind_host",
+                () -> checkCondition(
+                        configuration.tlsDirectory() != null
+                                || resolveHost(configuration.bindHost()).isLoopbackAddress(),
+                        "without TLS a node listens only on loopback; set tls_directory, whose files `custody credentials create` writes"));
     }
 
     private void checkEnsemble() {

@@ -3,6 +3,7 @@ package dev.custody.node;
 import dev.custody.control.Worker;
 import dev.custody.control.ZooKeeperRegion;
 import dev.custody.gateway.Gateway;
+import dev.custody.group.AuditSink;
 import dev.custody.group.GroupClient;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
@@ -16,6 +17,8 @@ import dev.custody.nbd.NbdServer;
 import dev.custody.replication.Catalog;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.ShardLoops;
+import dev.custody.security.NbdUrls;
+import dev.custody.security.NodeTls;
 import dev.custody.servers.ShardSupervisor;
 import dev.custody.servers.process.ProcessDefinition;
 import dev.custody.servers.process.ProcessDriver;
@@ -39,6 +42,7 @@ final class DataPlane implements GroupClient {
     private record StartedShard(GroupClient client, Gateway gateway) {}
 
     private final NodeConfiguration configuration;
+    private final NodeSecurity security;
     private final Consumer<Throwable> fatalHandler;
     private final ShardLoops loops;
     private final Transport regionTransport;
@@ -48,9 +52,15 @@ final class DataPlane implements GroupClient {
     private final CompletableFuture<GroupClient> groupClient = new CompletableFuture<>();
 
     /** Binds the node and link ports, and starts to recover the stores in the background. */
-    DataPlane(NodeConfiguration configuration, NodeId nodeId, DataDirectory directory, Consumer<Throwable> fatalHandler)
+    DataPlane(
+            NodeConfiguration configuration,
+            NodeSecurity security,
+            NodeId nodeId,
+            DataDirectory directory,
+            Consumer<Throwable> fatalHandler)
             throws IOException {
         this.configuration = configuration;
+        this.security = security;
         this.fatalHandler = fatalHandler;
         loops = new ShardLoops(fatalHandler);
         Duration scrubInterval = Units.parseDuration(configuration.scrubInterval());
@@ -60,32 +70,49 @@ final class DataPlane implements GroupClient {
                                 loops.getLoop(index), directory.getShardPath(index), scrubInterval),
                         loops.getLoop(index)))
                 .toList();
-        regionTransport = new Transport(loops, Transport.Scope.REGION, nodeId, NodeMessages.TYPES);
-        linkTransport = new Transport(loops, Transport.Scope.LINK, nodeId, NodeMessages.TYPES);
+        regionTransport = new Transport(
+                loops,
+                Transport.Scope.REGION,
+                nodeId,
+                NodeMessages.TYPES,
+                security.createChannelSecurity(NodeTls::createRegionSecurity));
+        linkTransport = new Transport(
+                loops,
+                Transport.Scope.LINK,
+                nodeId,
+                NodeMessages.TYPES,
+                security.createChannelSecurity(NodeTls::createLinkSecurity));
         regionTransport.start(getBindAddress(configuration.nodePort()));
         linkTransport.start(getBindAddress(configuration.linkPort()));
         serverDriver = ProcessDriver.open(
                 directory.getPath(),
                 configuration.region(),
-                "nbd://" + configuration.formatAdvertisedAddress(configuration.nbdPort()),
+                NbdUrls.createServerUrl(
+                                configuration.formatAdvertisedAddress(configuration.nbdPort()),
+                                configuration.tlsDirectory())
+                        .toString(),
                 createProcessDefinitions());
     }
 
     /** Blocks until the shards run and the NBD server listens. {@code region} must be connected. */
-    void start(ZooKeeperRegion region) {
+    void start(ZooKeeperRegion region, AuditSink audit) {
         List<CompletableFuture<StartedShard>> startups = IntStream.range(0, Shards.COUNT)
                 .mapToObj(index -> {
                     Catalog catalog = region.createCatalog(index, loops.getLoop(index));
                     return stores.get(index)
-                            .thenApplyAsync(store -> startShard(index, store, catalog, region), loops.getLoop(index));
+                            .thenApplyAsync(
+                                    store -> startShard(index, store, catalog, region, audit), loops.getLoop(index));
                 })
                 .toList();
         List<StartedShard> shards =
                 startups.stream().map(CompletableFuture::join).toList();
         groupClient.complete(
                 new ShardedGroupClient(shards.stream().map(StartedShard::client).toList()));
-        new Routes(region, regionTransport, linkTransport).start(new Worker("routes", fatalHandler));
-        new NbdServer(loops, shards.stream().map(StartedShard::gateway).toList())
+        new Routes(region, security, regionTransport, linkTransport).start(new Worker("routes", fatalHandler));
+        new NbdServer(
+                        loops,
+                        shards.stream().map(StartedShard::gateway).toList(),
+                        security.createChannelSecurity(NodeTls::createNbdSecurity))
                 .start(getBindAddress(configuration.nbdPort()));
     }
 
@@ -100,13 +127,15 @@ final class DataPlane implements GroupClient {
         return groupClient.join().call(groupId, request, timeout);
     }
 
-    private StartedShard startShard(int shardIndex, ShardStore store, Catalog catalog, ZooKeeperRegion region) {
+    private StartedShard startShard(
+            int shardIndex, ShardStore store, Catalog catalog, ZooKeeperRegion region, AuditSink audit) {
         EventLoop loop = loops.getLoop(shardIndex);
         Network regionNetwork = regionTransport.getNetwork(shardIndex);
         Network linkNetwork = linkTransport.getNetwork(shardIndex);
         var supervisor = new ShardSupervisor(loop, regionNetwork, configuration.region(), shardIndex, serverDriver);
         supervisor.start();
-        var context = new ShardContext(loop, regionNetwork, linkNetwork, catalog, supervisor, region::findRegionPair);
+        var context =
+                new ShardContext(loop, regionNetwork, linkNetwork, catalog, supervisor, region::findRegionPair, audit);
         Shard shard = new Shard(context, store);
         shard.start();
         if (shardIndex == 0) {

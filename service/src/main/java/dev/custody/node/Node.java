@@ -1,12 +1,14 @@
 package dev.custody.node;
 
 import dev.custody.api.ApiServer;
-import dev.custody.api.ApiToken;
+import dev.custody.control.AuditTrail;
 import dev.custody.control.NodeRegistration;
 import dev.custody.control.Worker;
+import dev.custody.control.ZooKeeperAuditTrail;
 import dev.custody.control.ZooKeeperRegion;
 import dev.custody.control.ensemble.Ensemble;
 import dev.custody.control.ensemble.EnsembleAccess;
+import dev.custody.control.ensemble.EnsembleTls;
 import dev.custody.control.jobs.JobController;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.ZooKeeperJobStore;
@@ -15,6 +17,7 @@ import dev.custody.model.Units;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +35,7 @@ public final class Node {
      * process.
      */
     public static void run(NodeConfiguration configuration) throws IOException, InterruptedException {
-        ApiToken token = ApiToken.readFile(configuration.apiTokenFile());
+        NodeSecurity security = NodeSecurity.load(configuration, Node::haltProcess);
         DataDirectory directory =
                 DataDirectory.open(configuration.dataDirectory(), configuration.name(), configuration.region());
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
@@ -41,10 +44,14 @@ public final class Node {
         maintainReserveFile(directory);
 
         // ZooKeeper's election takes longest, so everything else starts while it runs.
+        SSLContext socketContext = security.findSocketContext();
+        if (socketContext != null) {
+            EnsembleTls.enableTls(socketContext);
+        }
         Ensemble ensemble = new Ensemble(configuration.region(), configuration.zookeeperMembers());
         EnsembleAccess ensembleAccess = EnsembleAccess.start(
                 ensemble, nodeId.name(), configuration.bindHost(), directory.getZooKeeperPath(), Node::haltProcess);
-        DataPlane dataPlane = new DataPlane(configuration, nodeId, directory, Node::haltProcess);
+        DataPlane dataPlane = new DataPlane(configuration, security, nodeId, directory, Node::haltProcess);
         ZooKeeperRegion region = new ZooKeeperRegion(
                 configuration.region(),
                 ensemble.formatConnectString(nodeId.name()),
@@ -52,22 +59,24 @@ public final class Node {
                 directory::getAvailableBytes,
                 Node::haltProcess);
         JobStore jobStore = new ZooKeeperJobStore(region.getCurator());
+        AuditTrail auditTrail = ZooKeeperAuditTrail.start(region.getCurator(), new Worker("audit", Node::haltProcess));
         AtomicBoolean started = new AtomicBoolean();
-        var apiSettings =
-                new ApiServer.Settings(nodeId.name(), configuration.bindHost(), configuration.apiPort(), token);
+        var apiSettings = new ApiServer.Settings(
+                nodeId.name(), configuration.bindHost(), configuration.apiPort(), security.tokens(), socketContext);
         ApiServer.start(
                 apiSettings,
                 region,
                 region.createMaintenance(ensembleAccess),
                 dataPlane,
                 jobStore,
+                auditTrail,
                 () -> started.get() && region.isConnected());
 
         ensembleAccess.awaitQuorum();
         region.connect();
         directory.bindToRegion(region.getId());
         region.join();
-        dataPlane.start(region);
+        dataPlane.start(region, auditTrail);
         region.addControllerListener(new JobController(jobStore, dataPlane, dataPlane.createLoop("jobs")));
         region.startElection(Units.parseDuration(configuration.repairDelay()));
         started.set(true);

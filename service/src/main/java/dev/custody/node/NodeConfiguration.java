@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A node's configuration file, whose keys are these components in snake_case. docs/configuration.md describes them.
  *
  * @param rack the failure domain; a group's replicas are placed in different ones
+ * @param tlsDirectory null turns TLS off, which is allowed only on loopback
  * @param advertisedHost how the region's other nodes and clients reach this one
  * @param nodePort traffic within the region
  * @param linkPort traffic from the peer region
@@ -32,7 +33,8 @@ public record NodeConfiguration(
         String region,
         @Nullable String rack,
         Path dataDirectory,
-        Path apiTokenFile,
+        Path tokensFile,
+        @Nullable Path tlsDirectory,
         String bindHost,
         String advertisedHost,
         int apiPort,
@@ -80,7 +82,8 @@ public record NodeConfiguration(
             @JsonProperty("region") String region,
             @JsonProperty("rack") @Nullable String rack,
             @JsonProperty("data_directory") Path dataDirectory,
-            @JsonProperty("api_token_file") Path apiTokenFile,
+            @JsonProperty("tokens_file") Path tokensFile,
+            @JsonProperty("tls_directory") @Nullable Path tlsDirectory,
             @JsonProperty("bind_host") @Nullable String bindHost,
             @JsonProperty("advertised_host") @Nullable String advertisedHost,
             @JsonProperty("api_port") int apiPort,
@@ -101,7 +104,8 @@ public record NodeConfiguration(
                 region,
                 rack,
                 dataDirectory,
-                apiTokenFile,
+                tokensFile,
+                tlsDirectory,
                 effectiveBindHost,
                 effectiveAdvertisedHost,
                 apiPort,
@@ -127,7 +131,8 @@ public record NodeConfiguration(
                 region,
                 rack,
                 file.resolveSibling(dataDirectory),
-                file.resolveSibling(apiTokenFile),
+                file.resolveSibling(tokensFile),
+                tlsDirectory == null ? null : file.resolveSibling(tlsDirectory),
                 bindHost,
                 advertisedHost,
                 apiPort,

@@ -14,7 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Keeps the transports' addresses equal to those in the configuration store. */
-record Routes(ZooKeeperRegion region, Transport regionTransport, Transport linkTransport) {
+record Routes(ZooKeeperRegion region, NodeSecurity security, Transport regionTransport, Transport linkTransport) {
     private static final Duration DNS_REFRESH_INTERVAL = Duration.ofSeconds(30);
 
     /** Opens the transports for traffic, so all handlers must be registered. {@code worker} may block on DNS. */
@@ -31,6 +31,7 @@ record Routes(ZooKeeperRegion region, Transport regionTransport, Transport linkT
         regionTransport.setRegionIds(regionId, regionId);
         RegionIdentity peer = region.findPeerIdentity();
         if (peer != null) {
+            security.setPeerRegion(peer.name());
             linkTransport.setNodeAddresses(resolveAddresses(peer.linkAddresses()));
             linkTransport.setRegionIds(regionId, peer.id().toString());
         }

@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
+import dev.custody.security.ChannelSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dialer {
     private final NettyEventLoop loop;
+    private final ChannelSecurity security;
     private final Runnable onEstablished;
     private final Consumer<ByteBuf> onFrame;
     private final List<Channel> attempts = new ArrayList<>();
@@ -32,8 +34,9 @@ final class Dialer {
     /** Whom to dial, and the handshake to send. */
     record Target(InetSocketAddress address, RegionIds regionIds, Handshake handshake) {}
 
-    Dialer(NettyEventLoop loop, Runnable onEstablished, Consumer<ByteBuf> onFrame) {
+    Dialer(NettyEventLoop loop, ChannelSecurity security, Runnable onEstablished, Consumer<ByteBuf> onFrame) {
         this.loop = loop;
+        this.security = security;
         this.onEstablished = onEstablished;
         this.onFrame = onFrame;
     }
@@ -81,6 +84,7 @@ final class Dialer {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        security.secureDialedChannel(channel);
                         HandshakeReader.initializeChannel(channel, reply -> finishHandshake(channel, target, reply));
                     }
                 })

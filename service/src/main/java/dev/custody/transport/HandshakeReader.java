@@ -8,6 +8,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +47,10 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.debug("handshake with {} failed: {}", context.channel().remoteAddress(), cause.toString());
+        // TLS logs its own failures. Their messages can quote the bytes received.
+        if (!(cause.getCause() instanceof SSLException)) {
+            LOG.debug("handshake with {} failed: {}", context.channel().remoteAddress(), cause.toString());
+        }
         context.close();
     }
 }

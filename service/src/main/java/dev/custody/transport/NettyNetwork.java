@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
+import dev.custody.security.ChannelSecurity;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class NettyNetwork implements Network {
     private final NodeId localNode;
     private final Transport.Scope scope;
     private final MessageCodec codec;
+    private final ChannelSecurity security;
     private final List<Handler<?>> handlers = new ArrayList<>();
     private final Map<String, RemoteNode> remoteNodes = new HashMap<>();
     private Map<String, InetSocketAddress> addresses = Map.of();
@@ -35,12 +37,19 @@ final class NettyNetwork implements Network {
         }
     }
 
-    NettyNetwork(NettyEventLoop loop, int shardIndex, NodeId localNode, Transport.Scope scope, MessageCodec codec) {
+    NettyNetwork(
+            NettyEventLoop loop,
+            int shardIndex,
+            NodeId localNode,
+            Transport.Scope scope,
+            MessageCodec codec,
+            ChannelSecurity security) {
         this.loop = loop;
         this.shardIndex = shardIndex;
         this.localNode = localNode;
         this.scope = scope;
         this.codec = codec;
+        this.security = security;
         nodeNames = scope == Transport.Scope.REGION ? List.of(localNode.name()) : List.of();
     }
 
@@ -128,7 +137,7 @@ final class NettyNetwork implements Network {
 
     private RemoteNode getRemoteNode(String nodeName) {
         return remoteNodes.computeIfAbsent(nodeName, name -> {
-            var node = new RemoteNode(loop, localNode, shardIndex, name);
+            var node = new RemoteNode(loop, localNode, shardIndex, name, security);
             node.updateRoute(addresses.get(name), regionIds);
             return node;
         });

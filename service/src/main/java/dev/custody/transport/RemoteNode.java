@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
+import dev.custody.security.ChannelSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
@@ -17,6 +18,7 @@ final class RemoteNode {
     private final NodeId localNode;
     private final int shardIndex;
     private final String name;
+    private final ChannelSecurity security;
     private final Dialer controlDialer;
     private final List<Dialer> bulkDialers = new ArrayList<>();
     private final List<Connection> acceptedConnections = new ArrayList<>();
@@ -26,12 +28,13 @@ final class RemoteNode {
     private long ticksSinceStripeUse;
     private long ticksSinceReceive = Ticks.TIMEOUT;
 
-    RemoteNode(NettyEventLoop loop, NodeId localNode, int shardIndex, String name) {
+    RemoteNode(NettyEventLoop loop, NodeId localNode, int shardIndex, String name, ChannelSecurity security) {
         this.loop = loop;
         this.localNode = localNode;
         this.shardIndex = shardIndex;
         this.name = name;
-        controlDialer = new Dialer(loop, this::handleControlEstablished, _ -> recordReceive());
+        this.security = security;
+        controlDialer = new Dialer(loop, security, this::handleControlEstablished, _ -> recordReceive());
         addBulkDialer();
     }
 
@@ -117,7 +120,7 @@ final class RemoteNode {
     }
 
     private void addBulkDialer() {
-        bulkDialers.add(new Dialer(loop, this::recordEstablished, _ -> recordReceive()));
+        bulkDialers.add(new Dialer(loop, security, this::recordEstablished, _ -> recordReceive()));
     }
 
     private void handleAcceptedEstablished(NodeId sender) {

@@ -3,6 +3,7 @@ package dev.custody.transport;
 import dev.custody.model.NodeId;
 import dev.custody.model.Shards;
 import dev.custody.runtime.ShardLoops;
+import dev.custody.security.ChannelSecurity;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -32,26 +33,30 @@ public final class Transport {
 
     private final ShardLoops loops;
     private final NodeId localNode;
+    private final ChannelSecurity security;
     private final List<NettyNetwork> networks;
     private Map<String, InetSocketAddress> addresses = Map.of();
     private volatile @Nullable RegionIds regionIds;
     private long nextRefusalLogNanos = System.nanoTime();
 
     /** {@code messageTypes} are the sealed interfaces of all the protocols that the node receives. */
-    public Transport(ShardLoops loops, Scope scope, NodeId localNode, List<Class<?>> messageTypes) {
+    public Transport(
+            ShardLoops loops, Scope scope, NodeId localNode, List<Class<?>> messageTypes, ChannelSecurity security) {
+        this.security = security;
         this.loops = loops;
         this.localNode = localNode;
         var codec = new MessageCodec(messageTypes);
         networks = IntStream.range(0, Shards.COUNT)
-                .mapToObj(index -> new NettyNetwork(loops.getLoop(index), index, localNode, scope, codec))
+                .mapToObj(index -> new NettyNetwork(loops.getLoop(index), index, localNode, scope, codec, security))
                 .toList();
     }
 
     /** Binds {@code address} and starts the heartbeats. Returns the bound address. Call it once, not from a loop. */
     public InetSocketAddress start(InetSocketAddress address) {
-        Channel listener = loops.openListener(
-                address,
-                channel -> HandshakeReader.initializeChannel(channel, request -> routeChannel(channel, request)));
+        Channel listener = loops.openListener(address, channel -> {
+            security.secureAcceptedChannel(channel);
+            HandshakeReader.initializeChannel(channel, request -> routeChannel(channel, request));
+        });
         networks.forEach(NettyNetwork::start);
         return (InetSocketAddress) listener.localAddress();
     }

@@ -5,6 +5,8 @@ info:
   description: >-
     Every node serves this API for its own region. A request body is at most 32 MiB. Unknown keys and query parameters
     are refused. Only a request that failed with status 500 or 503 may have taken effect, and it is safe to send again.
+    Changes and reads of disk content need an operator's token. A change without a request_id can carry one in the
+    header X-Request-Id, for the audit trail.
 security:
   - token: []
 
@@ -29,6 +31,34 @@ paths:
         '200':
           description: OK
           content: {application/yaml: {}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/caller:
+    get:
+      operationId: getCaller
+      summary: The name and role of the request's token
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/CallerView'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/audit:
+    get:
+      operationId: listAuditEvents
+      summary: The region's audit trail, most recently recorded first
+      description: A page can be short or empty. Repeat the request with cursor set to next_cursor until that is null.
+      parameters:
+        - $ref: '#/components/parameters/AuditGroup'
+        - $ref: '#/components/parameters/AuditActor'
+        - $ref: '#/components/parameters/AuditAction'
+        - $ref: '#/components/parameters/AuditRequestId'
+        - $ref: '#/components/parameters/SinceMillis'
+        - $ref: '#/components/parameters/UntilMillis'
+        - $ref: '#/components/parameters/AuditCursor'
+        - $ref: '#/components/parameters/Limit'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/AuditPage'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/region:
     get:
@@ -349,7 +379,7 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The content of the node's api_token_file}
+    token: {type: http, scheme: bearer, description: A viewer's or an operator's token from the node's tokens_file}
 
   parameters:
     GroupName: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
@@ -357,6 +387,13 @@ components:
     RequestId: {name: request_id, in: path, required: true, schema: {$ref: '#/components/schemas/RequestId'}}
     BackupId: {name: id, in: path, required: true, schema: {type: string}}
     DiskName: {name: disk, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
+    AuditGroup: {name: group, in: query, schema: {type: string}}
+    AuditActor: {name: actor, in: query, schema: {type: string}}
+    AuditAction: {name: action, in: query, schema: {type: string}}
+    AuditRequestId: {name: request_id, in: query, schema: {type: string}}
+    AuditCursor: {name: cursor, in: query, schema: {type: integer, format: int64, minimum: 0}}
+    SinceMillis: {name: since_millis, in: query, description: Inclusive, schema: {type: integer, format: int64}}
+    UntilMillis: {name: until_millis, in: query, description: Exclusive, schema: {type: integer, format: int64}}
     DryRun: {name: dry_run, in: query, schema: {type: boolean, default: false}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
     IgnoreMissing:
@@ -383,10 +420,33 @@ components:
   schemas:
     Name: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$'}
     RequestId: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$'}
+    AuditEvent:
+      type: object
+      properties:
+        id: {type: string, description: An event that was recorded twice has the same id both times}
+        time_millis: {type: integer, format: int64}
+        actor: {type: string, description: "A token's name, or (automatic)"}
+        action: {type: string}
+        request_id: {type: string}
+        group: {type: [string, 'null'], description: Null for an API request}
+        outcome: {type: string, description: 'done, started, or an error code'}
+        detail: {type: string}
+    AuditPage:
+      type: object
+      properties:
+        region: {type: string}
+        events: {type: array, items: {$ref: '#/components/schemas/AuditEvent'}}
+        next_cursor: {type: [integer, 'null'], format: int64}
+    CallerView:
+      type: object
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [viewer, operator]}
     ApiError.Code:
       type: string
-      enum: [invalid_request, unauthorized, not_found, unknown_group, empty_selection, unknown_job, unknown_backup,
-             unknown_disk, request_id_conflict, not_paired, refused, request_too_large, internal_error, unavailable]
+      enum: [invalid_request, unauthorized, forbidden, not_found, unknown_group, empty_selection, unknown_job,
+             unknown_backup, unknown_disk, request_id_conflict, not_paired, refused, request_too_large, internal_error,
+             unavailable]
     ApplyResult.Change:
       type: string
       enum: [created, updated, unchanged, skipped, refused, failed]
@@ -626,7 +686,7 @@ components:
         dry_run:
           description: Stores nothing; done means that the group would accept
           type: boolean
-        operator: {type: string}
+        client_user: {type: [string, 'null'], description: The login that the client claims; only the audit trail keeps it}
         attempt:
           description: Retries interrupted and peer_unreachable groups if it is absent or exceeds the job's attempt
           type: integer

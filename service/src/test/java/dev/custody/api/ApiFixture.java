@@ -6,6 +6,9 @@ import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.Json;
 import dev.custody.control.jobs.InMemoryJobStore;
+import dev.custody.security.AccessTokens;
+import dev.custody.security.Role;
+import dev.custody.security.TokenFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -13,22 +16,31 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /** A real {@link ApiServer} on loopback, in front of a {@link FakeRegion}. JSON bodies are written with single quotes. */
 final class ApiFixture implements AutoCloseable {
     private static final String TOKEN = "test-token";
+    static final String VIEWER_TOKEN = "viewer-token";
+    static final String EXPIRED_TOKEN = "expired-token";
+    private static final TokenFile TOKENS = new TokenFile(List.of(
+            new TokenFile.Entry("alice", Role.OPERATOR, TokenFile.digestToken(TOKEN), "2999-01-01T00:00:00+01:00"),
+            new TokenFile.Entry("dashboard", Role.VIEWER, TokenFile.digestToken(VIEWER_TOKEN), null),
+            new TokenFile.Entry("bob", Role.OPERATOR, TokenFile.digestToken(EXPIRED_TOKEN), "2020-01-01T00:00:00Z")));
 
     final FakeRegion region = new FakeRegion();
     final InMemoryJobStore jobStore = new InMemoryJobStore();
+    final InMemoryAuditTrail auditTrail = new InMemoryAuditTrail();
     final AtomicBoolean ready = new AtomicBoolean(true);
     final ApiServer server = ApiServer.start(
-            new ApiServer.Settings("north-1", "127.0.0.1", 0, new ApiToken(TOKEN)),
+            new ApiServer.Settings("north-1", "127.0.0.1", 0, new AccessTokens(() -> TOKENS), null),
             region,
             /* maintenance= */ null,
             region,
             jobStore,
+            auditTrail,
             ready::get);
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();

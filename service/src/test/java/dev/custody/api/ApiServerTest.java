@@ -1,7 +1,6 @@
 package dev.custody.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupList;
@@ -13,56 +12,15 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.NullSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ApiServerTest {
     @AutoClose
     private final ApiFixture api = new ApiFixture();
-
-    @ParameterizedTest
-    @NullSource
-    @ValueSource(
-            strings = {
-                "Bearer",
-                "Bearer wrong",
-                "Bearer test-token2",
-                "Bearer test-toke",
-                "Basic test-token",
-                "test-token"
-            })
-    void requiresTokenOnEveryRouteButReadiness(String authorization) {
-        api.authorization = authorization;
-
-        assertThat(api.get("/v1/ready", Readiness.class).ready()).isTrue();
-        assertThat(api.server.listRoutes())
-                .filteredOn(route -> !route.path().equals("/v1/ready"))
-                .isNotEmpty()
-                .allSatisfy(route -> api.expectError(
-                        route.method().name(),
-                        route.path().replaceAll("\\{\\w+}", "x"),
-                        "",
-                        ApiError.Code.UNAUTHORIZED));
-    }
-
-    @Test
-    void readsTokenFileAsEditorsSaveIt(@TempDir Path directory) throws IOException {
-        Path file = directory.resolve("token");
-
-        assertThat(ApiToken.readFile(Files.writeString(file, "\uFEFFsecret\r\n\r\n"))
-                        .matchesHeader("bearer secret"))
-                .isTrue();
-        assertThatThrownBy(() -> ApiToken.readFile(Files.writeString(file, "\n")))
-                .hasMessageContaining(file + " must hold one token");
-    }
 
     @Test
     void refusesRequestsOnlyUntilFirstReady() {

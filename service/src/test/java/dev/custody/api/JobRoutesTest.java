@@ -84,8 +84,8 @@ class JobRoutesTest {
             ../x | {'all': true}                       | INVALID_REQUEST
             r1   | {'all': true}, 'force': true        | INVALID_REQUEST
             r1   | {'all': true}, 'attempt': 0         | INVALID_REQUEST
-            r1   | {'all': true}, 'operator': 'a\\nb'  | INVALID_REQUEST
-            r1   | {'all': true}, 'operator': '\\ud800' | INVALID_REQUEST
+            r1   | {'all': true}, 'client_user': 'a\\nb'  | INVALID_REQUEST
+            r1   | {'all': true}, 'client_user': '\\ud800' | INVALID_REQUEST
             r1   | {'names': ['a', 'absent']}          | UNKNOWN_GROUP
             r1   | {'selector': {'id': 'absent'}}      | EMPTY_SELECTION
             """)

@@ -11,6 +11,7 @@ import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.Shards;
 import dev.custody.runtime.ShardLoops;
+import dev.custody.security.ChannelSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -43,7 +44,7 @@ final class TestServer implements GroupClient, AutoCloseable {
                         this,
                         InMemoryGroup.createCatalog(index == groupShardIndex ? List.of("orders") : List.of())))
                 .toList();
-        address = new NbdServer(loops, gateways, clientTimeout)
+        address = new NbdServer(loops, gateways, ChannelSecurity.PLAIN, clientTimeout)
                 .start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     }
 

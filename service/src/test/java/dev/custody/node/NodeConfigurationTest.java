@@ -18,7 +18,7 @@ class NodeConfigurationTest {
             name: n1
             region: north
             data_directory: data
-            api_token_file: /etc/token
+            tokens_file: /etc/tokens.yaml
             api_port: 7001
             nbd_port: 7002
             node_port: 7003
@@ -40,7 +40,7 @@ class NodeConfigurationTest {
         assertThat(configuration.advertisedLinkAddress()).isEqualTo("127.0.0.1:7004");
         assertThat(configuration.storage()).isTrue();
         assertThat(configuration.dataDirectory()).isEqualTo(directory.resolve("data"));
-        assertThat(configuration.apiTokenFile()).isEqualTo(Path.of("/etc/token"));
+        assertThat(configuration.tokensFile()).isEqualTo(Path.of("/etc/tokens.yaml"));
         YamlFiles.write(directory.resolve("copy.yaml"), configuration);
         assertThat(NodeConfiguration.load(directory.resolve("copy.yaml"))).isEqualTo(configuration);
     }
@@ -55,6 +55,7 @@ class NodeConfigurationTest {
             link_port: 7004      | link_port: 14                        | :10: zookeeper_members[0].recovery_port: 127.0.0.1:14 is also
             region: north        | region: north~bind_host: 0.0.0.0     | :1: advertised_host: other nodes cannot connect to 0.0.0.0
             region: north        | region: north~bind_host: 127.0.0.9   | :11: zookeeper_members[0].host: this node listens only on
+            region: north        | region: north~bind_host: 0.0.0.0~advertised_host: 127.0.0.1 | :3: bind_host: without TLS a node listens only on loopback
             region: north        | region: north~repair_delay: 5        | :3: repair_delay: "5" is not a duration
             region: north        | region: north~link_rate: 0gbit       | :3: link_rate: expected at least 1mbit
             region: north        | region: north~scrub_interval: 0s     | :3: scrub_interval: expected a duration above 0

@@ -85,7 +85,8 @@ final class SimulatedRegion {
                 link.attachNode(id, loop, listNodeNames(pair.peerRegion())),
                 catalog.openView(id.name(), loop),
                 new SimulatedServers(loop),
-                () -> pair);
+                () -> pair,
+                (_, onDurable) -> loop.schedule(Duration.ofMillis(500), onDurable));
     }
 
     /** Returns whether every group has all its replicas in sync, each as the process that now runs. */

@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.NodeId;
 import dev.custody.runtime.ShardLoops;
+import dev.custody.security.ChannelSecurity;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -49,7 +50,7 @@ final class TestNode implements AutoCloseable {
 
     TestNode(NodeId id, Transport.Scope scope, int port) {
         this.id = id;
-        transport = new Transport(loops, scope, id, List.of(TestMessage.class));
+        transport = new Transport(loops, scope, id, List.of(TestMessage.class), ChannelSecurity.PLAIN);
         transport.getNetwork(SHARD_INDEX).registerHandler(TestMessage.class, (sender, message) -> {
             switch (message) {
                 case Payload payload -> recordDelivery(sender, payload);

@@ -22,6 +22,7 @@ import dev.custody.api.model.RangeDigest;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.api.model.RegionView;
 import dev.custody.model.Names;
+import dev.custody.security.NbdUrls;
 import java.io.InputStream;
 import java.net.URI;
 import java.time.Duration;
@@ -43,16 +44,40 @@ public final class ApiClient {
 
     private final String regionName;
     private final EndpointPool endpoints;
+    private final RegionAccess access;
 
     public ApiClient(String regionName, List<URI> endpointUrls, String token) {
+        this(regionName, endpointUrls, new RegionAccess(token, null, null, null));
+    }
+
+    public ApiClient(String regionName, List<URI> endpointUrls, RegionAccess access) {
         this.regionName = regionName;
+        this.access = access;
         this.endpoints = new EndpointPool(
                 regionName,
-                endpointUrls.stream().map(url -> new NodeEndpoint(url, token)).toList());
+                endpointUrls.stream().map(url -> new NodeEndpoint(url, access)).toList());
     }
 
     public String getRegionName() {
         return regionName;
+    }
+
+    /** Returns a client that asks only the node at {@code endpointUrl}. */
+    public ApiClient restrictToEndpoint(URI endpointUrl) {
+        return new ApiClient(regionName, List.of(endpointUrl), access);
+    }
+
+    /** Returns whether the node at {@code endpointUrl} answers that it is ready. */
+    public boolean isReady(URI endpointUrl) {
+        return new NodeEndpoint(endpointUrl, access).probeHealth() == NodeEndpoint.Health.READY;
+    }
+
+    /** Returns the node's NBD URL, which for TLS names this client's credentials. */
+    public URI resolveNbdUrl(NodeList.NodeView node) {
+        URI url = URI.create(node.nbdUrl());
+        return url.getScheme().equals("nbds") && access.nbdTlsDirectory() != null
+                ? NbdUrls.createServerUrl(url.getRawAuthority(), access.nbdTlsDirectory())
+                : url;
     }
 
     public RegionStatus getStatus() {

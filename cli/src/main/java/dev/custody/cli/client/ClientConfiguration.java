@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.config.Tokens;
 import dev.custody.model.Addresses;
 import dev.custody.model.Names;
+import dev.custody.security.SslContexts;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,12 +30,16 @@ public record ClientConfiguration(Map<String, Region> regions) {
      * How to reach one region. Exactly one of {@code token} and {@code tokenFile} is set.
      *
      * @param endpoints the API URLs of its nodes, such as {@code http://127.0.0.1:41001}
-     * @param tokenFile a relative path starts at the configuration file's directory
+     * @param tokenFile like the other paths, it starts at the configuration file's directory if it is relative
+     * @param caFile the CAs to trust for HTTPS, instead of the JDK's
+     * @param nbdTlsDirectory an NBD client's credentials, for the commands that open disks
      */
     public record Region(
             List<URI> endpoints,
             @Nullable String token,
-            @Nullable String tokenFile) {
+            @Nullable String tokenFile,
+            @Nullable Path caFile,
+            @Nullable Path nbdTlsDirectory) {
 
         public Region {
             if (endpoints.isEmpty()) {
@@ -45,8 +51,24 @@ public record ClientConfiguration(Map<String, Region> regions) {
             }
         }
 
+        RegionAccess readAccess(Path configurationFile, @Nullable String requestId) {
+            return new RegionAccess(
+                    readToken(configurationFile),
+                    caFile == null
+                            ? null
+                            : SslContexts.createForHttpsClient(configurationFile.resolveSibling(caFile))
+                                    .getSocketFactory(),
+                    nbdTlsDirectory == null ? null : configurationFile.resolveSibling(nbdTlsDirectory),
+                    requestId);
+        }
+
+        @Override
+        public String toString() {
+            return "Region" + endpoints;
+        }
+
         /** Returns the token, from {@code tokenFile} if the configuration does not hold it. */
-        String readToken(Path configurationFile) {
+        private String readToken(Path configurationFile) {
             return token != null
                     ? Tokens.parseToken(configurationFile + ": the key token", token)
                     : Tokens.readToken(configurationFile.resolveSibling(requireNonNull(tokenFile)));
@@ -59,6 +81,19 @@ public record ClientConfiguration(Map<String, Region> regions) {
                             || "https".equalsIgnoreCase(endpoint.getScheme()))) {
                 throw new IllegalArgumentException(
                         "endpoint \"%s\" is not a URL such as http://127.0.0.1:41001".formatted(endpoint));
+            }
+            if ("http".equalsIgnoreCase(endpoint.getScheme()) && !isLoopback(endpoint.getHost())) {
+                throw new IllegalArgumentException(
+                        "endpoint \"%s\" would send the token unencrypted; use https://".formatted(endpoint));
+            }
+        }
+
+        private static boolean isLoopback(String host) {
+            try {
+                return host.equalsIgnoreCase("localhost")
+                        || InetAddress.ofLiteral(host).isLoopbackAddress();
+            } catch (IllegalArgumentException _) {
+                return false;
             }
         }
     }

@@ -40,11 +40,16 @@ public final class ClusterClient {
 
     /** Reads a {@link ClientConfiguration} file. It contacts no node. */
     public static ClusterClient createFromFile(Path configurationFile) {
+        return createFromFile(configurationFile, null);
+    }
+
+    /** The audit trail records the client's changes under {@code requestId}, unless they carry their own. */
+    public static ClusterClient createFromFile(Path configurationFile, @Nullable String requestId) {
         List<ApiClient> clients = new ArrayList<>();
         YamlFiles.read(configurationFile, ClientConfiguration.class)
                 .regions()
-                .forEach((name, region) ->
-                        clients.add(new ApiClient(name, region.endpoints(), region.readToken(configurationFile))));
+                .forEach((name, region) -> clients.add(
+                        new ApiClient(name, region.endpoints(), region.readAccess(configurationFile, requestId))));
         return new ClusterClient(clients);
     }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -91,8 +92,13 @@ final class EndpointPool {
     }
 
     private ApiException createUnavailable(String lastFailure) {
+        String cause = endpoints.stream()
+                .map(NodeEndpoint::findCertificateProblem)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(lastFailure);
         return new ApiException(
-                ApiError.Code.UNAVAILABLE, "region %s did not answer (%s)".formatted(regionName, lastFailure));
+                ApiError.Code.UNAVAILABLE, "region %s did not answer (%s)".formatted(regionName, cause));
     }
 
     /** Returns whether the process of any node responds, ready or not. */

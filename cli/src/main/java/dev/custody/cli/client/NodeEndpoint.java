@@ -10,7 +10,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.security.cert.CertificateException;
 import java.time.Duration;
+import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,20 +35,32 @@ final class NodeEndpoint {
             Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     private final URI url;
-    private final String token;
+    private final RegionAccess access;
+    private volatile @Nullable String certificateProblem;
 
-    NodeEndpoint(URI url, String token) {
+    NodeEndpoint(URI url, RegionAccess access) {
         this.url = url;
-        this.token = token;
+        this.access = access;
+    }
+
+    /** Returns why the last probe did not accept the node's certificate, or null. */
+    @Nullable
+    String findCertificateProblem() {
+        return certificateProblem;
     }
 
     Health probeHealth() {
+        certificateProblem = null;
         try {
             openResponse("/v1/ready", null, PROBE_TIMEOUT).close();
             return Health.READY;
         } catch (ApiException exception) {
             return Health.NOT_READY;
         } catch (IOException exception) {
+            if (exception.getCause() instanceof CertificateException) {
+                certificateProblem = "the certificate of %s is not accepted; check ca_file and the host name: %s"
+                        .formatted(url, exception.getMessage());
+            }
             return Health.DOWN;
         }
     }
@@ -65,7 +79,13 @@ final class NodeEndpoint {
         connection.setConnectTimeout((int) PROBE_TIMEOUT.toMillis());
         connection.setReadTimeout((int) readTimeout.toMillis());
         connection.setInstanceFollowRedirects(false);
-        connection.setRequestProperty("Authorization", "Bearer " + token);
+        if (connection instanceof HttpsURLConnection https && access.httpsSockets() != null) {
+            https.setSSLSocketFactory(access.httpsSockets());
+        }
+        connection.setRequestProperty("Authorization", "Bearer " + access.token());
+        if (access.requestId() != null) {
+            connection.setRequestProperty("X-Request-Id", access.requestId());
+        }
         connection.setRequestProperty("Accept", "*/*");
         if (body != null) {
             connection.setDoOutput(true);

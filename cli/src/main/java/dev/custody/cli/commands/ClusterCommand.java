@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** A command that works through the HTTP API. */
 abstract class ClusterCommand implements Callable<Integer>, Interruptible {
@@ -25,6 +27,9 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
             description = "The client configuration. Default: the file named by CUSTODY_CONFIG.")
     private @Nullable Path configurationFile;
 
+    @Spec
+    private CommandSpec command;
+
     /** Returns an {@link ExitCode}. */
     abstract int runCommand(ClusterClient cluster) throws IOException;
 
@@ -35,7 +40,16 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
                     ExitCode.USAGE,
                     "no client configuration: pass --config FILE or set CUSTODY_CONFIG (custody local up writes DIR/client.yaml)");
         }
-        return runCommand(ClusterClient.createFromFile(configurationFile));
+        return runCommand(ClusterClient.createFromFile(configurationFile, findChangeRequestId()));
+    }
+
+    private @Nullable String findChangeRequestId() {
+        return command.mixins().values().stream()
+                .map(CommandSpec::userObject)
+                .filter(ChangeOptions.class::isInstance)
+                .map(options -> ((ChangeOptions) options).getRequestId())
+                .findFirst()
+                .orElse(null);
     }
 
     /** Warns of each region that did not answer, and returns {@code responses}. */

@@ -8,8 +8,10 @@ public final class ServiceCommands implements CommandProvider {
     @Override
     public List<Class<?>> listCommandClasses() {
         return List.of(
+                AuditCommands.class,
                 BackupCommands.class,
                 CompletionCommand.class,
+                CredentialCommands.class,
                 GroupCommands.class,
                 JobCommands.class,
                 NodeCommands.class,

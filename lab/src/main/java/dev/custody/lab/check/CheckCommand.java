@@ -42,6 +42,7 @@ final class CheckCommand {
                     List<FaultKind> faults,
             @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
                     int nodeCount,
+            @Option(names = "--tls", description = "Use TLS on every port.") boolean tls,
             @Mixin Output output)
             throws IOException {
         if (faults.contains(FaultKind.LINK_CUT)) {
@@ -50,7 +51,7 @@ final class CheckCommand {
         if (faults.contains(FaultKind.ISOLATE)) {
             NodeIsolation.checkNamespace();
         }
-        var options = new ClusterOptions(nodeCount, LINK, Map.of());
+        var options = new ClusterOptions(nodeCount, LINK, Map.of()).withTls(tls);
         HistoryFile history = workload.createHistory(true);
         try (history;
                 ScopedCluster scope = ScopedCluster.start(null, options)) {

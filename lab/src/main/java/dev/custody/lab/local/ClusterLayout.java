@@ -1,5 +1,6 @@
 package dev.custody.lab.local;
 
+import dev.custody.security.CredentialDirectory;
 import java.nio.file.Path;
 
 /** The paths inside a local cluster's directory. */
@@ -21,6 +22,11 @@ public record ClusterLayout(Path directory) {
 
     public Path getTokenFile() {
         return getConfigurationDirectory().resolve("token");
+    }
+
+    /** The nodes read their certificates and the token list from here, so {@code custody credentials} acts on them. */
+    public CredentialDirectory getCredentials() {
+        return new CredentialDirectory(getConfigurationDirectory().resolve("credentials"));
     }
 
     public Path getConfigurationFile(String processName) {

@@ -16,7 +16,8 @@ public record ClusterOptions(
         int nodeCount,
         LinkSettings link,
         Map<String, NodeConfiguration.Driver> extraDrivers,
-        List<String> nodeJvmOptions) {
+        List<String> nodeJvmOptions,
+        boolean tls) {
     public static final String ORDER_ENTRY_DRIVER = "order-entry";
     public static final int MIN_NODE_COUNT = 3;
 
@@ -33,14 +34,18 @@ public record ClusterOptions(
     }
 
     public ClusterOptions(int nodeCount, LinkSettings link, Map<String, NodeConfiguration.Driver> extraDrivers) {
-        this(nodeCount, link, extraDrivers, List.of());
+        this(nodeCount, link, extraDrivers, List.of(), false);
     }
 
     public ClusterOptions withExtraDrivers(Map<String, NodeConfiguration.Driver> newDrivers) {
-        return new ClusterOptions(nodeCount, link, newDrivers, nodeJvmOptions);
+        return new ClusterOptions(nodeCount, link, newDrivers, nodeJvmOptions, tls);
     }
 
     public ClusterOptions withNodeJvmOptions(List<String> newOptions) {
-        return new ClusterOptions(nodeCount, link, extraDrivers, newOptions);
+        return new ClusterOptions(nodeCount, link, extraDrivers, newOptions, tls);
+    }
+
+    public ClusterOptions withTls(boolean newTls) {
+        return new ClusterOptions(nodeCount, link, extraDrivers, nodeJvmOptions, newTls);
     }
 }

@@ -6,28 +6,35 @@ import dev.custody.control.ensemble.ZooKeeperMember;
 import dev.custody.lab.link.LinkConfiguration;
 import dev.custody.node.NodeConfiguration;
 import dev.custody.node.NodeConfiguration.Driver;
+import dev.custody.security.CredentialDirectory;
+import dev.custody.security.CredentialRequest;
+import dev.custody.security.NbdUrls;
+import dev.custody.security.Role;
+import dev.custody.security.TokenIssuer;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the files of a new local cluster. It starts no process. */
 final class ClusterProvisioner {
     private static final String LOOPBACK_HOST = "127.0.0.1";
     private static final int ZOOKEEPER_MEMBER_COUNT = 3;
-    private static final int TOKEN_BYTES = 32;
+    private static final String CLIENT_NAME = "local";
+    private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(365);
 
     private final ClusterLayout layout;
     private final ClusterOptions options;
     private final PortBlock ports;
+    private final CredentialDirectory credentials;
     private final List<LocalNode> nodes = new ArrayList<>();
     private final List<LinkConfiguration.Route> routes = new ArrayList<>();
 
@@ -35,6 +42,7 @@ final class ClusterProvisioner {
         this.layout = layout;
         this.options = options;
         this.ports = ports;
+        credentials = layout.getCredentials();
     }
 
     void writeClusterFiles() throws IOException {
@@ -43,13 +51,14 @@ final class ClusterProvisioner {
         // Fails in the second of two concurrent commands.
         Files.createDirectory(layout.getConfigurationDirectory());
         Files.createDirectories(layout.getLogDirectory());
-        writeToken();
+
         Files.write(layout.getNodeJvmOptionsFile(), options.nodeJvmOptions());
         int controlPort = ports.allocatePort();
         Map<String, ClientConfiguration.Region> clientRegions = new LinkedHashMap<>();
         for (String region : LocalCluster.REGIONS) {
             clientRegions.put(region, writeRegion(region));
         }
+        writeCredentials();
         YamlFiles.write(
                 layout.getConfigurationFile(ClusterLayout.LINK_NAME),
                 new LinkConfiguration(controlPort, layout.getTokenFile(), options.link(), routes));
@@ -71,13 +80,22 @@ final class ClusterProvisioner {
         }
     }
 
-    private void writeToken() throws IOException {
-        byte[] token = new byte[TOKEN_BYTES];
-        new SecureRandom().nextBytes(token);
-        Files.createFile(
-                layout.getTokenFile(),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(layout.getTokenFile(), HexFormat.of().formatHex(token) + "\n");
+    private void writeCredentials() throws IOException {
+        Files.createDirectory(credentials.path());
+        var tokens = new TokenIssuer(credentials.getTokenListFile());
+        tokens.addToken(new CredentialRequest.Token(CLIENT_NAME, Role.OPERATOR));
+        tokens.writeFiles(_ -> layout.getTokenFile());
+        if (options.tls()) {
+            List<CredentialRequest> requests = new ArrayList<>();
+            requests.add(new CredentialRequest.NbdClient(CLIENT_NAME, List.of("*")));
+            nodes.forEach(node -> requests.add(
+                    new CredentialRequest.Node(node.region(), node.name(), List.of(LOOPBACK_HOST, "localhost"))));
+            credentials.createCredentials(requests, Instant.now().plus(CERTIFICATE_VALIDITY));
+        }
+    }
+
+    private @Nullable Path selectForTls(Path path) {
+        return options.tls() ? path : null;
     }
 
     private ClientConfiguration.Region writeRegion(String region) {
@@ -98,7 +116,11 @@ final class ClusterProvisioner {
             endpoints.add(node.apiUrl());
         }
         return new ClientConfiguration.Region(
-                endpoints, null, layout.getTokenFile().toString());
+                endpoints,
+                null,
+                layout.getTokenFile().toString(),
+                selectForTls(credentials.getAuthoritiesFile()),
+                selectForTls(credentials.getNbdClientDirectory(CLIENT_NAME)));
     }
 
     private LocalNode writeNode(String name, String region, List<ZooKeeperMember> members) {
@@ -110,7 +132,8 @@ final class ClusterProvisioner {
                 region,
                 /* rack= */ null,
                 layout.getDataRootDirectory().resolve(name),
-                layout.getTokenFile(),
+                credentials.getTokenListFile(),
+                selectForTls(credentials.getNodeDirectory(region, name)),
                 LOOPBACK_HOST,
                 LOOPBACK_HOST,
                 ports.allocatePort(),
@@ -131,8 +154,10 @@ final class ClusterProvisioner {
                 null,
                 null,
                 configuration.dataDirectory(),
-                createUrl("http", configuration.apiPort()),
-                createUrl("nbd", configuration.nbdPort()));
+                createUrl(options.tls() ? "https" : "http", configuration.apiPort()),
+                NbdUrls.createServerUrl(
+                        LOOPBACK_HOST + ":" + configuration.nbdPort(),
+                        selectForTls(credentials.getNbdClientDirectory(CLIENT_NAME))));
     }
 
     private Map<String, Driver> createDrivers() {

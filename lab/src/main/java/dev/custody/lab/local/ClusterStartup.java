@@ -1,12 +1,10 @@
 package dev.custody.lab.local;
 
 import dev.custody.api.model.RegionView;
-import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ApiException;
+import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.time.Duration;
 import java.util.List;
 
@@ -14,9 +12,9 @@ import java.util.List;
 final class ClusterStartup {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-    private static final int PROBE_TIMEOUT_MILLIS = 5000;
 
     private final LocalCluster cluster;
+    private final ClusterClient client;
     private final ProcessTable processes;
     private final List<String> watchedProcessNames;
     private final Deadline deadline = new Deadline(TIMEOUT);
@@ -24,6 +22,7 @@ final class ClusterStartup {
 
     ClusterStartup(LocalCluster cluster, ProcessTable processes, List<String> watchedProcessNames) {
         this.cluster = cluster;
+        client = cluster.createClient();
         this.processes = processes;
         this.watchedProcessNames = watchedProcessNames;
     }
@@ -84,18 +83,10 @@ final class ClusterStartup {
     }
 
     private RegionView describeRegion(LocalNode node) {
-        return new ApiClient(node.region(), List.of(node.apiUrl()), cluster.readToken()).getRegion();
+        return client.getRegion(node.region()).restrictToEndpoint(node.apiUrl()).getRegion();
     }
 
-    private static boolean isReady(LocalNode node) throws IOException {
-        var connection =
-                (HttpURLConnection) node.apiUrl().resolve("/v1/ready").toURL().openConnection(Proxy.NO_PROXY);
-        try {
-            connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
-            connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
-            return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
-        } finally {
-            connection.disconnect();
-        }
+    private boolean isReady(LocalNode node) {
+        return client.getRegion(node.region()).isReady(node.apiUrl());
     }
 }

@@ -22,18 +22,21 @@ public final class LocalCommand {
             @Mixin DirectoryOption directoryOption,
             @Option(names = "--nodes", paramLabel = "COUNT", description = "Nodes per region (default 3).") @Nullable
                     Integer nodeCount,
+            @Option(names = "--tls", description = "Use TLS on every port, with a new CA.") boolean tls,
             @Mixin LinkOptions linkOptions,
             @Mixin Output output)
             throws IOException {
         // Validates every option before anything starts.
         var options = new ClusterOptions(
-                Objects.requireNonNullElse(nodeCount, ClusterOptions.MIN_NODE_COUNT),
-                linkOptions.applyTo(LinkSettings.DEFAULT),
-                Map.of());
+                        Objects.requireNonNullElse(nodeCount, ClusterOptions.MIN_NODE_COUNT),
+                        linkOptions.applyTo(LinkSettings.DEFAULT),
+                        Map.of())
+                .withTls(tls);
         LocalCluster cluster;
         if (LocalCluster.isClusterDirectory(directoryOption.directory)) {
             cluster = directoryOption.openCluster();
             checkNodeCount(cluster, nodeCount);
+            checkTls(cluster, tls);
             cluster.startAllProcesses();
             cluster.updateLinkSettings(
                     linkOptions.applyTo(cluster.connectLink().getStatus().toSettings()));
@@ -62,6 +65,13 @@ public final class LocalCommand {
         if (nodeCount != null && nodeCount != actualNodeCount) {
             throw new IllegalArgumentException("--nodes=%d, but the cluster in %s has %d nodes per region"
                     .formatted(nodeCount, cluster.getLayout().directory(), actualNodeCount));
+        }
+    }
+
+    private static void checkTls(LocalCluster cluster, boolean tls) {
+        if (tls && !cluster.readState().nodes().getFirst().apiUrl().getScheme().equals("https")) {
+            throw new IllegalArgumentException("--tls, but the cluster in %s was created without it"
+                    .formatted(cluster.getLayout().directory()));
         }
     }
 

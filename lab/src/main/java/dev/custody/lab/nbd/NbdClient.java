@@ -1,5 +1,7 @@
 package dev.custody.lab.nbd;
 
+import dev.custody.security.NbdUrls;
+import dev.custody.security.SslContexts;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -12,6 +14,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +26,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import jdk.net.ExtendedSocketOptions;
 
 /**
@@ -65,16 +70,17 @@ public final class NbdClient implements Closeable {
     private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
     private long nextCookie;
 
-    private NbdClient(Socket socket, String exportName, Duration timeout) throws IOException {
+    /** {@code stream} is {@code socket} or its TLS layer. Closing that layer could wait for a blocked writer. */
+    private NbdClient(Socket socket, Socket stream, String exportName, Duration timeout) throws IOException {
         this.socket = socket;
-        this.input = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 2048));
-        this.output = socket.getOutputStream();
+        this.input = new DataInputStream(new BufferedInputStream(stream.getInputStream(), 2048));
+        this.output = stream.getOutputStream();
         this.exportName = exportName;
         this.timeout = timeout;
         this.export = new NbdHandshake(input, output, exportName).openExport();
     }
 
-    /** Connects to {@code exportName} on {@code server}, which has the form {@code nbd://HOST:PORT}. */
+    /** Connects to {@code exportName} on {@code server}, which is {@code nbd://HOST:PORT} or as in {@link NbdUrls}. */
     public static NbdClient connect(URI server, String exportName) throws IOException {
         return connect(server, exportName, DEFAULT_TIMEOUT);
     }
@@ -91,7 +97,7 @@ public final class NbdClient implements Closeable {
             socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS);
             socket.setSoTimeout(timeoutMillis);
             socket.connect(new InetSocketAddress(server.getHost(), server.getPort()), timeoutMillis);
-            NbdClient client = new NbdClient(socket, exportName, timeout);
+            NbdClient client = new NbdClient(socket, openStream(socket, server, exportName), exportName, timeout);
             socket.setSoTimeout(0);
             Thread.ofVirtual().name("nbd-client-" + exportName).start(client::readReplies);
             return client;
@@ -99,6 +105,25 @@ public final class NbdClient implements Closeable {
             socket.close();
             throw exception;
         }
+    }
+
+    /** Exchanges the greeting, and returns the socket that carries the rest: with TLS if {@code server} asks for it. */
+    private static Socket openStream(Socket socket, URI server, String exportName) throws IOException {
+        var handshake =
+                new NbdHandshake(new DataInputStream(socket.getInputStream()), socket.getOutputStream(), exportName);
+        handshake.exchangeGreeting();
+        Path tlsDirectory = NbdUrls.findTlsDirectory(server);
+        if (tlsDirectory == null) {
+            return socket;
+        }
+        handshake.requestTls();
+        var stream = (SSLSocket) SslContexts.createForNbdClient(tlsDirectory)
+                .getSocketFactory()
+                .createSocket(socket, server.getHost(), server.getPort(), true);
+        SSLParameters parameters = stream.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        stream.setSSLParameters(parameters);
+        return stream;
     }
 
     public long getSizeBytes() {

@@ -17,6 +17,7 @@ final class NbdHandshake {
     private static final long OPTION_REPLY_MAGIC = 0x3e889045565a9L;
     private static final int FLAG_FIXED_NEWSTYLE = 1;
     private static final int FLAG_READ_ONLY = 2;
+    private static final int OPT_STARTTLS = 5;
     private static final int OPT_GO = 7;
     private static final int OPT_STRUCTURED_REPLY = 8;
     private static final int OPT_SET_META_CONTEXT = 10;
@@ -36,13 +37,21 @@ final class NbdHandshake {
         this.exportName = exportName;
     }
 
-    Export openExport() throws IOException {
+    void exchangeGreeting() throws IOException {
         if (input.readLong() != SERVER_MAGIC
                 || input.readLong() != OPTION_MAGIC
                 || (input.readShort() & FLAG_FIXED_NEWSTYLE) == 0) {
             throw new ProtocolException("the server's greeting is not fixed newstyle NBD");
         }
         output.write(ByteBuffer.allocate(4).putInt(FLAG_FIXED_NEWSTYLE).array());
+    }
+
+    /** After this, the caller must start TLS and continue with a new instance on its streams. */
+    void requestTls() throws IOException {
+        exchangeOption(OPT_STARTTLS, ByteBuffer.allocate(0));
+    }
+
+    Export openExport() throws IOException {
         exchangeOption(OPT_STRUCTURED_REPLY, ByteBuffer.allocate(0));
         exchangeOption(
                 OPT_SET_META_CONTEXT,

@@ -6,6 +6,7 @@ import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.ScopedCluster;
 import dev.custody.lab.nbd.NbdClient;
+import dev.custody.security.NbdUrls;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -108,7 +109,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
 
     /** Returns the {@code nbd://} URL of an export on the region's first node, for external programs. */
     public String getExportUrl(String region, String exportName) {
-        return getNbdServer(region) + "/" + exportName;
+        return NbdUrls.formatExportUrl(getNbdServer(region), exportName);
     }
 
     public NbdClient connectExport(String region, String exportName) throws IOException {

@@ -6,6 +6,8 @@ public record ApiError(Code error, String message) {
     public enum Code {
         INVALID_REQUEST(400),
         UNAUTHORIZED(401),
+        /** The token's role does not allow the request. */
+        FORBIDDEN(403),
         NOT_FOUND(404),
         UNKNOWN_GROUP(404),
         EMPTY_SELECTION(404),

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param force for a takeover only
  * @param dryRun evaluates the groups and stores nothing; the response is finished, and {@code done} means "would be
  *     accepted"
+ * @param clientUser the login that the client claims, for the audit trail; the job's operator is the token's name
  * @param attempt if it exceeds the job's {@link JobView#attempt}, or is null, the job's {@code interrupted} and
  *     {@code peer_unreachable} groups are retried. Send 1 for a new request and the job's attempt plus 1 for a retry;
  *     resending either after a node failure then starts no further attempt.
@@ -22,5 +23,5 @@ public record JobRequest(
         GroupSelection groups,
         boolean force,
         boolean dryRun,
-        @Nullable String operator,
+        @Nullable String clientUser,
         @Nullable Integer attempt) {}

@@ -27,6 +27,7 @@ final class GuardedPeer extends QuorumPeer {
     private static final int HEARTBEAT_TIMEOUT_TICKS = 6;
     private static final int FAST_LEADER_ELECTION = 3;
     private static final int UNLIMITED_CONNECTIONS = 0;
+    private static final int DEFAULT_BACKLOG = -1;
 
     private final History requiredHistory;
     private volatile boolean synchronizedOnce;
@@ -56,7 +57,10 @@ final class GuardedPeer extends QuorumPeer {
         // Otherwise the quorum and election ports bind the member's host, which must then be bindHost.
         setQuorumListenOnAllIPs(clientAddress.getAddress().isAnyLocalAddress());
         setMultiAddressEnabled(false);
-        setCnxnFactory(ServerCnxnFactory.createFactory(clientAddress, UNLIMITED_CONNECTIONS));
+        ServerCnxnFactory clientListener = ServerCnxnFactory.createFactory();
+        clientListener.configure(clientAddress, UNLIMITED_CONNECTIONS, DEFAULT_BACKLOG, EnsembleTls.isEnabled());
+        setCnxnFactory(clientListener);
+        setSslQuorum(EnsembleTls.isEnabled());
         initialize();
     }
 

@@ -3,6 +3,7 @@ package dev.custody.control.ensemble;
 import dev.custody.model.Cbor;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A listener that writes the member's report to each connection and closes it. It reads nothing. */
+/** A listener that writes the member's report to each connection and closes it. It reads no request. */
 final class RecoveryPort implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryPort.class);
     private static final Cbor CBOR = new Cbor(List.of());
@@ -49,10 +50,12 @@ final class RecoveryPort implements Closeable {
     void start(Supplier<MemberReport> reportSource) {
         Thread.ofPlatform().name("zookeeper-recovery-port").daemon().start(() -> {
             while (!listener.isClosed()) {
-                try (Socket socket = listener.accept()) {
-                    socket.getOutputStream().write(CBOR.encode(reportSource.get()));
+                try {
+                    Socket socket = listener.accept();
+                    // A client that stalls its TLS handshake must not delay the others.
+                    Thread.startVirtualThread(() -> sendReport(socket, reportSource));
                 } catch (IOException exception) {
-                    LOG.debug("cannot send a report", exception);
+                    LOG.debug("cannot accept a connection", exception);
                 }
             }
         });
@@ -63,11 +66,23 @@ final class RecoveryPort implements Closeable {
         listener.close();
     }
 
+    private static void sendReport(Socket accepted, Supplier<MemberReport> reportSource) {
+        try (accepted) {
+            accepted.setSoTimeout(TIMEOUT_MILLIS);
+            try (Socket socket = EnsembleTls.secureSocket(accepted, true)) {
+                socket.getOutputStream().write(CBOR.encode(reportSource.get()));
+            }
+        } catch (IOException exception) {
+            LOG.debug("cannot send a report", exception);
+        }
+    }
+
     private static @Nullable MemberReport fetchReport(Ensemble ensemble, ZooKeeperMember member) {
         try (Socket socket = new Socket()) {
             socket.connect(new InetSocketAddress(member.host(), member.recoveryPort()), TIMEOUT_MILLIS);
             socket.setSoTimeout(TIMEOUT_MILLIS);
-            MemberReport report = CBOR.decode(socket.getInputStream().readNBytes(MAX_REPORT_BYTES), MemberReport.class);
+            InputStream input = EnsembleTls.secureSocket(socket, false).getInputStream();
+            MemberReport report = CBOR.decode(input.readNBytes(MAX_REPORT_BYTES), MemberReport.class);
             return ensemble.equals(report.ensemble()) && member.name().equals(report.name()) ? report : null;
         } catch (IOException | UncheckedIOException exception) {
             LOG.debug("member {} sent no report", member.name(), exception);

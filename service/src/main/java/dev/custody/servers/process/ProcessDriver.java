@@ -42,7 +42,7 @@ public final class ProcessDriver implements ServerDriver {
     /**
      * Opens the node's driver, and finds the processes that its earlier runs left.
      *
-     * @param gatewayUrl this node's NBD server, as {@code nbd://HOST:PORT}
+     * @param gatewayUrl this node's NBD server, as {@code NbdUrls} formats it
      * @param definitions by the driver name that group files use
      */
     public static ProcessDriver open(

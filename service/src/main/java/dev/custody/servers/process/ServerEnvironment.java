@@ -2,7 +2,10 @@ package dev.custody.servers.process;
 
 import dev.custody.model.DiskSpec;
 import dev.custody.model.ServerSpec;
+import dev.custody.security.NbdUrls;
 import dev.custody.servers.ServerInstance;
+import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -36,6 +39,11 @@ public final class ServerEnvironment {
         variables.put(REGION, region);
         variables.put(EPOCH, Long.toString(instance.epoch()));
         variables.put(INSTANCE_ID, instance.instanceId().toString());
+        URI gateway = URI.create(gatewayUrl);
+        Path tlsDirectory = NbdUrls.findTlsDirectory(gateway);
+        if (tlsDirectory != null) {
+            variables.put("CUSTODY_TLS_DIRECTORY", tlsDirectory.toString());
+        }
         List<DiskSpec> disks = server.disks();
         variables.put("CUSTODY_DISK_COUNT", Integer.toString(disks.size()));
         for (int diskIndex = 0; diskIndex < disks.size(); diskIndex++) {
@@ -43,7 +51,7 @@ public final class ServerEnvironment {
             variables.put("CUSTODY_DISK_" + diskIndex + "_NAME", diskName);
             variables.put(
                     getDiskUrlVariable(diskIndex),
-                    gatewayUrl + "/" + instance.groupName() + "/" + diskName + "@" + instance.epoch());
+                    NbdUrls.formatExportUrl(gateway, instance.groupName() + "/" + diskName + "@" + instance.epoch()));
         }
         server.parameters().forEach((name, value) -> {
             String variable = getParameterVariable(name);

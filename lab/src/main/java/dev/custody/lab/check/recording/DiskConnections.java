@@ -1,14 +1,12 @@
 package dev.custody.lab.check.recording;
 
 import dev.custody.api.model.BackupView;
-import dev.custody.api.model.NodeList;
 import dev.custody.lab.check.history.CellRun;
 import dev.custody.lab.nbd.NbdClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketTimeoutException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,21 +28,21 @@ final class DiskConnections implements Closeable {
         codec = new CellCodec(group);
     }
 
-    static DiskConnections connectGroup(NodeList.NodeView gateway, String group, long epoch) throws IOException {
+    static DiskConnections connectGroup(Gateway gateway, String group, long epoch) throws IOException {
         return connectExports(gateway, group, disk -> group + "/" + disk + "@" + epoch);
     }
 
-    static DiskConnections connectBackup(NodeList.NodeView gateway, BackupView backup) throws IOException {
+    static DiskConnections connectBackup(Gateway gateway, BackupView backup) throws IOException {
         return connectExports(gateway, backup.group(), disk -> "backup:" + backup.id() + "/" + disk);
     }
 
-    private static DiskConnections connectExports(
-            NodeList.NodeView gateway, String group, Function<String, String> formatExport) throws IOException {
+    private static DiskConnections connectExports(Gateway gateway, String group, Function<String, String> formatExport)
+            throws IOException {
         var connections = new DiskConnections(group);
         try {
             for (int diskIndex = 0; diskIndex < CellCodec.DISK_COUNT; diskIndex++) {
                 String export = formatExport.apply(CellCodec.formatDiskName(diskIndex));
-                connections.clients.add(NbdClient.connect(URI.create(gateway.nbdUrl()), export, HANDSHAKE_TIMEOUT));
+                connections.clients.add(NbdClient.connect(gateway.nbdUrl(), export, HANDSHAKE_TIMEOUT));
             }
         } catch (IOException exception) {
             connections.close();

@@ -1,7 +1,6 @@
 package dev.custody.lab.check.recording;
 
 import dev.custody.api.model.GroupView;
-import dev.custody.api.model.NodeList;
 import dev.custody.lab.check.history.CellRun;
 import dev.custody.lab.check.history.Event.ConnectionFailure;
 import dev.custody.lab.check.history.Event.Round;
@@ -54,7 +53,7 @@ final class GroupWriter {
         }
     }
 
-    private void attachAndWrite(NodeList.NodeView gateway, long epoch) throws IOException {
+    private void attachAndWrite(Gateway gateway, long epoch) throws IOException {
         long connectMicros = context.history.getNowMicros();
         DiskConnections disks;
         try {

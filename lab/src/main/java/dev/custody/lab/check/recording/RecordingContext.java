@@ -3,7 +3,7 @@ package dev.custody.lab.check.recording;
 import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.GroupView;
-import dev.custody.api.model.NodeList;
+import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
@@ -38,7 +38,7 @@ final class RecordingContext {
 
     final ClusterClient client;
     final HistoryFile history;
-    private final Map<String, List<NodeList.NodeView>> gatewaysByRegion = new HashMap<>();
+    private final Map<String, List<Gateway>> gatewaysByRegion = new HashMap<>();
     private final Map<GroupInRegion, GroupView.Status> latestStatuses = new ConcurrentHashMap<>();
     private volatile boolean workloadStopped;
 
@@ -46,7 +46,12 @@ final class RecordingContext {
         this.client = client;
         this.history = history;
         for (String region : client.listRegionNames()) {
-            gatewaysByRegion.put(region, client.getRegion(region).listNodes().nodes());
+            ApiClient api = client.getRegion(region);
+            gatewaysByRegion.put(
+                    region,
+                    api.listNodes().nodes().stream()
+                            .map(node -> new Gateway(node.name(), api.resolveNbdUrl(node)))
+                            .toList());
         }
     }
 
@@ -78,12 +83,12 @@ final class RecordingContext {
         return region.equals(regions.getFirst()) ? regions.getLast() : regions.getFirst();
     }
 
-    List<NodeList.NodeView> listGateways(String region) {
+    List<Gateway> listGateways(String region) {
         return Objects.requireNonNull(gatewaysByRegion.get(region), region);
     }
 
-    NodeList.NodeView chooseGateway(String region, Random random) {
-        List<NodeList.NodeView> gateways = listGateways(region);
+    Gateway chooseGateway(String region, Random random) {
+        List<Gateway> gateways = listGateways(region);
         return gateways.get(random.nextInt(gateways.size()));
     }
 

@@ -1,6 +1,5 @@
 package dev.custody.lab.check.recording;
 
-import dev.custody.api.model.NodeList;
 import dev.custody.lab.check.history.CellRun;
 import dev.custody.lab.check.history.Event;
 import dev.custody.lab.check.history.Event.ConnectionFailure;
@@ -22,12 +21,11 @@ final class SessionReader {
 
     private final RecordingContext context;
     private final Session session;
-    private final NodeList.NodeView gateway;
+    private final Gateway gateway;
     private final Supplier<CellRun> getLatestWrite;
     private boolean stopped;
 
-    SessionReader(
-            RecordingContext context, Session session, NodeList.NodeView gateway, Supplier<CellRun> getLatestWrite) {
+    SessionReader(RecordingContext context, Session session, Gateway gateway, Supplier<CellRun> getLatestWrite) {
         this.context = context;
         this.session = session;
         this.gateway = gateway;

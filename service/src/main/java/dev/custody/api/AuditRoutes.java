@@ -1,0 +1,58 @@
+package dev.custody.api;
+
+import dev.custody.api.model.AuditPage;
+import dev.custody.control.AuditTrail;
+import dev.custody.control.Region;
+import dev.custody.model.AuditEvent;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reading the audit trail. */
+record AuditRoutes(Region region, AuditTrail trail) {
+    private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_LIMIT = 10_000;
+
+    /** The largest value that a query parameter can have. */
+    private static final long UNBOUNDED = 999_999_999_999_999_999L;
+
+    List<Route> listRoutes() {
+        return List.of(Route.createGet(
+                "/v1/audit",
+                this::listEvents,
+                "group",
+                "actor",
+                "action",
+                "request_id",
+                "since_millis",
+                "until_millis",
+                "cursor",
+                "limit"));
+    }
+
+    private AuditPage listEvents(ApiCall call) {
+        AuditTrail.Page page =
+                trail.listEvents(parseFilter(call), call.getInteger("cursor", UNBOUNDED, UNBOUNDED), (int)
+                        call.getInteger("limit", DEFAULT_LIMIT, MAX_LIMIT));
+        return new AuditPage(region.getName(), page.events(), page.nextCursor());
+    }
+
+    private static Predicate<AuditEvent> parseFilter(ApiCall call) {
+        String group = call.findQueryParameter("group");
+        String actor = call.findQueryParameter("actor");
+        String action = call.findQueryParameter("action");
+        String requestId = call.findQueryParameter("request_id");
+        long sinceMillis = call.getInteger("since_millis", 0, UNBOUNDED);
+        long untilMillis = call.getInteger("until_millis", UNBOUNDED, UNBOUNDED);
+        return event -> matchesValue(group, event.group())
+                && matchesValue(actor, event.actor())
+                && matchesValue(action, event.action())
+                && matchesValue(requestId, event.requestId())
+                && event.timeMillis() >= sinceMillis
+                && event.timeMillis() < untilMillis;
+    }
+
+    private static boolean matchesValue(@Nullable String expected, @Nullable String actual) {
+        return expected == null || expected.equals(actual);
+    }
+}

@@ -1,0 +1,88 @@
+package dev.custody.api;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.custody.api.model.Json;
+import dev.custody.control.AuditTrail;
+import dev.custody.model.AuditEvent;
+import dev.custody.model.Names;
+import io.javalin.http.Context;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records each changing request before it runs, so a request that cannot be recorded changes nothing. It reads only
+ * the conventions that all routes share, and therefore covers a new route without any code for it.
+ */
+record RequestAuditor(AuditTrail trail) {
+    private static final Logger LOG = LoggerFactory.getLogger(RequestAuditor.class);
+    private static final String REQUEST_ID_HEADER = "X-Request-Id";
+    private static final String REQUEST_ID = "request_id";
+    private static final String DRY_RUN = "dry_run";
+    private static final int MAX_DETAIL_LENGTH = 1000;
+
+    void runAudited(Route route, String action, Context context) throws Exception {
+        ApiCall call = new ApiCall(context);
+        JsonNode body = call.readBodyTree();
+        // A route that does not know dry_run refuses it, whether in the query or in the body.
+        if (call.getFlag(DRY_RUN) || body.path(DRY_RUN).booleanValue()) {
+            route.handler().handle(context);
+            return;
+        }
+        var event = new AuditEvent(
+                UUID.randomUUID().toString(),
+                System.currentTimeMillis(),
+                call.getCaller().name(),
+                action,
+                resolveRequestId(context, body),
+                null,
+                AuditEvent.STARTED,
+                describeRequest(context, body));
+        LOG.info("request action={} actor={} request_id={}", action, event.actor(), event.requestId());
+        // A route that is served without a quorum cannot wait for the trail, which needs one.
+        Consumer<String> recordOutcome = route.servedWhileStarting()
+                ? outcome -> trail.submitEvents(List.of(event.withOutcome(outcome)), () -> {})
+                : trail.recordEvent(event);
+        try {
+            route.handler().handle(context);
+        } catch (Exception failure) {
+            recordOutcome.accept(ApiServer.classifyError(failure).name().toLowerCase(Locale.ROOT));
+            throw failure;
+        }
+        recordOutcome.accept(AuditEvent.DONE);
+    }
+
+    private static String resolveRequestId(Context context, JsonNode body) {
+        String requestId = Stream.of(
+                        body.path(REQUEST_ID).asText(null),
+                        context.pathParamMap().get(REQUEST_ID),
+                        context.header(REQUEST_ID_HEADER))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseGet(() -> UUID.randomUUID().toString());
+        return ApiException.validateInput(() -> Names.checkId("request", requestId));
+    }
+
+    private static String describeRequest(Context context, JsonNode body) throws JsonProcessingException {
+        // A managed server's parameters may hold its secrets.
+        body.findParents("parameters").forEach(server -> ((ObjectNode) server).remove("parameters"));
+        String text = context.path()
+                + (context.queryString() == null ? "" : "?" + context.queryString())
+                + (body.isEmpty()
+                        ? ""
+                        : " "
+                                + Json.MAPPER
+                                        .writer()
+                                        .with(JsonWriteFeature.ESCAPE_NON_ASCII)
+                                        .writeValueAsString(body));
+        return text.length() <= MAX_DETAIL_LENGTH ? text : text.substring(0, MAX_DETAIL_LENGTH) + "...";
+    }
+}

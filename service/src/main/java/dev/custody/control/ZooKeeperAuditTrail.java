@@ -1,0 +1,129 @@
+package dev.custody.control;
+
+import dev.custody.control.AuditSegments.Segment;
+import dev.custody.model.AuditEvent;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the audit trail in ZooKeeper, and deletes its oldest events beyond a fixed size. Submitted events are batched,
+ * so a job of thousands of groups costs a few writes on each node. journal/audit-trail.md has the alternatives.
+ */
+public final class ZooKeeperAuditTrail implements AuditTrail {
+    private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperAuditTrail.class);
+    private static final long DEFAULT_RETAINED_BYTES = 32 << 20;
+    private static final Duration FLUSH_INTERVAL = Duration.ofMillis(500);
+    private static final int PRUNE_INTERVAL_SEGMENTS = 64;
+    private static final int MAX_SEGMENT_EVENT_COUNT = 1000;
+
+    /** Bounds the work of one query whose filter matches little. */
+    private static final int MAX_SCANNED_EVENT_COUNT = 10_000;
+
+    private record Submission(List<AuditEvent> events, Runnable onDurable) {}
+
+    private final AuditSegments segments;
+    private final Worker worker;
+    private final long retainedBytes;
+    private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
+
+    /** {@code curator} need not be started yet. */
+    public static ZooKeeperAuditTrail start(CuratorFramework curator, Worker worker) {
+        return start(curator, worker, DEFAULT_RETAINED_BYTES);
+    }
+
+    static ZooKeeperAuditTrail start(CuratorFramework curator, Worker worker, long retainedBytes) {
+        var trail = new ZooKeeperAuditTrail(new AuditSegments(curator), worker, retainedBytes);
+        worker.scheduleRepeatedly(FLUSH_INTERVAL, trail::flushSubmissions);
+        return trail;
+    }
+
+    private ZooKeeperAuditTrail(AuditSegments segments, Worker worker, long retainedBytes) {
+        this.segments = segments;
+        this.worker = worker;
+        this.retainedBytes = retainedBytes;
+    }
+
+    @Override
+    public void submitEvents(List<AuditEvent> events, Runnable onDurable) {
+        submissions.add(new Submission(events, onDurable));
+    }
+
+    @Override
+    public Consumer<String> recordEvent(AuditEvent event) {
+        Segment segment = appendSegment(List.of(event));
+        return outcome -> {
+            try {
+                segments.replaceSegment(segment, List.of(event.withOutcome(outcome)));
+            } catch (RegionException _) {
+                LOG.warn("cannot record outcome={} of request_id={} in the audit trail", outcome, event.requestId());
+            }
+        };
+    }
+
+    /** An event's position is its segment's sequence number, then its index. A cursor is above the positions to list. */
+    @Override
+    public Page listEvents(Predicate<AuditEvent> filter, long cursor, int limit) {
+        List<AuditEvent> found = new ArrayList<>();
+        Set<String> foundIds = new HashSet<>();
+        int scannedCount = 0;
+        for (Segment segment : segments.listNewestFirst()) {
+            long firstPosition = segment.sequence() * MAX_SEGMENT_EVENT_COUNT;
+            List<AuditEvent> events = firstPosition < cursor ? segments.readSegment(segment) : List.of();
+            for (int index = (int) Math.clamp(cursor - firstPosition, 0, events.size()) - 1; index >= 0; index--) {
+                if (found.size() == limit || scannedCount++ == MAX_SCANNED_EVENT_COUNT) {
+                    return new Page(found, firstPosition + index + 1);
+                }
+                AuditEvent event = events.get(index);
+                if (filter.test(event) && foundIds.add(event.id())) {
+                    found.add(event);
+                }
+            }
+        }
+        return new Page(found, null);
+    }
+
+    /** A failure leaves the submissions queued. */
+    private void flushSubmissions() {
+        if (StoreClient.findConnectedHandle(segments.curator()) == null) {
+            return;
+        }
+        List<Submission> batch = List.copyOf(submissions);
+        batch.stream()
+                .flatMap(submission -> submission.events().stream())
+                .gather(Gatherers.windowFixed(MAX_SEGMENT_EVENT_COUNT))
+                .forEach(this::appendSegment);
+        batch.forEach(_ -> submissions.remove().onDurable().run());
+    }
+
+    private Segment appendSegment(List<AuditEvent> events) {
+        Segment segment = segments.appendSegment(events);
+        if (segment.sequence() % PRUNE_INTERVAL_SEGMENTS == 0) {
+            worker.execute(this::pruneSegments);
+        }
+        return segment;
+    }
+
+    /** Deletes the oldest first, so that an interrupted run leaves no gap. */
+    private void pruneSegments() {
+        List<Segment> stored = segments.listNewestFirst();
+        long storedBytes = stored.stream().mapToLong(Segment::costBytes).sum();
+        for (Segment segment : stored.reversed()) {
+            if (storedBytes <= retainedBytes) {
+                return;
+            }
+            segments.deleteSegment(segment);
+            storedBytes -= segment.costBytes();
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package dev.custody.group;
+
+import dev.custody.model.AuditEvent;
+import java.util.List;
+import java.util.NavigableMap;
+
+/**
+ * Copies a group's committed {@link AuditedChange}s to the audit trail, and then logs that it has. No change waits for
+ * the trail, and none is lost: a new primary sends again whatever is not confirmed.
+ */
+final class AuditExport {
+    private final PrimaryContext context;
+    private long confirmedLogIndex;
+    private boolean waiting;
+    private boolean stopped;
+
+    AuditExport(PrimaryContext context) {
+        this.context = context;
+    }
+
+    void advance() {
+        NavigableMap<Long, AuditedChange> unconfirmed = context.getCommitted().getUnconfirmedChanges();
+        if (waiting || unconfirmed.isEmpty() || unconfirmed.lastKey() <= confirmedLogIndex) {
+            return;
+        }
+        waiting = true;
+        long lastLogIndex = unconfirmed.lastKey();
+        List<AuditEvent> events = unconfirmed.tailMap(confirmedLogIndex, false).entrySet().stream()
+                .map(change -> change.getValue().toEvent(context.getGroupName(), change.getKey()))
+                .toList();
+        context.getShard()
+                .context()
+                .audit()
+                .submitEvents(events, () -> context.getLoop().execute(() -> confirmChanges(lastLogIndex)));
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void confirmChanges(long lastLogIndex) {
+        if (!stopped) {
+            waiting = false;
+            confirmedLogIndex = lastLogIndex;
+            context.propose(new GroupCommand.ConfirmAudit(lastLogIndex));
+        }
+    }
+}

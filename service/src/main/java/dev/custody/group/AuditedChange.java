@@ -1,0 +1,66 @@
+package dev.custody.group;
+
+import dev.custody.custody.CustodyRecord;
+import dev.custody.model.AuditEvent;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** What a log entry adds to the audit trail. It stays in the group's state until the trail holds it. */
+record AuditedChange(String action, long timeMillis, String actor, String requestId, String detail) {
+    /** Returns null for a command that is not audited. There is no default case, so each new command is classified. */
+    static @Nullable AuditedChange describeCommand(GroupCommand command, CustodyRecord before, CustodyRecord after) {
+        return switch (command) {
+            case GroupCommand.TakeOver takeOver -> describeRequest("takeover", takeOver.request(), before, after);
+            case GroupCommand.Release release -> describeRequest("release", release.request(), before, after);
+            case GroupCommand.BeginStandDown begin ->
+                describeRequest("begin_stand_down", begin.request(), before, after);
+            case GroupCommand.Seal seal -> describeRequest("stand_down", seal.request(), before, after);
+            case GroupCommand.ObservePeer observation ->
+                before.state() == after.state()
+                        ? null
+                        : new AuditedChange(
+                                "become_standby",
+                                observation.timeMillis(),
+                                AuditEvent.AUTOMATIC_ACTOR,
+                                observation.peer().custody().requestId(),
+                                describeTransition(before, after));
+            // The trail has the API request for these.
+            case GroupCommand.Create _, GroupCommand.ChangeSpec _ -> null;
+            case GroupCommand.WriteBlocks _,
+                    GroupCommand.ReplaceWriter _,
+                    GroupCommand.CloseAttempt _,
+                    GroupCommand.SetEnforcement _,
+                    GroupCommand.TakeSnapshot _,
+                    GroupCommand.StageChunk _,
+                    GroupCommand.PinSnapshot _,
+                    GroupCommand.UnpinSnapshot _,
+                    GroupCommand.RecordComparison _,
+                    GroupCommand.ConfirmAudit _ -> null;
+        };
+    }
+
+    AuditEvent toEvent(String groupName, long logIndex) {
+        // The time tells apart two histories of one name, in which log indexes repeat.
+        String id = groupName + ":" + logIndex + ":" + timeMillis;
+        return new AuditEvent(id, timeMillis, actor, action, requestId, groupName, AuditEvent.DONE, detail);
+    }
+
+    private static AuditedChange describeRequest(
+            String action, RequestTable.Entry request, CustodyRecord before, CustodyRecord after) {
+        String backupId = request.result().backupId();
+        return new AuditedChange(
+                action,
+                request.timeMillis(),
+                request.operator(),
+                request.requestId(),
+                describeTransition(before, after) + (backupId == null ? "" : ", backup " + backupId));
+    }
+
+    private static String describeTransition(CustodyRecord before, CustodyRecord after) {
+        return before.equals(after) ? describeRecord(before) : describeRecord(before) + " to " + describeRecord(after);
+    }
+
+    private static String describeRecord(CustodyRecord custody) {
+        return custody.state().name().toLowerCase(Locale.ROOT) + " at epoch " + custody.epoch();
+    }
+}

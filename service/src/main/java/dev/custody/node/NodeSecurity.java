@@ -1,0 +1,42 @@
+package dev.custody.node;
+
+import dev.custody.control.Worker;
+import dev.custody.security.AccessTokens;
+import dev.custody.security.ChannelSecurity;
+import dev.custody.security.FileReloader;
+import dev.custody.security.NodeTls;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** A node's credentials. {@code tls} is null for a node without {@code tls_directory}, which listens on loopback. */
+record NodeSecurity(AccessTokens tokens, @Nullable NodeTls tls) {
+    /** Reads the credential files, and keeps reloading them. */
+    static NodeSecurity load(NodeConfiguration configuration, Consumer<Throwable> fatalHandler) {
+        var reloader = new FileReloader();
+        Path tlsDirectory = configuration.tlsDirectory();
+        var security = new NodeSecurity(
+                AccessTokens.load(configuration.tokensFile(), reloader),
+                tlsDirectory == null ? null : new NodeTls(tlsDirectory, configuration.region(), reloader));
+        new Worker("credentials", fatalHandler).scheduleRepeatedly(FileReloader.INTERVAL, reloader::reloadFiles);
+        return security;
+    }
+
+    @Nullable
+    SSLContext findSocketContext() {
+        return tls == null ? null : tls.createSocketContext();
+    }
+
+    /** {@code port} is one of the factory methods of {@link NodeTls}. */
+    ChannelSecurity createChannelSecurity(Function<NodeTls, ChannelSecurity> port) {
+        return tls == null ? ChannelSecurity.PLAIN : port.apply(tls);
+    }
+
+    void setPeerRegion(String regionName) {
+        if (tls != null) {
+            tls.setPeerRegion(regionName);
+        }
+    }
+}

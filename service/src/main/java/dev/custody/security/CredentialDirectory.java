@@ -1,0 +1,213 @@
+package dev.custody.security;
+
+import dev.custody.config.InvalidFileException;
+import dev.custody.config.TextFiles;
+import dev.custody.security.CertificateAuthority.Profile;
+import dev.custody.security.CertifiedKey.Kind;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+
+/**
+ * The operator's directory with a deployment's CA and all that it has issued; docs/security.md shows the layout. The
+ * methods that change it return the paths to distribute. Each file is replaced atomically.
+ */
+public record CredentialDirectory(Path path) {
+    /** One certificate and its key. */
+    private record Holder(Path directory, Kind kind) {
+        CertifiedKey readFiles() {
+            return CertifiedKey.readFiles(directory, kind);
+        }
+
+        void writeKey(KeyPair keys) throws IOException {
+            writePem(kind.getKeyFile(directory), List.of(PrivateKeys.encodeKeyPair(keys)));
+        }
+
+        void writeChain(List<X509Certificate> chain) throws IOException {
+            writePem(kind.getCertificateFile(directory), chain);
+        }
+    }
+
+    public Path getAuthoritiesFile() {
+        return getIssuerDirectory().resolve(SslContexts.AUTHORITIES_FILE_NAME);
+    }
+
+    public Path getNodeDirectory(String region, String nodeName) {
+        return path.resolve("nodes", region, nodeName);
+    }
+
+    public Path getNbdClientDirectory(String clientName) {
+        return path.resolve("nbd-clients", clientName);
+    }
+
+    public Path getTokenListFile() {
+        return path.resolve("tokens.yaml");
+    }
+
+    public Path getTokenFile(String tokenName) {
+        return path.resolve("tokens", tokenName + ".token");
+    }
+
+    /** Creates a CA if there is none. Existing keys and tokens stay, so a repeated call invalidates nothing. */
+    public List<Path> createCredentials(List<CredentialRequest> requests, Instant expiry) throws IOException {
+        var tokens = new TokenIssuer(getTokenListFile());
+        requests.stream()
+                .filter(CredentialRequest.Token.class::isInstance)
+                .forEach(request -> tokens.addToken((CredentialRequest.Token) request));
+        List<Path> paths = new ArrayList<>();
+        if (!Files.exists(getIssuerDirectory())) {
+            paths.addAll(addAuthority(List.of()));
+        }
+        for (CredentialRequest request : requests) {
+            switch (request) {
+                case CredentialRequest.Node node -> paths.add(issueNodeCertificates(node, expiry));
+                case CredentialRequest.NbdClient(String name, List<String> groupPatterns) -> {
+                    var grants = CertificateGrants.createForNbdClient(groupPatterns);
+                    var holder = new Holder(getNbdClientDirectory(name), Kind.CLIENT);
+                    issueCertificate(holder, Profile.createProfile(name, grants, List.of()), expiry);
+                    paths.add(holder.directory());
+                }
+                case CredentialRequest.Token token ->
+                    Files.createDirectories(getTokenFile(token.name()).getParent());
+            }
+        }
+        paths.addAll(tokens.writeFiles(this::getTokenFile));
+        return paths;
+    }
+
+    /** Reissues every certificate under the current CA, with the same names and key. */
+    public List<Path> renewCertificates(Instant expiry) throws IOException {
+        readIssuer();
+        List<Holder> holders = listHolders();
+        List<CertifiedKey> current = holders.stream().map(Holder::readFiles).toList();
+        for (int index = 0; index < holders.size(); index++) {
+            Holder holder = holders.get(index);
+            X509Certificate certificate = current.get(index).getCertificate();
+            issueCertificate(holder, Profile.copyProfile(certificate, holder.kind() == Kind.SERVER), expiry);
+        }
+        return listHolderDirectories();
+    }
+
+    /** Creates the CA that issues from now on, and makes everyone trust it as well as the earlier ones. */
+    public List<Path> addAuthority() throws IOException {
+        return addAuthority(PemFiles.readCertificates(getAuthoritiesFile()));
+    }
+
+    /** Makes everyone trust only the current CA. It is refused while a certificate depends on another. */
+    public List<Path> retireOldAuthorities() throws IOException {
+        CertificateAuthority authority = readIssuer();
+        for (Holder holder : listHolders()) {
+            Path file = holder.kind().getCertificateFile(holder.directory());
+            if (!authority.hasIssued(PemFiles.readCertificates(file).getFirst())) {
+                throw new IllegalArgumentException(
+                        file + " is from an earlier CA; run `custody credentials renew` and distribute it first");
+            }
+        }
+        return writeAuthorities(PemFiles.readCertificates(getAuthoritiesFile()).stream()
+                .filter(authority::isAnchoredAt)
+                .toList());
+    }
+
+    private List<Path> addAuthority(List<X509Certificate> earlierAuthorities) throws IOException {
+        CertifiedKey root = CertificateAuthority.generateRoot().issuer();
+        List<Path> paths = writeAuthorities(Stream.concat(earlierAuthorities.stream(), root.chain().stream())
+                .toList());
+        var issuer = new Holder(getIssuerDirectory(), Kind.ISSUER);
+        issuer.writeKey(root.toKeyPair());
+        issuer.writeChain(root.chain());
+        return paths;
+    }
+
+    /** The node's client certificate is for its managed servers, which may belong to any group. */
+    private Path issueNodeCertificates(CredentialRequest.Node node, Instant expiry) throws IOException {
+        Path directory = getNodeDirectory(node.region(), node.name());
+        issueCertificate(
+                new Holder(directory, Kind.SERVER),
+                Profile.createProfile(node.name(), CertificateGrants.createForNode(node.region()), node.hosts()),
+                expiry);
+        issueCertificate(
+                new Holder(directory, Kind.CLIENT),
+                Profile.createProfile("servers on " + node.name(), CertificateGrants.ALL_GROUPS, List.of()),
+                expiry);
+        return directory;
+    }
+
+    private void issueCertificate(Holder holder, Profile profile, Instant expiry) throws IOException {
+        CertificateAuthority authority = readIssuer();
+        KeyPair keys;
+        if (Files.exists(holder.kind().getKeyFile(holder.directory()))
+                && Files.exists(holder.kind().getCertificateFile(holder.directory()))) {
+            keys = holder.readFiles().toKeyPair();
+        } else {
+            keys = CertificateAuthority.generateKeyPair();
+            holder.writeKey(keys);
+        }
+        writePem(
+                holder.directory().resolve(SslContexts.AUTHORITIES_FILE_NAME),
+                PemFiles.readCertificates(getAuthoritiesFile()));
+        holder.writeChain(authority.issueCertificate(profile, keys, expiry));
+    }
+
+    private CertificateAuthority readIssuer() {
+        var authority = new CertificateAuthority(CertifiedKey.readFiles(getIssuerDirectory(), Kind.ISSUER));
+        if (authority.issuer().getCertificate().getBasicConstraints() < 0
+                || PemFiles.readCertificates(getAuthoritiesFile()).stream().noneMatch(authority::isAnchoredAt)) {
+            throw new InvalidFileException(
+                    "%s: expected a CA certificate, followed by its chain up to one in %s"
+                            .formatted(Kind.ISSUER.getCertificateFile(getIssuerDirectory()), getAuthoritiesFile()),
+                    null);
+        }
+        return authority;
+    }
+
+    private List<Path> writeAuthorities(List<X509Certificate> authorities) throws IOException {
+        List<Path> files = new ArrayList<>(List.of(getAuthoritiesFile()));
+        listHolderDirectories().forEach(directory -> files.add(directory.resolve(SslContexts.AUTHORITIES_FILE_NAME)));
+        for (Path file : files) {
+            writePem(file, authorities);
+        }
+        return files;
+    }
+
+    private List<Path> listHolderDirectories() throws IOException {
+        return listHolders().stream().map(Holder::directory).distinct().toList();
+    }
+
+    private List<Holder> listHolders() throws IOException {
+        List<Holder> holders = new ArrayList<>();
+        for (Path root : List.of(path.resolve("nodes"), path.resolve("nbd-clients"))) {
+            try (Stream<Path> paths = Files.exists(root) ? Files.walk(root) : Stream.empty()) {
+                paths.sorted()
+                        .flatMap(directory ->
+                                Stream.of(new Holder(directory, Kind.SERVER), new Holder(directory, Kind.CLIENT)))
+                        .filter(holder -> Files.exists(holder.kind().getCertificateFile(holder.directory())))
+                        .forEach(holders::add);
+            }
+        }
+        return holders;
+    }
+
+    private Path getIssuerDirectory() {
+        return path.resolve("ca");
+    }
+
+    private static void writePem(Path file, List<?> objects) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+            for (Object object : objects) {
+                writer.writeObject(object);
+            }
+        }
+        Files.createDirectories(file.getParent());
+        TextFiles.replaceFile(file, text.toString().getBytes(StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,37 @@
+package dev.custody.security;
+
+import dev.custody.model.Addresses;
+import dev.custody.model.Names;
+import java.util.List;
+
+/** A credential to create. The constructors validate everything, so that bad input is found before a file is written. */
+public sealed interface CredentialRequest {
+    /** {@code hosts} are the DNS names and IP addresses by which API and NBD clients reach the node. */
+    record Node(String region, String name, List<String> hosts) implements CredentialRequest {
+        public Node {
+            Names.checkName("region", region);
+            Names.checkName("node", name);
+            if (hosts.isEmpty()
+                    || !hosts.stream().allMatch(host -> Addresses.isValidAddress(Addresses.formatAddress(host, 1)))) {
+                throw new IllegalArgumentException(
+                        "node %s has hosts=%s, expected DNS names or IP addresses".formatted(name, hosts));
+            }
+        }
+    }
+
+    /** See {@link CertificateGrants#groupPatterns}. */
+    record NbdClient(String name, List<String> groupPatterns) implements CredentialRequest {
+        public NbdClient {
+            Names.checkName("NBD client", name);
+            if (CertificateGrants.createForNbdClient(groupPatterns).listUris().isEmpty()) {
+                throw new IllegalArgumentException("NBD client %s needs at least one group".formatted(name));
+            }
+        }
+    }
+
+    record Token(String name, Role role) implements CredentialRequest {
+        public Token {
+            Names.checkName("token", name);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package dev.custody.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.CallerView;
+import dev.custody.api.model.GroupList;
+import dev.custody.security.Role;
+import io.javalin.http.HandlerType;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AccessControlTest {
+    @AutoClose
+    private final ApiFixture api = new ApiFixture();
+
+    @Test
+    void onlyTheListedRoutesNeedNoToken() {
+        assertThat(api.server.listRoutes())
+                .filteredOn(route -> route.role() == null)
+                .extracting(Route::path)
+                .containsExactlyInAnyOrder("/v1/ready");
+    }
+
+    /** A route that changes anything must not be added here: create it with {@link Route#createChange}. */
+    @Test
+    void onlyTheListedQueriesAreNeitherGetNorAudited() {
+        assertThat(api.server.listRoutes())
+                .filteredOn(route -> !route.method().equals(HandlerType.GET) && route.auditAction() == null)
+                .extracting(Route::path)
+                .containsExactlyInAnyOrder(
+                        "/v1/groups/query", "/v1/backups/query", "/v1/groups/{name}/pins", "/v1/groups/{name}/digest");
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(
+            strings = {
+                "Bearer",
+                "Bearer wrong",
+                "Bearer test-token2",
+                "Bearer test-toke",
+                "Bearer " + ApiFixture.EXPIRED_TOKEN,
+                "Basic test-token",
+                "test-token"
+            })
+    void refusesInvalidTokenOnEveryOtherRoute(String authorization) {
+        api.authorization = authorization;
+
+        assertThat(api.server.listRoutes())
+                .filteredOn(route -> route.role() != null)
+                .isNotEmpty()
+                .allSatisfy(route -> expectError(route, ApiError.Code.UNAUTHORIZED));
+        assertThat(api.auditTrail.events).isEmpty();
+    }
+
+    @Test
+    void viewerReadsStatusButNeitherChangesNorReadsDisks() {
+        api.createGroups("orders");
+        api.authorization = "bearer " + ApiFixture.VIEWER_TOKEN;
+
+        assertThat(api.post("/v1/groups/query", "{'all': true}", GroupList.class)
+                        .groups())
+                .hasSize(1);
+        assertThat(api.server.listRoutes())
+                .filteredOn(route -> route.auditAction() != null || route.path().matches(".*/(content|digest|pins)"))
+                .isNotEmpty()
+                .allSatisfy(route -> expectError(route, ApiError.Code.FORBIDDEN));
+    }
+
+    @Test
+    void tellsCallerItsNameAndRole() {
+        assertThat(api.get("/v1/caller", CallerView.class)).isEqualTo(new CallerView("alice", Role.OPERATOR));
+        api.authorization = "Bearer " + ApiFixture.VIEWER_TOKEN;
+        assertThat(api.get("/v1/caller", CallerView.class)).isEqualTo(new CallerView("dashboard", Role.VIEWER));
+    }
+
+    private void expectError(Route route, ApiError.Code expectedCode) {
+        api.expectError(route.method().name(), route.path().replaceAll("\\{\\w+}", "x"), "", expectedCode);
+    }
+}
