@@ -1,11 +1,12 @@
 package dev.custody.lab.bench;
 
 import dev.custody.lab.bench.overload.OverloadCommand;
+import dev.custody.lab.bench.write.WriteCommand;
 import picocli.CommandLine.Command;
 
 /** {@code custody bench}. */
 @Command(
         name = "bench",
         description = "Run a benchmark on its own local cluster.",
-        subcommands = {StormCommand.class, OverloadCommand.class})
+        subcommands = {StormCommand.class, OverloadCommand.class, WriteCommand.class})
 final class BenchCommand {}

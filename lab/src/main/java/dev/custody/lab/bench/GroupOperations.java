@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The API operations that benchmarks share. Each throws unless it succeeds for every group within {@code timeout}. */
 public record GroupOperations(ClusterClient client, Duration timeout, Consumer<String> warningListener) {
@@ -32,14 +33,18 @@ public record GroupOperations(ClusterClient client, Duration timeout, Consumer<S
     }
 
     public void awaitGroups(GroupSelection selection, GroupCondition condition) {
+        awaitGroups(selection, condition.toString(), condition::isMetBy);
+    }
+
+    public void awaitGroups(GroupSelection selection, String expectation, Predicate<MergedGroup> condition) {
         List<MergedGroup> pendingGroups = new GroupWaiter(client, new Deadline(timeout), warningListener)
-                .awaitGroups(selection, condition::isMetBy, _ -> {}).stream()
-                        .filter(group -> !condition.isMetBy(group))
+                .awaitGroups(selection, condition, _ -> {}).stream()
+                        .filter(condition.negate())
                         .toList();
         if (!pendingGroups.isEmpty()) {
             List<String> names = pendingGroups.stream().map(MergedGroup::name).toList();
             throw new IncompleteException("timeout: not %s: %s; the first is %s"
-                    .formatted(condition, NameLists.abbreviateNames(names), pendingGroups.getFirst()));
+                    .formatted(expectation, NameLists.abbreviateNames(names), pendingGroups.getFirst()));
         }
     }
 

@@ -1,0 +1,195 @@
+package dev.custody.lab.bench.write;
+
+import static dev.custody.lab.bench.write.BenchGroups.Target.listFioUrls;
+import static dev.custody.lab.local.LocalCluster.NORTH;
+
+import dev.custody.lab.bench.ParallelTasks;
+import dev.custody.lab.bench.write.BenchGroups.Target;
+import dev.custody.lab.bench.write.Fio.Pattern;
+import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.local.LocalNode;
+import dev.custody.lab.local.Polling;
+import dev.custody.model.Names;
+import dev.custody.model.Shards;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+
+/** Runs rows under one condition, and verifies the data after each run that writes. */
+final class RowRunner {
+    private static final int QUEUE_DEPTH = 32;
+    static final Pattern RANDOM_WRITE = new Pattern("randwrite", "4k", QUEUE_DEPTH);
+    static final Pattern RANDOM_READ = new Pattern("randread", "4k", QUEUE_DEPTH);
+    private static final Pattern DEPTH1_WRITE = new Pattern("randwrite", "4k", 1);
+    private static final Pattern DEPTH1_READ = new Pattern("randread", "4k", 1);
+    private static final Pattern SEQUENTIAL_WRITE = new Pattern("write", "1m", 16);
+    private static final Pattern SEQUENTIAL_READ = new Pattern("read", "1m", 16);
+    private static final Pattern SKEWED_WRITE =
+            new Pattern("randwrite", "4k", QUEUE_DEPTH, "--random_distribution=zipf:1.1");
+    private static final Pattern LIGHT_WRITE = new Pattern("randwrite", "4k", 1, "--rate_iops=100");
+    private static final Duration TIME_BEFORE_FAULT = Duration.ofSeconds(2);
+    private static final Duration FAULT_RUNTIME = Duration.ofSeconds(10);
+
+    @FunctionalInterface
+    private interface Client {
+        Throughput runClient() throws IOException;
+    }
+
+    private final LocalCluster cluster;
+    private final BenchGroups groups;
+    private final Fio fio;
+    private final WriteParameters parameters;
+    private final List<BlockRequest> trace;
+    private final Condition condition;
+
+    RowRunner(
+            LocalCluster cluster,
+            BenchGroups groups,
+            Fio fio,
+            WriteParameters parameters,
+            List<BlockRequest> trace,
+            Condition condition) {
+        this.cluster = cluster;
+        this.groups = groups;
+        this.fio = fio;
+        this.parameters = parameters;
+        this.trace = trace;
+        this.condition = condition;
+    }
+
+    List<RunResult> runRow(Row row) throws IOException {
+        groups.awaitSettled();
+        List<Target> direct = groups.listPrimaryTargets();
+        List<Target> forwarded = groups.listForwardedTargets();
+        return switch (row) {
+            case DEPTH1_WRITE -> runFio(row, DEPTH1_WRITE, direct.subList(0, 1));
+            case RANDOM_WRITE -> runFio(row, RANDOM_WRITE, direct);
+            case SEQUENTIAL_WRITE -> runFio(row, SEQUENTIAL_WRITE, direct.subList(0, 1));
+            case DEPTH1_READ -> runFio(row, DEPTH1_READ, direct.subList(0, 1));
+            case RANDOM_READ -> runFio(row, RANDOM_READ, direct);
+            case SEQUENTIAL_READ -> runFio(row, SEQUENTIAL_READ, direct.subList(0, 1));
+            case FORWARDED_DEPTH1_WRITE -> runFio(row, DEPTH1_WRITE, forwarded.subList(0, 1));
+            case FORWARDED_RANDOM_WRITE -> runFio(row, RANDOM_WRITE, forwarded);
+            case FORWARDED_SEQUENTIAL_WRITE -> runFio(row, SEQUENTIAL_WRITE, forwarded.subList(0, 1));
+            case FORWARDED_DEPTH1_READ -> runFio(row, DEPTH1_READ, forwarded.subList(0, 1));
+            case FORWARDED_RANDOM_READ -> runFio(row, RANDOM_READ, forwarded);
+            case FORWARDED_SEQUENTIAL_READ -> runFio(row, SEQUENTIAL_READ, forwarded.subList(0, 1));
+            case SKEWED_WRITE -> runFio(row, SKEWED_WRITE, direct);
+            case UNALIGNED -> runReplays(row, createUnalignedReplays(direct, parameters.getRuntime()));
+            case TRACE -> runReplays(row, List.of(createReplay(direct.getFirst(), trace.iterator())));
+            case FAIRNESS -> runFairness(direct);
+            case KILL, FREEZE -> runFaults(row);
+        };
+    }
+
+    private List<RunResult> runFio(Row row, Pattern pattern, List<Target> targets) throws IOException {
+        RunResult result = measureClient(row, "", createFioClient(pattern, targets));
+        if (pattern.isWrite()) {
+            fio.verifyDisks(listFioUrls(targets));
+        }
+        return List.of(result);
+    }
+
+    private List<RunResult> runReplays(Row row, List<Replay> replays) throws IOException {
+        RunResult result = measureClient(row, "", () -> Replay.runReplays(replays, QUEUE_DEPTH));
+        ParallelTasks.runForEach(replays, replays.size(), Replay::verifyDisk);
+        return List.of(result);
+    }
+
+    /** The worst case: the light groups are those that share the hot group's shard, if there are any. */
+    private List<RunResult> runFairness(List<Target> targets) throws IOException {
+        List<Target> sameShard = Collections.max(
+                targets.stream()
+                        .collect(Collectors.groupingBy(
+                                target -> Shards.getShardIndex(Names.deriveGroupId(target.groupName()))))
+                        .values(),
+                Comparator.comparingInt(List::size));
+        List<Target> chosen = sameShard.size() > 1 ? sameShard : targets;
+        Client light = createFioClient(LIGHT_WRITE, chosen.subList(1, chosen.size()));
+        List<RunResult> results = new ArrayList<>(List.of(measureClient(Row.FAIRNESS, "light alone", light)));
+        long initialTermSum = groups.sumTerms();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Throughput> hot = executor.submit(createFioClient(RANDOM_WRITE, chosen.subList(0, 1))::runClient);
+            results.add(createSharedResult(Row.FAIRNESS, "light beside hot", light.runClient(), initialTermSum));
+            results.add(createSharedResult(Row.FAIRNESS, "hot", ParallelTasks.awaitTask(hot), initialTermSum));
+        }
+        fio.verifyDisks(listFioUrls(chosen));
+        return results;
+    }
+
+    /** Every node fails in turn. The controller and ZooKeeper's leader keep their roles until then, so both do. */
+    private List<RunResult> runFaults(Row row) throws IOException {
+        List<RunResult> results = new ArrayList<>();
+        for (LocalNode node : cluster.listNodes(NORTH)) {
+            results.add(runFault(row, node));
+            if (row == Row.KILL) {
+                cluster.startNode(node.name());
+            } else {
+                cluster.resumeNode(node.name());
+            }
+            groups.awaitSettled();
+        }
+        return results;
+    }
+
+    /** The replays beside fio show that no acknowledged write is lost. */
+    private RunResult runFault(Row row, LocalNode node) throws IOException {
+        String variant = node.name() + (groups.isController(node) ? " (controller)" : "");
+        List<Target> targets = groups.listTargetsAvoiding(node);
+        List<Replay> replays = createUnalignedReplays(targets, FAULT_RUNTIME);
+        long initialTermSum = groups.sumTerms();
+        Throughput throughput;
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Throughput> load =
+                    executor.submit(() -> fio.runJobs(RANDOM_WRITE, listFioUrls(targets), FAULT_RUNTIME));
+            Future<Throughput> checkedLoad = executor.submit(() -> Replay.runReplays(replays, 1));
+            Polling.sleepFor(TIME_BEFORE_FAULT);
+            if (row == Row.KILL) {
+                cluster.killNodes(List.of(node.name()));
+            } else {
+                cluster.pauseNode(node.name());
+            }
+            throughput = ParallelTasks.awaitTask(load);
+            ParallelTasks.awaitTask(checkedLoad);
+        }
+        fio.verifyDisks(listFioUrls(targets));
+        ParallelTasks.runForEach(replays, replays.size(), Replay::verifyDisk);
+        return createSharedResult(row, variant, throughput, initialTermSum);
+    }
+
+    private RunResult measureClient(Row row, String variant, Client client) throws IOException {
+        long initialTermSum = groups.sumTerms();
+        ResourceUsage initialUsage = ResourceUsage.measureNodes(cluster.listNodes(NORTH));
+        Throughput throughput = client.runClient();
+        ResourceUsage usage =
+                ResourceUsage.measureNodes(cluster.listNodes(NORTH)).subtractUsage(initialUsage);
+        return RunResult.create(condition, row, variant, throughput, usage, groups.sumTerms() - initialTermSum);
+    }
+
+    private RunResult createSharedResult(Row row, String variant, Throughput throughput, long initialTermSum) {
+        return RunResult.create(condition, row, variant, throughput, null, groups.sumTerms() - initialTermSum);
+    }
+
+    private Client createFioClient(Pattern pattern, List<Target> targets) {
+        return () -> fio.runJobs(pattern, listFioUrls(targets), parameters.getRuntime());
+    }
+
+    private List<Replay> createUnalignedReplays(List<Target> targets, Duration runtime) {
+        return targets.stream()
+                .map(target -> createReplay(
+                        target, new UnalignedRequests(target.groupName().hashCode(), parameters.diskBytes(), runtime)))
+                .toList();
+    }
+
+    private static Replay createReplay(Target target, Iterator<BlockRequest> requests) {
+        return new Replay(target.gateway(), target.groupName() + "/" + BenchGroups.REPLAY_DISK, requests);
+    }
+}

@@ -1,0 +1,43 @@
+package dev.custody.lab.bench.write;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One verified run of a row.
+ *
+ * @param variant tells apart the runs of a row that has several, such as the failed node; otherwise empty
+ * @param cpuSecondsPerThousand of all the active region's nodes, per 1,000 requests; null unless one client ran alone
+ * @param amplification the bytes that the region wrote to disk during the run, per byte that the client wrote
+ * @param failoverCount the terms that the groups started during the run
+ */
+record RunResult(
+        Condition condition,
+        Row row,
+        String variant,
+        Throughput client,
+        @Nullable Double slowestSecondToMedian,
+        @Nullable Double cpuSecondsPerThousand,
+        @Nullable Double amplification,
+        long failoverCount) {
+    static RunResult create(
+            Condition condition,
+            Row row,
+            String variant,
+            Throughput client,
+            @Nullable ResourceUsage usage,
+            long failoverCount) {
+        return new RunResult(
+                condition,
+                row,
+                variant,
+                client,
+                client.computeSlowestSecondRatio(),
+                usage == null
+                        ? null
+                        : Throughput.computeRatio((double) usage.cpuTime().toMillis(), (double) client.requestCount()),
+                usage == null || client.writtenBytes() == 0
+                        ? null
+                        : Throughput.computeRatio((double) usage.diskBytes(), (double) client.writtenBytes()),
+                failoverCount);
+    }
+}

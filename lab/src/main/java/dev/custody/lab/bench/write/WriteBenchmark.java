@@ -1,0 +1,128 @@
+package dev.custody.lab.bench.write;
+
+import static dev.custody.lab.bench.write.BenchGroups.Target.listFioUrls;
+import static dev.custody.lab.bench.write.WriteParameters.MIB;
+import static dev.custody.lab.local.LocalCluster.NORTH;
+import static dev.custody.lab.local.LocalCluster.SOUTH;
+
+import dev.custody.lab.link.LinkControl;
+import dev.custody.lab.local.LocalCluster;
+import dev.custody.model.JobAction;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/** Prepares the disks of a new cluster, and runs every row under every condition. */
+final class WriteBenchmark {
+    private static final long DIVERGED_BYTES_PER_BACKUP = 4 * MIB;
+
+    private final LocalCluster cluster;
+    private final WriteParameters parameters;
+    private final List<BlockRequest> trace;
+    private final Consumer<String> progressListener;
+    private final BenchGroups groups;
+    private final LinkControl link;
+    private final Fio fio;
+    private final List<RunResult> results = new ArrayList<>();
+
+    WriteBenchmark(
+            LocalCluster cluster,
+            WriteParameters parameters,
+            List<BlockRequest> trace,
+            Duration timeout,
+            Consumer<String> progressListener)
+            throws IOException {
+        this.cluster = cluster;
+        this.parameters = parameters;
+        this.trace = trace;
+        this.progressListener = progressListener;
+        groups = new BenchGroups(cluster, timeout, progressListener);
+        link = cluster.connectLink();
+        fio = new Fio(Files.createDirectories(cluster.getLayout().getLogDirectory()), timeout);
+    }
+
+    WriteReport runBenchmark() throws IOException {
+        prepareDisks();
+        for (Condition condition : parameters.conditions()) {
+            enterCondition(condition);
+            for (int repeatIndex = 0; repeatIndex < parameters.repeatCount(); repeatIndex++) {
+                for (Row row : parameters.rows()) {
+                    runRow(condition, row);
+                }
+            }
+        }
+        return new WriteReport(parameters, results);
+    }
+
+    private void prepareDisks() throws IOException {
+        progressListener.accept("filling the disks");
+        long traceBytes =
+                trace.stream().mapToLong(BlockRequest::getEndSector).max().orElse(0) * BlockRequest.SECTOR_BYTES;
+        groups.createGroups(
+                parameters.diskCount(),
+                parameters.diskBytes(),
+                Math.max(parameters.diskBytes(), Math.ceilDiv(traceBytes, MIB) * MIB));
+        groups.awaitSettled();
+        List<String> urls = listFioUrls(groups.listPrimaryTargets());
+        fio.fillDisks(urls, parameters.diskBytes());
+        if (parameters.warmUpSeconds() > 0) {
+            progressListener.accept("warming up");
+            fio.runJobs(RowRunner.RANDOM_WRITE, urls, Duration.ofSeconds(parameters.warmUpSeconds()));
+            fio.runJobs(RowRunner.RANDOM_READ, urls, Duration.ofSeconds(Math.ceilDiv(parameters.warmUpSeconds(), 4)));
+        }
+    }
+
+    private void enterCondition(Condition condition) throws IOException {
+        if (condition == Condition.SPLIT) {
+            groups.awaitMirrored();
+            link.cutLink();
+            groups.runJob(JobAction.TAKEOVER, SOUTH);
+        } else if (condition == Condition.BACKUPS) {
+            progressListener.accept("creating %d backups of each group".formatted(parameters.backupCount()));
+            boolean isSplit = parameters.conditions().contains(Condition.SPLIT);
+            link.healLink();
+            for (int backupIndex = 0; backupIndex < parameters.backupCount(); backupIndex++) {
+                if (backupIndex > 0 || !isSplit) {
+                    groups.awaitMirrored();
+                    groups.runJob(JobAction.TAKEOVER, SOUTH);
+                }
+                backUpAndFailBack();
+            }
+        }
+    }
+
+    /** North diverges and loses the split, which leaves a backup there, and then takes custody back. */
+    private void backUpAndFailBack() throws IOException {
+        fio.fillDisks(listFioUrls(groups.listPrimaryTargets()), DIVERGED_BYTES_PER_BACKUP);
+        groups.awaitSplit();
+        groups.runJob(JobAction.RESYNC, NORTH);
+        groups.awaitMirrored();
+        groups.runJob(JobAction.RELEASE, SOUTH);
+        groups.runJob(JobAction.TAKEOVER, NORTH);
+    }
+
+    private void runRow(Condition condition, Row row) throws IOException {
+        if (condition != Condition.SPLIT) {
+            groups.awaitMirrored();
+        }
+        if (condition == Condition.DEFERRED) {
+            link.cutLink();
+        }
+        for (RunResult result : new RowRunner(cluster, groups, fio, parameters, trace, condition).runRow(row)) {
+            results.add(result);
+            progressListener.accept(String.format(
+                    Locale.ROOT,
+                    "%s %s: %d requests a second",
+                    condition,
+                    (row + " " + result.variant()).strip(),
+                    result.client().iops()));
+        }
+        if (condition == Condition.DEFERRED) {
+            link.healLink();
+        }
+    }
+}

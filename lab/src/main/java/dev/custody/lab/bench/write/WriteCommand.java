@@ -1,0 +1,130 @@
+package dev.custody.lab.bench.write;
+
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Output;
+import dev.custody.cli.UnitConverters.Size;
+import dev.custody.lab.link.LinkSettings;
+import dev.custody.lab.local.ClusterOptions;
+import dev.custody.lab.local.ScopedCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code custody bench write}. */
+@Command(
+        name = "write",
+        description = "Measure disk throughput, latency and stalls with fio, and verify the data.",
+        showDefaultValues = true,
+        sortOptions = false)
+public final class WriteCommand implements Callable<Integer> {
+    @Option(
+            names = "--rows",
+            paramLabel = "ROW",
+            split = ",",
+            defaultValue = "depth1_write,random_write,sequential_write,random_read,sequential_read",
+            description = "Any of: ${COMPLETION-CANDIDATES}.")
+    private List<Row> rows;
+
+    @Option(
+            names = "--conditions",
+            paramLabel = "CONDITION",
+            split = ",",
+            defaultValue = "mirroring",
+            description = "Any of: ${COMPLETION-CANDIDATES}. Every row runs under each.")
+    private List<Condition> conditions;
+
+    @Option(names = "--disks", paramLabel = "COUNT", defaultValue = "8", description = "Disks, one in each group.")
+    private int diskCount;
+
+    @Option(
+            names = "--disk-size",
+            paramLabel = "SIZE",
+            defaultValue = "128MiB",
+            converter = Size.class,
+            description = "Size of each disk. It is filled first.")
+    private long diskBytes;
+
+    @Option(names = "--runtime", paramLabel = "DURATION", defaultValue = "6s", description = "Length of each run.")
+    private Duration runtime;
+
+    @Option(names = "--warm-up", paramLabel = "DURATION", defaultValue = "8s", description = "Untimed writes first.")
+    private Duration warmUp;
+
+    @Option(names = "--repeat", paramLabel = "COUNT", defaultValue = "3", description = "Runs of each row.")
+    private int repeatCount;
+
+    @Option(names = "--backups", paramLabel = "COUNT", defaultValue = "20", description = "For the backups condition.")
+    private int backupCount;
+
+    @Option(names = "--trace", paramLabel = "FILE", description = "CSV with op, size and lbn, for the trace row.")
+    private @Nullable Path traceFile;
+
+    @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
+    private int nodeCount;
+
+    @Option(
+            names = "--node-jvm-option",
+            paramLabel = "OPTION",
+            showDefaultValue = Visibility.NEVER,
+            description = "An option for every node's JVM, such as a profiler. Repeatable.")
+    private List<String> nodeJvmOptions = new ArrayList<>();
+
+    @Option(names = "--timeout", paramLabel = "DURATION", defaultValue = "10m", description = "For each wait.")
+    private Duration timeout;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "Directory for the cluster, kept afterwards. Default: a temporary one.")
+    private @Nullable Path directory;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        WriteParameters parameters = collectParameters();
+        if (rows.contains(Row.TRACE) != (traceFile != null)) {
+            throw new IllegalArgumentException("--trace FILE and the trace row of --rows need each other");
+        }
+        List<BlockRequest> trace = traceFile == null ? List.of() : BlockRequest.readTrace(traceFile);
+        var options = new ClusterOptions(nodeCount, LinkSettings.DEFAULT, Map.of()).withNodeJvmOptions(nodeJvmOptions);
+        Fio.checkInstalled();
+        output.printProgress("starting %d+%1$d nodes".formatted(nodeCount));
+        try (ScopedCluster scope = ScopedCluster.start(directory, options)) {
+            try {
+                WriteReport report = new WriteBenchmark(
+                                scope.getCluster(), parameters, trace, timeout, output::printProgress)
+                        .runBenchmark();
+                output.printResult(report, report::formatText);
+                return ExitCode.DONE;
+            } catch (IOException | RuntimeException failure) {
+                output.printProgress("the cluster's logs are in " + scope.keepLogs());
+                throw failure;
+            }
+        }
+    }
+
+    private WriteParameters collectParameters() {
+        return new WriteParameters(
+                EnumSet.copyOf(rows),
+                EnumSet.copyOf(conditions),
+                diskCount,
+                diskBytes,
+                runtime.toSeconds(),
+                warmUp.toSeconds(),
+                repeatCount,
+                backupCount,
+                nodeCount);
+    }
+}

@@ -1,0 +1,40 @@
+package dev.custody.lab.bench.write;
+
+import java.time.Duration;
+import java.util.Set;
+
+/** The options of {@code custody bench write} that shape its figures. Each disk is in a group of its own. */
+record WriteParameters(
+        Set<Row> rows,
+        Set<Condition> conditions,
+        int diskCount,
+        long diskBytes,
+        long runtimeSeconds,
+        long warmUpSeconds,
+        int repeatCount,
+        int backupCount,
+        int nodeCount) {
+    static final int MIB = 1 << 20;
+
+    WriteParameters {
+        checkRange("--disks", diskCount, 2, 256);
+        checkRange("--runtime in seconds", runtimeSeconds, 1, 86_400);
+        checkRange("--repeat", repeatCount, 1, 100);
+        checkRange("--backups", backupCount, 1, 1000);
+        if (diskBytes < 4 * MIB || diskBytes % MIB != 0) {
+            throw new IllegalArgumentException(
+                    "--disk-size=%d must be a multiple of 1MiB, and at least 4MiB".formatted(diskBytes));
+        }
+    }
+
+    Duration getRuntime() {
+        return Duration.ofSeconds(runtimeSeconds);
+    }
+
+    private static void checkRange(String option, long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException(
+                    "%s=%d must be between %d and %d".formatted(option, value, minimum, maximum));
+        }
+    }
+}
