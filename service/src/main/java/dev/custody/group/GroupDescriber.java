@@ -26,6 +26,7 @@ record GroupDescriber(PrimaryContext context, GroupMirror mirror, Divergence div
                 context.getLog().getTerm(),
                 spec == null ? null : spec.priority(),
                 spec == null ? Map.of() : spec.labels(),
+                spec == null ? null : spec.rpoMillis(),
                 custody.current().state(),
                 custody.current().epoch(),
                 custody.splitBrainRisk(),

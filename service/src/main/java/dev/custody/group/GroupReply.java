@@ -21,7 +21,7 @@ public sealed interface GroupReply {
     /**
      * A group's committed state in this region.
      *
-     * @param priority null until the group has been created here or its first snapshot has arrived
+     * @param priority like {@code rpoMillis}, null until the group has been created here or its first snapshot has arrived
      * @param lagSeconds like {@code ageSeconds}: 0 only if the standby holds every acknowledged write; null on a standby,
      *     and while the standby holds no snapshot that this region retains
      * @param divergedBytes the blocks written since the fork or, outside a split, since the standby's snapshot; all
@@ -36,6 +36,7 @@ public sealed interface GroupReply {
             long term,
             @Nullable Integer priority,
             Map<String, String> labels,
+            @Nullable Long rpoMillis,
             CustodyState state,
             long epoch,
             boolean splitBrainRisk,

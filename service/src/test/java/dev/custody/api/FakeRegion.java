@@ -73,6 +73,7 @@ final class FakeRegion implements Region, GroupClient {
                 1,
                 group.spec == null ? null : group.spec.priority(),
                 group.spec == null ? Map.of() : group.spec.labels(),
+                group.spec == null ? null : group.spec.rpoMillis(),
                 group.state,
                 1,
                 group.split,

@@ -175,6 +175,7 @@ public final class InMemoryGroup {
                 1,
                 5,
                 Map.of(),
+                null,
                 CustodyState.ACTIVE,
                 activeSinceEpoch,
                 false,

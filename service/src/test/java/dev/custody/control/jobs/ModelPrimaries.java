@@ -110,6 +110,7 @@ final class ModelPrimaries implements GroupClient {
                         primary.term,
                         null,
                         Map.of(),
+                        null,
                         CustodyState.ACTIVE,
                         INITIAL_EPOCH,
                         true,
