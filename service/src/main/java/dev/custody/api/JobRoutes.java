@@ -16,6 +16,7 @@ import dev.custody.control.jobs.JobSubmitter;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** Submitting, watching and cancelling jobs. */
@@ -24,7 +25,7 @@ final class JobRoutes {
     private static final int MAX_WAIT_SECONDS = 60;
     private static final int DEFAULT_LIST_LIMIT = 100;
     private static final int MAX_LIST_LIMIT = 10_000;
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     private final Region region;
     private final GroupFinder finder;
@@ -120,7 +121,8 @@ final class JobRoutes {
         return new JobList(
                 region.getName(),
                 store.listNewestJobs(limit).stream()
-                        .map(this::getJob)
+                        .map(store::findJob)
+                        .filter(Objects::nonNull)
                         .map(JobViews::summarizeJob)
                         .toList());
     }

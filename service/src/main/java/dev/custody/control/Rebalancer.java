@@ -28,6 +28,9 @@ final class Rebalancer implements ControllerListener {
 
     private volatile boolean controlling;
 
+    /** False once a round has found nothing to do, until a cache changes. An idle round then costs nothing per group. */
+    private volatile boolean isPlanningDue = true;
+
     /** The last input that needed no change. Racks of unequal size make planning slow, since loads never even out. */
     private @Nullable PlannerInput stableInput;
 
@@ -37,6 +40,7 @@ final class Rebalancer implements ControllerListener {
         this.curator = curator;
         this.caches = caches;
         this.repairDelay = repairDelay;
+        caches.listCaches().forEach(cache -> cache.addListener((_, _) -> isPlanningDue = true));
     }
 
     @Override
@@ -54,10 +58,15 @@ final class Rebalancer implements ControllerListener {
         ZooKeeper handle = StoreClient.findConnectedHandle(curator);
         if (!controlling || handle == null) {
             absenceStartNanos.clear();
+            isPlanningDue = true;
+            return;
+        }
+        if (!isPlanningDue) {
             return;
         }
         // This also waits for the previous round's writes.
         caches.synchronizeAll();
+        isPlanningDue = false;
         List<NodeStatus> nodes = caches.listNodes();
         Set<String> overdueNodes = findOverdueNodes(nodes);
         var input = new PlannerInput(nodes, overdueNodes, caches.listPlacements());
@@ -69,6 +78,9 @@ final class Rebalancer implements ControllerListener {
             stableInput = input;
         } else {
             LOG.info("changing {} placements; nodes past the repair delay: {}", changes.size(), overdueNodes);
+        }
+        if (!changes.isEmpty() || overdueNodes.size() < absenceStartNanos.size()) {
+            isPlanningDue = true;
         }
         for (Placement change : changes) {
             handle.setData(

@@ -10,6 +10,7 @@ import dev.custody.control.ensemble.Ensemble;
 import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.EnsembleTls;
 import dev.custody.control.jobs.JobController;
+import dev.custody.control.jobs.JobPruner;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.ZooKeeperJobStore;
 import dev.custody.model.NodeId;
@@ -78,6 +79,9 @@ public final class Node {
         region.join();
         dataPlane.start(region, auditTrail);
         region.addControllerListener(new JobController(jobStore, dataPlane, dataPlane.createLoop("jobs")));
+        JobPruner jobPruner = new JobPruner(region.getCurator(), jobStore);
+        region.addControllerListener(jobPruner);
+        new Worker("job-pruner", Node::haltProcess).scheduleRepeatedly(JobPruner.ROUND_INTERVAL, jobPruner::runRound);
         region.startElection(Units.parseDuration(configuration.repairDelay()));
         started.set(true);
         LOG.info(

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 public final class JobController implements ControllerListener {
     private static final Logger LOG = LoggerFactory.getLogger(JobController.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
     private final JobStore store;
@@ -62,6 +63,7 @@ public final class JobController implements ControllerListener {
                     JobStore::claimGeneration,
                     claimed -> {
                         generation = claimed;
+                        store.setChangeListener(() -> loop.execute(() -> syncRunners(() -> {})));
                         pollJobs();
                     },
                     this::claimGeneration);
@@ -108,7 +110,12 @@ public final class JobController implements ControllerListener {
             runners.remove(requestId);
         }
 
+        /** The poll finds cancellations and retries of running jobs, and a change that the store did not report. */
         private void pollJobs() {
+            syncRunners(() -> loop.schedule(runners.isEmpty() ? IDLE_POLL_INTERVAL : POLL_INTERVAL, this::pollJobs));
+        }
+
+        private void syncRunners(Runnable onFinished) {
             callStore(
                     JobStore::listUnfinishedJobs,
                     requestIds -> {
@@ -117,9 +124,9 @@ public final class JobController implements ControllerListener {
                                     requestId, _ -> new JobRunner(requestId, generation, this, groupClient, loop));
                         }
                         runners.values().forEach(JobRunner::requestSync);
-                        loop.schedule(POLL_INTERVAL, this::pollJobs);
+                        onFinished.run();
                     },
-                    this::pollJobs);
+                    onFinished);
         }
 
         private void handleStoreFailure(RegionException exception, Runnable onFailure) {

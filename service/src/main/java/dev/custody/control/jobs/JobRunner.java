@@ -6,6 +6,7 @@ import dev.custody.group.GroupClient;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.runtime.EventLoop;
@@ -31,16 +32,23 @@ import org.jspecify.annotations.Nullable;
 final class JobRunner {
     static final int WINDOW_SIZE = 512;
 
-    /** A slower group leaves the window, so that unavailable groups cannot fill it. */
-    private static final long WINDOW_TIMEOUT_MILLIS = 2_000;
+    /** A takeover stops nothing, and each window can wait out a probe of the peer region. */
+    private static final int TAKEOVER_WINDOW_SIZE = 4_096;
+
+    /** A queued group that has not given its term by then leaves the window, so that unavailable groups cannot fill it. */
+    private static final long QUEUED_SLOT_MILLIS = 2_000;
+
+    /** A dispatched group keeps its slot while it stops its servers, and loses it only if it seems stuck. */
+    private static final long RUNNING_SLOT_MILLIS = 60_000;
 
     /** A command that times out is aborted, so this exceeds the time that a release takes to stop its servers. */
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
-    private static final Duration BATCH_DELAY = Duration.ofMillis(5);
+    private static final Duration BATCH_DELAY = Duration.ofMillis(2);
 
     // Together these keep an event far below ZooKeeper's limit of 1 MB.
-    private static final int MAX_BATCH_SIZE = 256;
+    private static final int MAX_BATCH_SIZE = 1_024;
+    private static final int MAX_BATCH_MESSAGE_LENGTH = 200_000;
     private static final int MAX_MESSAGE_LENGTH = 1_000;
 
     /** The controller's side of a runner. */
@@ -57,6 +65,8 @@ final class JobRunner {
         /** The next reconciliation makes the first call, or repeats one that failed. */
         IDLE,
         READING_TERM,
+        /** The term arrived after the group had left the window. */
+        TERM_LATE,
         TERM_KNOWN,
         COMMAND_SENT,
         ABORT_SENT,
@@ -66,7 +76,7 @@ final class JobRunner {
     /** The volatile state of one attempt for one group. */
     private static final class Task {
         final int attempt;
-        final long startMillis;
+        long startMillis;
         Phase phase = Phase.IDLE;
         boolean commandSent;
         long term;
@@ -80,6 +90,11 @@ final class JobRunner {
         Task(int attempt, long startMillis) {
             this.attempt = attempt;
             this.startMillis = startMillis;
+        }
+
+        boolean holdsSlot(GroupProgress group, long nowMillis) {
+            long slotMillis = group.getOutcome() == Outcome.RUNNING ? RUNNING_SLOT_MILLIS : QUEUED_SLOT_MILLIS;
+            return phase == Phase.TERM_KNOWN || nowMillis - startMillis < slotMillis;
         }
 
         void cancelCall() {
@@ -128,27 +143,32 @@ final class JobRunner {
                 store ->
                         writing && store.appendEvent(requireNonNull(knownJob), progress) == JobStore.AppendResult.FENCED
                                 ? Optional.empty()
-                                : Optional.of(requireNonNull(store.findJob(requestId))),
+                                : Optional.ofNullable(store.findJob(requestId)),
                 storedJob -> storedJob.ifPresentOrElse(this::reconcile, owner::handleFencing),
                 this::handleStoreFailure);
     }
 
     /** The terms may be outdated by the time that the store answers again. */
     private void handleStoreFailure() {
-        tasks.values().removeIf(task -> task.phase == Phase.TERM_KNOWN);
+        tasks.values().removeIf(task -> task.phase == Phase.TERM_KNOWN || task.phase == Phase.TERM_LATE);
         syncing = false;
     }
 
     private JobEvent.Progress collectProgress() {
         List<JobEvent.Dispatch> dispatches = new ArrayList<>();
         List<JobEvent.Completion> completions = new ArrayList<>();
-        tasks.forEach((groupIndex, task) -> {
-            if (task.phase == Phase.TERM_KNOWN && dispatches.size() < WINDOW_SIZE) {
-                dispatches.add(new JobEvent.Dispatch(groupIndex, task.term));
-            } else if (task.answer != null && completions.size() < MAX_BATCH_SIZE) {
-                completions.add(new JobEvent.Completion(groupIndex, task.answer));
+        int messageLength = 0;
+        for (Map.Entry<Integer, Task> entry : tasks.entrySet()) {
+            Task task = entry.getValue();
+            if (task.phase == Phase.TERM_KNOWN && dispatches.size() < MAX_BATCH_SIZE) {
+                dispatches.add(new JobEvent.Dispatch(entry.getKey(), task.term));
+            } else if (task.answer != null
+                    && completions.size() < MAX_BATCH_SIZE
+                    && messageLength < MAX_BATCH_MESSAGE_LENGTH) {
+                completions.add(new JobEvent.Completion(entry.getKey(), task.answer));
+                messageLength += task.answer.message().length();
             }
-        });
+        }
         return new JobEvent.Progress(generation, dispatches, completions);
     }
 
@@ -182,24 +202,42 @@ final class JobRunner {
 
     private void advanceGroups(Job storedJob) {
         long nowMillis = loop.getMonotonicMillis();
-        long freeSlotCount = WINDOW_SIZE
-                - tasks.values().stream()
-                        .filter(task -> nowMillis - task.startMillis < WINDOW_TIMEOUT_MILLIS)
-                        .count();
+        long freeSlotCount = countFreeSlots(storedJob, nowMillis);
         for (int groupIndex = 0; groupIndex < storedJob.groups().size(); groupIndex++) {
             GroupProgress group = storedJob.groups().get(groupIndex);
+            if (group.isFinished()) {
+                continue;
+            }
             Task task = tasks.get(groupIndex);
-            if (task == null
-                    && (group.getOutcome() == Outcome.RUNNING
-                            || (group.getOutcome() == Outcome.QUEUED && freeSlotCount > 0))) {
-                task = new Task(group.attempt(), nowMillis);
-                tasks.put(groupIndex, task);
+            if (task == null || task.phase == Phase.TERM_LATE) {
+                if (group.getOutcome() == Outcome.QUEUED && freeSlotCount <= 0) {
+                    tasks.remove(groupIndex);
+                    continue;
+                }
+                task = assignSlot(groupIndex, group, nowMillis);
                 freeSlotCount--;
             }
-            if (task != null) {
-                advanceTask(storedJob, groupIndex, task);
-            }
+            advanceTask(storedJob, groupIndex, task);
         }
+    }
+
+    private long countFreeSlots(Job storedJob, long nowMillis) {
+        int windowSize =
+                storedJob.definition().parameters().action() == JobAction.TAKEOVER ? TAKEOVER_WINDOW_SIZE : WINDOW_SIZE;
+        return windowSize
+                - tasks.entrySet().stream()
+                        .filter(entry ->
+                                entry.getValue().holdsSlot(storedJob.groups().get(entry.getKey()), nowMillis))
+                        .count();
+    }
+
+    private Task assignSlot(int groupIndex, GroupProgress group, long nowMillis) {
+        Task task = tasks.computeIfAbsent(groupIndex, _ -> new Task(group.attempt(), nowMillis));
+        if (task.phase == Phase.TERM_LATE) {
+            task.phase = Phase.TERM_KNOWN;
+            task.startMillis = nowMillis;
+        }
+        return task;
     }
 
     private void advanceTask(Job storedJob, int groupIndex, Task task) {
@@ -212,7 +250,9 @@ final class JobRunner {
             if (task.phase == Phase.IDLE) {
                 callGroup(groupName, task, Phase.READING_TERM, new GroupRequest.GetQuickStatus(), status -> {
                     task.term = status.term();
-                    task.phase = Phase.TERM_KNOWN;
+                    task.phase = loop.getMonotonicMillis() - task.startMillis < QUEUED_SLOT_MILLIS
+                            ? Phase.TERM_KNOWN
+                            : Phase.TERM_LATE;
                 });
             }
         } else if (group.generation() < generation

@@ -13,7 +13,7 @@ public interface JobStore {
         APPENDED,
         /** The log has grown, possibly by a resent copy of this very event. */
         CONFLICT,
-        /** The event is a {@link JobEvent.Progress}, and a later generation has been claimed. */
+        /** The event is a {@link JobEvent.Progress}, and a later generation has been claimed; or the job has expired. */
         FENCED
     }
 
@@ -21,7 +21,10 @@ public interface JobStore {
     @Nullable
     Job findJob(String requestId);
 
-    /** Stores the definition unless its request ID is already in use. */
+    /** Returns whether the ID belonged to a job that has been deleted. Call it after {@link #findJob} has found none. */
+    boolean hasExpired(String requestId);
+
+    /** Stores the definition unless a job with its request ID exists. */
     void createJob(JobDefinition definition);
 
     /** Appends {@code event} if the log still has exactly the events of {@code job}. */
@@ -32,6 +35,9 @@ public interface JobStore {
 
     /** Returns the request IDs of the jobs with queued or running groups. The list may lag. */
     List<String> listUnfinishedJobs();
+
+    /** Sets the only listener, which is told on any thread, normally at once, when the last such list is outdated. */
+    void setChangeListener(Runnable listener);
 
     /** Returns request IDs, newest first. */
     List<String> listNewestJobs(int limit);

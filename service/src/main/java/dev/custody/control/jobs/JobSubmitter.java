@@ -73,6 +73,9 @@ public final class JobSubmitter {
 
     private @Nullable Job findMatchingJob(String requestId, JobParameters parameters) {
         Job job = store.findJob(requestId);
+        if (job == null && store.hasExpired(requestId)) {
+            throw new RequestIdConflictException(requestId);
+        }
         if (job != null && !job.definition().parameters().equals(parameters)) {
             throw new RequestIdConflictException(job.definition());
         }
@@ -88,7 +91,8 @@ public final class JobSubmitter {
             if (store.appendEvent(current, event) == JobStore.AppendResult.APPENDED) {
                 return current.applyEvent(event);
             }
-            current = requireNonNull(store.findJob(job.getRequestId()));
+            current = requireNonNull(
+                    findMatchingJob(job.getRequestId(), job.definition().parameters()));
         }
         throw new RegionException(
                 RegionException.Kind.UNAVAILABLE,

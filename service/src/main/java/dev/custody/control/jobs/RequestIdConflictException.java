@@ -2,9 +2,15 @@ package dev.custody.control.jobs;
 
 import java.util.Locale;
 
-/** A request ID was submitted again with other parameters. Nothing was changed. */
+/** A request ID was submitted again with other parameters, or after its job was deleted. Nothing was changed. */
 public final class RequestIdConflictException extends RuntimeException {
     private static final long serialVersionUID = 1;
+
+    RequestIdConflictException(String expiredRequestId) {
+        super(
+                "request ID \"%s\" belonged to a finished job whose record has been deleted, and cannot act again; see `custody group history`, or use a new request ID"
+                        .formatted(expiredRequestId));
+    }
 
     RequestIdConflictException(JobDefinition existing) {
         super(

@@ -1,15 +1,25 @@
 package dev.custody.control.jobs;
 
+import static dev.custody.control.jobs.JobZnodes.GENERATION_PATH;
+import static dev.custody.control.jobs.JobZnodes.INDEX_ENTRY_PREFIX;
+import static dev.custody.control.jobs.JobZnodes.INDEX_PATH;
+import static dev.custody.control.jobs.JobZnodes.NO_DATA;
+import static dev.custody.control.jobs.JobZnodes.PARTS_PATH;
+import static dev.custody.control.jobs.JobZnodes.UNFINISHED_PATH;
+import static dev.custody.control.jobs.JobZnodes.getNextEventPath;
+import static dev.custody.control.jobs.JobZnodes.getRecordPath;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.custody.control.RegionException;
+import dev.custody.control.jobs.JobZnodes.DefinitionHeader;
+import dev.custody.control.jobs.JobZnodes.IndexRange;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -20,34 +30,14 @@ import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.curator.framework.api.transaction.TransactionOp;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Stores jobs in ZooKeeper. Apart from the unfinished markers, znodes are never changed or deleted.
- *
- * <pre>
- * /jobs/generation       its version is the current controller generation
- * /jobs/records/ID       the definition
- * /jobs/records/ID/N     event N; creating it is the log's compare-and-set
- * /jobs/parts/UUID       the continuation of a definition that exceeds one znode
- * /jobs/unfinished/ID    exists exactly while the job has queued or running groups
- * /jobs/index/job-N      the request ID of the Nth job
- * </pre>
- */
+/** Stores jobs in ZooKeeper, as {@link JobZnodes} describes. {@link JobPruner} deletes old ones. */
 public final class ZooKeeperJobStore implements JobStore {
-    private static final String GENERATION_PATH = "/jobs/generation";
-    private static final String RECORDS_PATH = "/jobs/records";
-    private static final String PARTS_PATH = "/jobs/parts";
-    private static final String UNFINISHED_PATH = "/jobs/unfinished";
-    private static final String INDEX_PATH = "/jobs/index";
-    private static final String INDEX_ENTRY_PREFIX = INDEX_PATH + "/job-";
     private static final int MAX_PART_BYTES = 256 * 1024;
     private static final int MAX_CACHED_GROUP_COUNT = 200_000;
-    private static final byte[] NO_DATA = new byte[0];
-
-    /** The encoded definition is {@code firstPart} followed by the data of {@code partPaths}. */
-    private record DefinitionHeader(byte[] firstPart, List<String> partPaths) {}
 
     /** {@code lastZxid} is the transaction that created {@code lastPath}, the last znode that {@code job} reflects. */
     private record CachedJob(Job job, String lastPath, long lastZxid) {}
@@ -61,6 +51,11 @@ public final class ZooKeeperJobStore implements JobStore {
             .expireAfterAccess(Duration.ofMinutes(1))
             .build();
 
+    private volatile Runnable changeListener = () -> {};
+
+    /** One instance, because ZooKeeper keeps every distinct watcher until it fires. */
+    private final Watcher unfinishedJobsWatcher = _ -> changeListener.run();
+
     private volatile boolean rootsCreated;
 
     public ZooKeeperJobStore(CuratorFramework curator) {
@@ -71,9 +66,14 @@ public final class ZooKeeperJobStore implements JobStore {
     public @Nullable Job findJob(String requestId) {
         return callZooKeeper(() -> {
                     syncWithLeader();
-                    return readJob(requestId);
+                    return readLiveJob(requestId);
                 })
                 .orElse(null);
+    }
+
+    @Override
+    public boolean hasExpired(String requestId) {
+        return callZooKeeper(() -> new ExpiredRequestIds(curator).containsId(requestId));
     }
 
     @Override
@@ -104,6 +104,10 @@ public final class ZooKeeperJobStore implements JobStore {
                 operations.add(
                         operation.check().withVersion(progress.generation()).forPath(GENERATION_PATH));
             }
+            operations.add(operation
+                    .check()
+                    .withVersion(JobZnodes.LIVE_RECORD_VERSION)
+                    .forPath(getRecordPath(job.getRequestId())));
             operations.add(operation.create().forPath(getNextEventPath(job), JobCodec.encode(event)));
             if (finishedAfterEvent != job.isFinished()) {
                 String markerPath = UNFINISHED_PATH + "/" + job.getRequestId();
@@ -124,23 +128,36 @@ public final class ZooKeeperJobStore implements JobStore {
 
     @Override
     public List<String> listUnfinishedJobs() {
-        return callZooKeeper(() -> curator.getChildren().forPath(UNFINISHED_PATH));
+        return callZooKeeper(
+                () -> curator.getChildren().usingWatcher(unfinishedJobsWatcher).forPath(UNFINISHED_PATH));
+    }
+
+    @Override
+    public void setChangeListener(Runnable listener) {
+        changeListener = listener;
     }
 
     @Override
     public List<String> listNewestJobs(int limit) {
         return callZooKeeper(() -> {
             syncWithLeader();
-            // Nothing is deleted there, so the sequence numbers are dense. Listing the children could exceed 1 MB.
-            int jobCount = curator.checkExists().forPath(INDEX_PATH).getNumChildren();
+            IndexRange range = IndexRange.deriveRange(curator.checkExists().forPath(INDEX_PATH));
             List<String> requestIds = new ArrayList<>();
-            for (int jobIndex = jobCount - 1; jobIndex >= 0 && requestIds.size() < limit; jobIndex--) {
-                byte[] requestId =
-                        curator.getData().forPath(String.format(Locale.ROOT, "%s%010d", INDEX_ENTRY_PREFIX, jobIndex));
-                requestIds.add(new String(requestId, StandardCharsets.UTF_8));
+            for (int offset = range.entryCount() - 1; offset >= 0 && requestIds.size() < limit; offset--) {
+                byte[] requestId = findData(JobZnodes.getIndexEntryPath(range.firstNumber() + offset), new Stat());
+                if (requestId != null) {
+                    requestIds.add(new String(requestId, StandardCharsets.UTF_8));
+                }
             }
             return requestIds;
         });
+    }
+
+    /** The check follows the read: once a deletion has begun, what was read may be a prefix of the log. */
+    private Optional<Job> readLiveJob(String requestId) throws Exception {
+        Optional<Job> job = readJob(requestId);
+        Stat stat = job.isEmpty() ? null : curator.checkExists().forPath(getRecordPath(requestId));
+        return stat != null && stat.getVersion() == JobZnodes.LIVE_RECORD_VERSION ? job : Optional.empty();
     }
 
     private Optional<Job> readJob(String requestId) throws Exception {
@@ -202,7 +219,7 @@ public final class ZooKeeperJobStore implements JobStore {
         try {
             curator.transaction().forOperations(operations);
             return AppendResult.APPENDED;
-        } catch (KeeperException.NodeExistsException exception) {
+        } catch (KeeperException.NodeExistsException | KeeperException.NoNodeException exception) {
             return AppendResult.CONFLICT;
         } catch (KeeperException.BadVersionException exception) {
             return AppendResult.FENCED;
@@ -227,8 +244,14 @@ public final class ZooKeeperJobStore implements JobStore {
     }
 
     private <T> T callZooKeeper(Callable<T> operation) {
-        try {
+        return translateFailure(() -> {
             createRoots();
+            return operation.call();
+        });
+    }
+
+    static <T> T translateFailure(Callable<T> operation) {
+        try {
             return operation.call();
         } catch (Exception exception) {
             if (exception instanceof InterruptedException) {
@@ -246,7 +269,7 @@ public final class ZooKeeperJobStore implements JobStore {
         if (rootsCreated) {
             return;
         }
-        for (String path : List.of(GENERATION_PATH, RECORDS_PATH, PARTS_PATH, UNFINISHED_PATH, INDEX_PATH)) {
+        for (String path : JobZnodes.ROOT_PATHS) {
             try {
                 curator.create().creatingParentsIfNeeded().forPath(path, NO_DATA);
             } catch (KeeperException.NodeExistsException _) {
@@ -258,13 +281,5 @@ public final class ZooKeeperJobStore implements JobStore {
 
     private static byte[] copyPart(byte[] bytes, int offset) {
         return Arrays.copyOfRange(bytes, offset, Math.min(bytes.length, offset + MAX_PART_BYTES));
-    }
-
-    private static String getRecordPath(String requestId) {
-        return RECORDS_PATH + "/" + requestId;
-    }
-
-    private static String getNextEventPath(Job job) {
-        return getRecordPath(job.getRequestId()) + "/" + job.eventCount();
     }
 }

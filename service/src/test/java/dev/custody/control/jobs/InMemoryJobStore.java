@@ -11,6 +11,7 @@ public final class InMemoryJobStore implements JobStore {
     private final Map<String, Job> jobs = new LinkedHashMap<>();
     private BooleanSupplier shouldFail = () -> false;
     private int generation;
+    private Runnable changeListener = () -> {};
 
     /** {@code shouldFail} is consulted before every operation, and again after every write. */
     public synchronized void injectFailures(BooleanSupplier shouldFail) {
@@ -29,9 +30,20 @@ public final class InMemoryJobStore implements JobStore {
     }
 
     @Override
+    public boolean hasExpired(String requestId) {
+        return false;
+    }
+
+    @Override
+    public synchronized void setChangeListener(Runnable listener) {
+        changeListener = listener;
+    }
+
+    @Override
     public synchronized void createJob(JobDefinition definition) {
         checkAvailable();
         jobs.putIfAbsent(definition.requestId(), Job.createInitial(definition));
+        changeListener.run();
         checkAvailable();
     }
 
@@ -46,6 +58,9 @@ public final class InMemoryJobStore implements JobStore {
             return AppendResult.CONFLICT;
         }
         jobs.put(job.getRequestId(), stored.applyEvent(event));
+        if (stored.isFinished()) {
+            changeListener.run();
+        }
         checkAvailable();
         return AppendResult.APPENDED;
     }

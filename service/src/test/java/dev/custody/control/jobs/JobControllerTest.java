@@ -34,6 +34,18 @@ class JobControllerTest {
     }
 
     @Test
+    void slowStandDownsStayInTheWindow() {
+        JobSimulation simulation = new JobSimulation(1, 2_000);
+        dispatchWithDelayedCommands(simulation);
+
+        simulation.scheduler.runFor(Duration.ofSeconds(9));
+
+        assertThat(simulation.countOutcome(Outcome.QUEUED)).isEqualTo(2_000 - JobRunner.WINDOW_SIZE);
+        simulation.finishJob();
+        assertThat(simulation.listOutcomes()).containsOnly(Outcome.DONE);
+    }
+
+    @Test
     void keepsUnavailableGroupsQueuedWithoutBlockingTheRest() {
         int unavailableCount = JobRunner.WINDOW_SIZE + 1;
         JobSimulation simulation = new JobSimulation(2, unavailableCount + 10);

@@ -1,6 +1,7 @@
 package dev.custody.control.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.custody.control.jobs.JobStore.AppendResult;
 import dev.custody.model.CommandResult;
@@ -9,10 +10,15 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -110,6 +116,65 @@ class ZooKeeperJobStoreTest {
         curator.create().forPath("/jobs/records/job/0", JobCodec.encode(new JobEvent.Cancel()));
 
         assertThat(store.findJob("job")).isEqualTo(initial.applyEvent(new JobEvent.Cancel()));
+    }
+
+    @Test
+    void tellsListenerOfNewJob() throws InterruptedException {
+        Semaphore changes = new Semaphore(0);
+        store.setChangeListener(changes::release);
+        assertThat(store.listUnfinishedJobs()).isEmpty();
+
+        store.createJob(createDefinition("job", 1));
+
+        assertThat(changes.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+    }
+
+    @Test
+    void prunesOnlyOldFinishedJobsBeyondTheRetainedCount() throws Exception {
+        store.createJob(createDefinition("large", 40_000));
+        List.of("unfinished", "c", "d").forEach(requestId -> store.createJob(createDefinition(requestId, 1)));
+        List.of("large", "c", "d").forEach(this::cancelJob);
+
+        pruneJobs(JobPruner.MIN_RETENTION);
+        assertThat(store.listNewestJobs(10)).hasSize(4);
+        pruneJobs(JobPruner.MIN_RETENTION.plusSeconds(1));
+        assertThat(store.listNewestJobs(10)).containsExactly("d", "c", "unfinished");
+        cancelJob("unfinished");
+        store.createJob(createDefinition("e", 1));
+        pruneJobs(JobPruner.MIN_RETENTION.plusSeconds(1));
+
+        assertThat(store.listNewestJobs(10)).containsExactly("e");
+        assertThat(curator.getChildren().forPath(JobZnodes.RECORDS_PATH)).containsExactly("e");
+        assertThat(curator.getChildren().forPath(JobZnodes.PARTS_PATH)).isEmpty();
+    }
+
+    @Test
+    void prunedRequestCannotActAgain() {
+        JobDefinition definition = createDefinition("old", 1);
+        store.createJob(definition);
+        store.appendEvent(store.findJob("old"), createInterruption(store.claimGeneration()));
+        Job staleJob = store.findJob("old");
+        store.createJob(createDefinition("new", 1));
+
+        pruneJobs(JobPruner.MIN_RETENTION.plusSeconds(1));
+
+        assertThat(store.appendEvent(staleJob, new JobEvent.Retry(2))).isNotEqualTo(AppendResult.APPENDED);
+        assertThatThrownBy(
+                        () -> new JobSubmitter(store).submitJob("old", definition.parameters(), null, () -> definition))
+                .isInstanceOf(RequestIdConflictException.class)
+                .hasMessageContaining("deleted");
+        assertThat(store.findJob("old")).isNull();
+        assertThat(store.listUnfinishedJobs()).containsExactly("new");
+    }
+
+    private void cancelJob(String requestId) {
+        store.appendEvent(store.findJob(requestId), new JobEvent.Cancel());
+    }
+
+    private void pruneJobs(Duration timeSinceEpoch) {
+        var pruner = new JobPruner(curator, store, InstantSource.fixed(Instant.EPOCH.plus(timeSinceEpoch)), 1);
+        pruner.startControlling();
+        pruner.runRound();
     }
 
     private static JobEvent createInterruption(int generation) {
