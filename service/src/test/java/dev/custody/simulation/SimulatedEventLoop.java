@@ -22,6 +22,7 @@ public final class SimulatedEventLoop implements EventLoop {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private Duration maxBackgroundDelay = Duration.ofMillis(2);
     private long wallClockOffsetMillis;
+    private long resumeMillis = -1;
     private boolean killed;
     private boolean paused;
     private boolean dispatchScheduled;
@@ -46,7 +47,13 @@ public final class SimulatedEventLoop implements EventLoop {
 
     public void resume() {
         paused = false;
+        resumeMillis = scheduler.getTimeMillis();
         scheduleDispatch();
+    }
+
+    /** Returns the scheduler's time at the last {@link #resume}, or -1. */
+    public long getResumeMillis() {
+        return resumeMillis;
     }
 
     public boolean isKilled() {

@@ -10,6 +10,7 @@ import dev.custody.group.GroupReply.Status;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Names;
+import dev.custody.model.Protection;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,9 @@ import java.util.random.RandomGenerator;
  */
 final class DiskClient {
     private static final Duration WATCHDOG_INTERVAL = Duration.ofMillis(300);
+
+    /** A reply crosses the region's network once, which may reorder it. */
+    private static final long MAX_REPLY_DELAY_MILLIS = 305;
 
     /** The first backup taken after {@code acknowledged} must hold it, and at most the {@code unanswered} writes more. */
     record ExpectedBackup(
@@ -39,6 +43,10 @@ final class DiskClient {
     private boolean writing = true;
     private long verifiedReadCount;
     private long attachedEpoch;
+
+    /** The primary sent its newest reply to a write no earlier than this. */
+    private long newestReplyMillis;
+
     private DiskSet disks;
 
     DiskClient(Scheduler scheduler, SimulatedRegion region, GroupOracle oracle) {
@@ -79,18 +87,25 @@ final class DiskClient {
         disks = new DiskSet(region.chooseNode().getProcess(), () -> disks = null);
         DiskSet current = disks;
         Version mirrored = oracle.getMirroredVersion();
+        String evidence = oracle.getMirroredEvidence();
         current.attachDisks(
                 oracle.getGroupName(),
                 status.epoch(),
                 null,
                 () -> current.fenceOtherWriters(() -> current.readImage(image -> {
-                    checkAfterAttach(detail, oracle.identifyImage(image, region.getName()), mirrored);
+                    Version found = oracle.identifyImage(image, region.getName());
+                    assertThat(found.includes(mirrored))
+                            .as(
+                                    "%s in %s holds %s, but %s must be mirrored because of %s",
+                                    oracle.getGroupName(), region.getName(), found, mirrored, evidence)
+                            .isTrue();
+                    checkAfterAttach(detail, found);
                     attachedEpoch = status.epoch();
                     runNextOperation(current);
                 })));
     }
 
-    private void checkAfterAttach(Detail detail, Version found, Version mirrored) {
+    private void checkAfterAttach(Detail detail, Version found) {
         Status status = detail.status();
         String context = "%s in %s at epoch %d holds %s"
                 .formatted(oracle.getGroupName(), region.getName(), status.epoch(), found);
@@ -98,9 +113,6 @@ final class DiskClient {
                 .filter(event -> event.action().equals("release"))
                 .count();
         boolean followsRelease = releaseCount > knownReleaseCount;
-        assertThat(found.includes(mirrored))
-                .as("%s, but %s was reported as mirrored", context, mirrored)
-                .isTrue();
         if (detail.backups().size() > knownBackupCount) {
             expectedBackups.add(new ExpectedBackup(
                     detail.backups().get(knownBackupCount).id(),
@@ -130,7 +142,7 @@ final class DiskClient {
             if (!current.equals(disks)) {
                 return;
             }
-            checkReportedAge(current);
+            checkReportedLag(current);
             readThroughRandomNode();
             if (writing && scheduler.getRandom().nextInt(4) > 0) {
                 writeBurst(current);
@@ -150,6 +162,7 @@ final class DiskClient {
     private void writeBurst(DiskSet current) {
         RandomGenerator random = scheduler.getRandom();
         int diskIndex = random.nextInt(DISK_NAMES.size());
+        long sendMillis = scheduler.getTimeMillis();
         for (int remaining = 1 + random.nextInt(3); remaining > 0 || unanswered.isEmpty(); remaining--) {
             int alignment = List.of(1, 512, BLOCK_BYTES).get(random.nextInt(3));
             int offset = random.nextInt(CHECKED_BYTES / alignment) * alignment;
@@ -171,13 +184,19 @@ final class DiskClient {
                         offset,
                         length,
                         isZeroing ? null : data,
-                        () -> handleAcknowledgement(current, version));
+                        () -> handleAcknowledgement(current, version, sendMillis));
             }
         }
     }
 
-    private void handleAcknowledgement(DiskSet current, Version version) {
-        version.acknowledge(scheduler.getTimeMillis());
+    private void handleAcknowledgement(DiskSet current, Version version, long sendMillis) {
+        long nowMillis = scheduler.getTimeMillis();
+        version.acknowledge(nowMillis);
+        // A paused gateway can hold a reply for any time.
+        boolean wasGatewayPaused = current.getProcess().loop().getResumeMillis() >= sendMillis;
+        long replyMillis = wasGatewayPaused ? sendMillis : Math.max(sendMillis, nowMillis - MAX_REPLY_DELAY_MILLIS);
+        newestReplyMillis = Math.max(newestReplyMillis, replyMillis);
+        oracle.recordAcknowledgement(version, replyMillis);
         if (unanswered.contains(version)) {
             acknowledged = version;
             unanswered.removeIf(version::includes);
@@ -201,9 +220,10 @@ final class DiskClient {
                 }));
     }
 
-    /** Turns the status into a claim that the oracle checks at every later takeover and stand-down. */
-    private void checkReportedAge(DiskSet current) {
+    /** Turns the status into claims that the oracle checks at every later takeover and stand-down. */
+    private void checkReportedLag(DiskSet current) {
         long requestMillis = scheduler.getTimeMillis();
+        long replyMillis = newestReplyMillis;
         long epoch = attachedEpoch;
         Version version = acknowledged;
         SimulatedNode.NodeProcess process = current.getProcess();
@@ -211,10 +231,21 @@ final class DiskClient {
                 .call(Names.deriveGroupId(oracle.getGroupName()), new GroupRequest.GetStatus(), Duration.ofSeconds(5))
                 .thenAccept(status -> scheduler.schedule(Duration.ZERO, () -> {
                     if (status.epoch() == epoch && status.ageSeconds() != null) {
-                        oracle.recordMirrored(
-                                version.findAcknowledgedBefore(requestMillis - Math.round(status.ageSeconds() * 1000)));
+                        recordClaims(status, version, requestMillis, replyMillis);
                     }
                 }));
+    }
+
+    private void recordClaims(Status status, Version version, long requestMillis, long replyMillis) {
+        long ageMillis = Math.round(status.ageSeconds() * 1000);
+        long lagMillis = Math.round(status.lagSeconds() * 1000);
+        if (status.protection() == Protection.PROTECTED) {
+            assertThat(ageMillis).as("age of a protected group").isLessThanOrEqualTo(oracle.getRpoMillis());
+        }
+        oracle.recordMirrored(
+                version.findAcknowledgedBefore(
+                        lagMillis == 0 ? requestMillis : Math.max(requestMillis - ageMillis, replyMillis - lagMillis)),
+                "lagMillis=%d and ageMillis=%d at %d ms".formatted(lagMillis, ageMillis, requestMillis));
     }
 
     private void runWatchdog() {

@@ -47,7 +47,21 @@ final class FaultInjector {
         }
     }
 
-    private void injectFault() {
+    /** Crashes or pauses one node of an intact region, whose groups therefore go on after one failover. */
+    void injectSingleFault() {
+        if (!region.isFullyReplicated()
+                || !region.listNodes().stream()
+                        .allMatch(node -> node.getProcess().loop().isRunning())) {
+            return;
+        }
+        if (scheduler.getRandom().nextBoolean()) {
+            crashNode(region.chooseNode(), "crash", () -> {});
+        } else {
+            pauseNode(region.chooseNode());
+        }
+    }
+
+    void injectFault() {
         SimulatedNode node = region.chooseNode();
         switch (scheduler.getRandom().nextInt(9)) {
             case 0, 1 -> injectCrash();

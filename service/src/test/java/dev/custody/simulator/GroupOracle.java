@@ -18,11 +18,15 @@ final class GroupOracle {
     static final int DISK_BYTES = CHECKED_BYTES + 512;
 
     private final String groupName;
+    private final long rpoMillis;
     private final Map<ByteBuffer, Version> versionsByImage = new HashMap<>();
     private final Version initialVersion;
     private Version mirroredVersion;
+    private String mirroredEvidence = "the initial state";
+    private long enforcementStartMillis = Long.MAX_VALUE;
 
-    GroupOracle(String groupName) {
+    GroupOracle(String groupName, long rpoMillis) {
+        this.rpoMillis = rpoMillis;
         this.groupName = groupName;
         this.initialVersion = addVersion(null, new byte[DISK_NAMES.size() * CHECKED_BYTES]);
         this.mirroredVersion = initialVersion;
@@ -36,13 +40,40 @@ final class GroupOracle {
         return initialVersion;
     }
 
-    /** Returns the newest version that a status has claimed to be in both regions. Every later state must include it. */
+    long getRpoMillis() {
+        return rpoMillis;
+    }
+
+    /** From {@code startMillis} on, nothing has happened that may end enforcement. */
+    void expectEnforcement(long startMillis) {
+        enforcementStartMillis = startMillis;
+    }
+
+    void stopExpectingEnforcement() {
+        enforcementStartMillis = Long.MAX_VALUE;
+    }
+
+    /** The primary sent the reply to {@code version} no earlier than {@code replyMillis}. */
+    void recordAcknowledgement(Version version, long replyMillis) {
+        if (replyMillis >= enforcementStartMillis) {
+            recordMirrored(
+                    version.findAcknowledgedBefore(replyMillis - rpoMillis),
+                    "an acknowledgement under enforcement at %d ms".formatted(replyMillis));
+        }
+    }
+
+    String getMirroredEvidence() {
+        return mirroredEvidence;
+    }
+
+    /** Returns the newest version that is claimed to be in both regions. Every later state must include it. */
     Version getMirroredVersion() {
         return mirroredVersion;
     }
 
-    void recordMirrored(Version version) {
+    void recordMirrored(Version version, String evidence) {
         if (version.includes(mirroredVersion)) {
+            mirroredEvidence = evidence;
             mirroredVersion = version;
         }
         assertThat(mirroredVersion.includes(version))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -16,20 +17,24 @@ class SimulationTest {
 
     @Test
     void keepsPromisesUnderFaults() {
-        List<AssertionError> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
-                .parallel()
-                .unordered()
-                .mapToObj(SimulationTest::findFailure)
-                .flatMap(Optional::stream)
-                .limit(MAX_REPORTED_FAILURES)
-                .toList();
+        runSeeds(Simulation::new);
+    }
 
-        if (!failures.isEmpty()) {
-            String summary = failures.stream()
-                    .map(failure -> failure.getMessage().lines().findFirst().orElseThrow())
-                    .collect(Collectors.joining("\n"));
-            throw new AssertionError(summary, failures.getFirst());
-        }
+    @Test
+    void holdsRecoveryPointUnderFaults() {
+        runSeeds(RecoveryPointSimulation::new);
+    }
+
+    /** Guards against a workload that never reaches the bound, and so cannot find it violated. */
+    @Test
+    void reachesRecoveryPointBoundInMostSeeds() {
+        LongStream boundSeeds = LongStream.range(0, 10).filter(seed -> {
+            RecoveryPointSimulation simulation = new RecoveryPointSimulation(seed);
+            simulation.run();
+            return simulation.hasReachedBound();
+        });
+
+        assertThat(boundSeeds.count()).isGreaterThan(5);
     }
 
     @Test
@@ -43,8 +48,24 @@ class SimulationTest {
         assertThat(second.getTrace()).isNotEmpty().isEqualTo(first.getTrace());
     }
 
-    private static Optional<AssertionError> findFailure(long seed) {
-        Simulation simulation = new Simulation(seed);
+    private static void runSeeds(LongFunction<SeededRun> factory) {
+        List<AssertionError> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .parallel()
+                .unordered()
+                .mapToObj(seed -> findFailure(seed, factory.apply(seed)))
+                .flatMap(Optional::stream)
+                .limit(MAX_REPORTED_FAILURES)
+                .toList();
+
+        if (!failures.isEmpty()) {
+            String summary = failures.stream()
+                    .map(failure -> failure.getMessage().lines().findFirst().orElseThrow())
+                    .collect(Collectors.joining("\n"));
+            throw new AssertionError(summary, failures.getFirst());
+        }
+    }
+
+    private static Optional<AssertionError> findFailure(long seed, SeededRun simulation) {
         try {
             simulation.run();
             return Optional.empty();

@@ -7,6 +7,8 @@ import dev.custody.group.GroupReply.Detail;
 import dev.custody.group.GroupReply.Status;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.Backup;
+import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
 import dev.custody.model.RegionPair;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
@@ -71,6 +73,13 @@ record Site(
 
     void awaitJobs() {
         scheduler.runUntil("the jobs of " + region.getName() + " end", operator::isIdle, RECOVERY_TIMEOUT);
+    }
+
+    void forceTakeover(String groupName) {
+        while (awaitStatus(groupName).state() == CustodyState.STANDBY) {
+            operator.submitJob(JobAction.TAKEOVER, true, awaitStatus(groupName));
+            awaitJobs();
+        }
     }
 
     /** Makes the group's client attach anew, which checks the disks, and returns what they hold. */

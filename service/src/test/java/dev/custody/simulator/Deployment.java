@@ -1,0 +1,125 @@
+package dev.custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.GroupReply.Status;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.CustodyState;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
+import dev.custody.model.RegionPair;
+import dev.custody.model.ServerSpec;
+import dev.custody.simulation.NetworkFabric;
+import dev.custody.simulation.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Two simulated regions with their clients, the link between them, and the steps that seeded runs share. */
+final class Deployment {
+    private static final int MAX_RESOLUTION_ROUNDS = 120;
+
+    final Scheduler scheduler;
+    final NetworkFabric link;
+    final Site north;
+    final Site south;
+    final List<Site> sites;
+
+    private final List<String> trace = new ArrayList<>();
+
+    Deployment(long seed, List<GroupOracle> groups) {
+        scheduler = new Scheduler(seed);
+        link = new NetworkFabric(scheduler);
+        link.setDelay(Duration.ofMillis(10), Duration.ofMillis(40));
+        north = Site.create(scheduler, new RegionPair("north", "south", true), link, groups, this::record);
+        south = Site.create(scheduler, new RegionPair("south", "north", false), link, groups, this::record);
+        sites = List.of(north, south);
+    }
+
+    static GroupSpec createSpec(String groupName, long rpoMillis, boolean isManaged) {
+        List<DiskSpec> disks = GroupOracle.DISK_NAMES.stream()
+                .map(name -> new DiskSpec(name, GroupOracle.DISK_BYTES))
+                .toList();
+        ServerSpec server = new ServerSpec("db", 1, isManaged ? "process" : null, Map.of(), Map.of(), disks);
+        return new GroupSpec(groupName, 5, rpoMillis, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server));
+    }
+
+    List<String> getTrace() {
+        return trace;
+    }
+
+    void applySpec(Site site, GroupSpec spec) {
+        record("create %s in %s".formatted(spec.name(), site.region().getName()));
+        site.region().placeGroup(spec.name());
+        assertThat(site.awaitReply(spec.name(), new GroupRequest.ApplySpec(spec, false))
+                        .result()
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+    }
+
+    /** Does what the documentation tells an operator to do, until the group is protected. */
+    void resolveGroup(String groupName) {
+        for (int round = 0; round < MAX_RESOLUTION_ROUNDS; round++) {
+            Status northStatus = north.awaitStatus(groupName);
+            Status southStatus = south.awaitStatus(groupName);
+            boolean northLeads = southStatus.state() == CustodyState.STANDBY
+                    || (northStatus.state() != CustodyState.STANDBY && northStatus.epoch() > southStatus.epoch());
+            Site leader = northLeads ? north : south;
+            Status leading = northLeads ? northStatus : southStatus;
+            Status following = northLeads ? southStatus : northStatus;
+            if (leading.state() == CustodyState.STANDBY) {
+                // The two were read at different times, so a handover may have completed in between.
+                assertThat(north.awaitStatus(groupName).state() != CustodyState.STANDBY
+                                || south.awaitStatus(groupName).state() != CustodyState.STANDBY)
+                        .as("%s is standby in both regions", groupName)
+                        .isTrue();
+            } else if (leading.state() == CustodyState.RELEASED) {
+                leader.operator().submitJob(JobAction.TAKEOVER, false, leading);
+            } else if (following.state() != CustodyState.STANDBY && following.splitBrainRisk()) {
+                getPeer(leader).operator().submitJob(JobAction.RESYNC, false, following);
+            } else if (leading.protection() == Protection.PROTECTED && following.state() == CustodyState.STANDBY) {
+                assertThat(leading.splitBrainRisk() || following.splitBrainRisk())
+                        .as("flag of a protected group")
+                        .isFalse();
+                return;
+            }
+            sites.forEach(Site::awaitJobs);
+            scheduler.runFor(Duration.ofMillis(500));
+        }
+        throw new AssertionError(
+                "not protected:%n%s%n%s".formatted(north.awaitStatus(groupName), south.awaitStatus(groupName)));
+    }
+
+    void awaitZeroLag(Site active, String groupName) {
+        for (int round = 0; active.awaitStatus(groupName).lagSeconds() > 0; round++) {
+            assertThat(round).as("rounds until %s is mirrored", groupName).isLessThan(MAX_RESOLUTION_ROUNDS);
+            scheduler.runFor(Duration.ofMillis(500));
+        }
+    }
+
+    void cutLink() {
+        record("cut the link");
+        link.partitionNodes(north.region().listNodeNames(), south.region().listNodeNames());
+    }
+
+    void healLink() {
+        record("heal the link");
+        link.healPartitions();
+    }
+
+    void runUpTo(long maxMillis) {
+        scheduler.runFor(scheduler.drawDuration(Duration.ZERO, Duration.ofMillis(maxMillis)));
+    }
+
+    Site getPeer(Site site) {
+        return sites.get(site.region().equals(north.region()) ? 1 : 0);
+    }
+
+    void record(String event) {
+        trace.add("%7d ms  %s".formatted(scheduler.getTimeMillis(), event));
+    }
+}

@@ -1,0 +1,102 @@
+package dev.custody.simulator;
+
+import dev.custody.group.GroupReply.Status;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.CustodyState;
+import dev.custody.model.Protection;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * One seeded run in which a short RPO binds. Once the group is reported protected, deltas are lost or stopped while nodes
+ * fail, in ways that must not end enforcement. A cut and a takeover then show whether the standby holds what the
+ * acknowledgements and the statuses claimed.
+ */
+final class RecoveryPointSimulation implements SeededRun {
+    private static final String GROUP_NAME = "orders";
+    private static final int AUDIT_COUNT = 2;
+    private static final int MAX_STEP_COUNT = 6;
+
+    private final GroupOracle group;
+    private final Deployment deployment;
+    private final RandomGenerator random;
+    private boolean hasReachedBound;
+
+    RecoveryPointSimulation(long seed) {
+        group = new GroupOracle(GROUP_NAME, 1_000L * (1 + Math.floorMod(seed, 4)));
+        deployment = new Deployment(seed, List.of(group));
+        random = deployment.scheduler.getRandom();
+    }
+
+    @Override
+    public List<String> getTrace() {
+        return deployment.getTrace();
+    }
+
+    /** Returns whether the age exceeded the RPO at some audit, so that writes had to be held. */
+    boolean hasReachedBound() {
+        return hasReachedBound;
+    }
+
+    @Override
+    public void run() {
+        deployment.applySpec(deployment.north, Deployment.createSpec(GROUP_NAME, group.getRpoMillis(), false));
+        for (int auditIndex = 0; auditIndex < AUDIT_COUNT; auditIndex++) {
+            deployment.sites.forEach(Site::awaitFullReplication);
+            deployment.resolveGroup(GROUP_NAME);
+            Site active = deployment.north.awaitStatus(GROUP_NAME).state() == CustodyState.ACTIVE
+                    ? deployment.north
+                    : deployment.south;
+            awaitEnforcement(active);
+            for (int remaining = 1 + random.nextInt(MAX_STEP_COUNT); remaining > 0; remaining--) {
+                runRandomStep(active);
+            }
+            auditStandby(active);
+        }
+    }
+
+    /** Sometimes the group has only just caught up, so that the next fault follows the first claim of protection. */
+    private void awaitEnforcement(Site active) {
+        if (random.nextBoolean()) {
+            deployment.cutLink();
+            deployment.scheduler.runFor(Duration.ofSeconds(5));
+            deployment.healLink();
+        }
+        long deadlineMillis = deployment.scheduler.getTimeMillis() + Site.RECOVERY_TIMEOUT.toMillis();
+        while (active.awaitStatus(GROUP_NAME).protection() != Protection.PROTECTED) {
+            if (deployment.scheduler.getTimeMillis() > deadlineMillis) {
+                throw new AssertionError("not protected: " + active.awaitStatus(GROUP_NAME));
+            }
+        }
+        deployment.record("expect enforcement in " + active.region().getName());
+        group.expectEnforcement(deployment.scheduler.getTimeMillis());
+    }
+
+    private void runRandomStep(Site active) {
+        double lossProbability = List.of(0.0, 0.5, 1.0, 1.0, 1.0).get(random.nextInt(5));
+        deployment.record("lose chunks with probability " + lossProbability);
+        deployment.link.setDropFilter(
+                message -> message instanceof DeltaChunk && random.nextDouble() < lossProbability);
+        switch (random.nextInt(5)) {
+            case 0 -> active.faults().injectCrash();
+            case 1, 2 -> active.faults().injectFault();
+            case 3 -> deployment.getPeer(active).faults().injectSingleFault();
+            default -> active.clients().get(GROUP_NAME).disconnect();
+        }
+        deployment.runUpTo(4 * group.getRpoMillis());
+    }
+
+    private void auditStandby(Site active) {
+        Status status = active.awaitStatus(GROUP_NAME);
+        hasReachedBound |= status.ageSeconds() * 1000 > group.getRpoMillis();
+        deployment.runUpTo(group.getRpoMillis());
+        group.stopExpectingEnforcement();
+        deployment.cutLink();
+        Site standby = deployment.getPeer(active);
+        standby.forceTakeover(GROUP_NAME);
+        standby.awaitVerifiedDisks(GROUP_NAME);
+        deployment.link.setDropFilter(_ -> false);
+        deployment.healLink();
+    }
+}
