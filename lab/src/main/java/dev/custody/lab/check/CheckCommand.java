@@ -5,6 +5,7 @@ import dev.custody.cli.Output;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.lab.check.faults.FaultSchedule;
 import dev.custody.lab.check.faults.NodeIsolation;
+import dev.custody.lab.check.faults.RpoAudits;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.HistoryFile;
 import dev.custody.lab.check.recording.Recorder;
@@ -43,6 +44,11 @@ final class CheckCommand {
             @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
                     int nodeCount,
             @Option(names = "--tls", description = "Use TLS on every port.") boolean tls,
+            @Option(
+                            names = "--audit-rpo",
+                            description =
+                                    "Instead of random custody changes and cuts: collapse the link during each fault, then cut it and take over.")
+                    boolean auditsRpo,
             @Mixin Output output)
             throws IOException {
         if (faults.contains(FaultKind.LINK_CUT)) {
@@ -57,8 +63,13 @@ final class CheckCommand {
                 ScopedCluster scope = ScopedCluster.start(null, options)) {
             LocalCluster cluster = scope.getCluster();
             var schedule = new FaultSchedule(cluster, history, workload.seed, output::printProgress);
-            new Recorder(cluster.createClient(), history, workload.seed, workload.groupCount)
-                    .recordHistory(() -> schedule.injectFaults(faults));
+            var recorder = new Recorder(cluster.createClient(), history, workload.seed, workload.groupCount);
+            if (auditsRpo) {
+                var audits = new RpoAudits(cluster.connectLink(), schedule);
+                recorder.recordDrills(drill -> audits.auditAfterEachFault(faults, drill));
+            } else {
+                recorder.recordHistory(() -> schedule.injectFaults(faults));
+            }
             history.close();
             int exitCode = verifyHistory(workload.historyFile, output);
             if (exitCode != ExitCode.DONE) {

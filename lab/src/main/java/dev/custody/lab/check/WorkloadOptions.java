@@ -2,6 +2,7 @@ package dev.custody.lab.check;
 
 import dev.custody.lab.check.history.Event.Start;
 import dev.custody.lab.check.history.HistoryFile;
+import dev.custody.lab.check.recording.Recorder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +30,7 @@ final class WorkloadOptions {
             throw new IllegalArgumentException("history=%s already exists; choose another file".formatted(historyFile));
         }
         var history = new HistoryFile(historyFile);
-        history.appendEvent(new Start(seed, System.currentTimeMillis(), faultsRecorded));
+        history.appendEvent(new Start(seed, System.currentTimeMillis(), faultsRecorded, Recorder.RPO.toMillis()));
         return history;
     }
 }

@@ -2,14 +2,18 @@ package dev.custody.lab.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.api.model.GroupView;
 import dev.custody.lab.check.history.Event;
 import dev.custody.lab.check.history.Event.BackupImage;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.Event.Read;
+import dev.custody.lab.check.history.Event.StatusSample;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.HistoryFile;
+import dev.custody.lab.check.recording.Recorder;
 import dev.custody.lab.check.verification.HistoryChecker;
 import dev.custody.lab.harness.CommandOutput;
+import dev.custody.model.Protection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,5 +48,22 @@ class CheckIT {
         assertThat(HistoryChecker.selectEvents(events, BackupImage.class)
                         .map(backup -> backup.label().divergedBytes()))
                 .anyMatch(divergedBytes -> divergedBytes > 0);
+    }
+
+    @Test
+    @Timeout(value = 15, unit = TimeUnit.MINUTES)
+    void holdsRecoveryPointAcrossFailoversWhileLinkIsCollapsed() throws IOException {
+        Path historyFile = directory.resolve("history.jsonl");
+
+        CommandOutput.runCustody("check", "run", "--audit-rpo", "--faults=kill", "--history=" + historyFile)
+                .assertSuccess();
+
+        long rpoSeconds = Recorder.RPO.toSeconds();
+        assertThat(HistoryChecker.selectEvents(HistoryFile.readEvents(historyFile), StatusSample.class)
+                        .map(StatusSample::status)
+                        .filter(status -> status.protection() == Protection.CATCHING_UP)
+                        .map(GroupView.Status::ageSeconds))
+                .as("ages while the peer was reachable, which show that the bound was reached")
+                .anyMatch(ageSeconds -> ageSeconds != null && ageSeconds > 1.5 * rpoSeconds);
     }
 }

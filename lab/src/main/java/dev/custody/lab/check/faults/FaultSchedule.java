@@ -8,6 +8,7 @@ import dev.custody.lab.bench.ParallelTasks;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.HistoryFile;
+import dev.custody.lab.check.recording.Recorder.Activity;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.local.Polling;
@@ -66,7 +67,7 @@ public final class FaultSchedule {
             });
             try {
                 for (FaultKind kind : shuffledKinds) {
-                    injectNodeFault(kind);
+                    injectNodeFault(kind, FaultSchedule::hasSplitAndResync);
                 }
             } finally {
                 linkFaults.stopFaults();
@@ -75,7 +76,21 @@ public final class FaultSchedule {
         }
     }
 
-    private void injectNodeFault(FaultKind kind) throws IOException {
+    /** Injects one fault whatever the state of the groups, and returns after the repair. */
+    void injectNodeFault(FaultKind kind) throws IOException {
+        injectNodeFault(kind, _ -> true);
+    }
+
+    void cutLinkDuring(Activity activity) throws IOException {
+        LinkFaults.cutLinkDuring(cluster.connectLink(), history, activity);
+    }
+
+    private static boolean hasSplitAndResync(List<MergedGroup> groups) {
+        return !listGroups(groups, Protection.SPLIT).isEmpty()
+                && !listGroups(groups, Protection.RESYNCING).isEmpty();
+    }
+
+    private void injectNodeFault(FaultKind kind, Predicate<List<MergedGroup>> precondition) throws IOException {
         List<LocalNode> nodes = kind == FaultKind.REGION_KILL
                 ? cluster.listNodes(chooseElement(LocalCluster.REGIONS))
                 : LocalCluster.REGIONS.stream()
@@ -88,10 +103,7 @@ public final class FaultSchedule {
             ParallelTasks.runForEach(nodes, nodes.size(), nodeFaults::saveDataDirectory);
             awaitRepair();
         }
-        List<MergedGroup> groups = awaitGroups(
-                "one group split and one resyncing",
-                candidates -> !listGroups(candidates, Protection.SPLIT).isEmpty()
-                        && !listGroups(candidates, Protection.RESYNCING).isEmpty());
+        List<MergedGroup> groups = awaitGroups("one group split and one resyncing", precondition);
         List<String> nodeNames = nodes.stream().map(LocalNode::name).toList();
         long startMicros = history.getNowMicros();
         progressListener.accept(

@@ -3,6 +3,7 @@ package dev.custody.lab.check.faults;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.HistoryFile;
+import dev.custody.lab.check.recording.Recorder.Activity;
 import dev.custody.lab.link.LinkControl;
 import dev.custody.lab.local.Polling;
 import java.io.IOException;
@@ -48,11 +49,18 @@ final class LinkFaults {
         if (stopped) {
             return;
         }
+        cutLinkDuring(link, history, () -> Polling.sleepFor(duration));
+    }
+
+    static void cutLinkDuring(LinkControl link, HistoryFile history, Activity activity) throws IOException {
         link.cutLink();
         long startMicros = history.getNowMicros();
-        Polling.sleepFor(duration);
-        history.appendEvent(
-                new Fault(FaultKind.LINK_CUT, List.of(), history.getIntervalSince(startMicros), List.of(), List.of()));
-        link.healLink();
+        try {
+            activity.runActivity();
+        } finally {
+            history.appendEvent(new Fault(
+                    FaultKind.LINK_CUT, List.of(), history.getIntervalSince(startMicros), List.of(), List.of()));
+            link.healLink();
+        }
     }
 }

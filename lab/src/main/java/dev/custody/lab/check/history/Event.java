@@ -26,8 +26,8 @@ import java.util.List;
     @JsonSubTypes.Type(Event.FinalImage.class)
 })
 public sealed interface Event {
-    /** The first event. If faults are injected from outside, a broken connection cannot be judged. */
-    record Start(long seed, long wallClockMillis, boolean faultsRecorded) implements Event {}
+    /** The first event. If faults are injected from outside, neither a broken connection nor the lag bound can be judged. */
+    record Start(long seed, long wallClockMillis, boolean faultsRecorded, long rpoMillis) implements Event {}
 
     /**
      * A fault. The interval of a link cut lies within the cut; that of a node fault lasts until the nodes are ready.

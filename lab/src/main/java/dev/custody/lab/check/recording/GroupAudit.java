@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 
-/** Ends one group's run: resolves any split, and records both regions' disks, backups and custody changes. */
+/** Audits one group: resolves any split, and records both regions' disks, backups and custody changes. */
 final class GroupAudit {
     private final RecordingContext context;
     private final String group;
@@ -31,19 +31,31 @@ final class GroupAudit {
     }
 
     void recordFinalState() throws IOException {
-        String activeRegion = RecordingContext.retryStep(this::reprotectGroup);
+        String activeRegion = RecordingContext.retryStep(() -> reprotectGroup(true));
         String standbyRegion = context.getPeerRegion(activeRegion);
         recordFinalImage(activeRegion);
         RecordingContext.retryStep(() -> changeState(activeRegion, JobAction.RELEASE, CustodyState.RELEASED));
         RecordingContext.retryStep(() -> changeState(standbyRegion, JobAction.TAKEOVER, CustodyState.ACTIVE));
-        recordFinalImage(RecordingContext.retryStep(this::reprotectGroup));
+        recordFinalImage(RecordingContext.retryStep(() -> reprotectGroup(true)));
         for (String region : context.client.listRegionNames()) {
             recordBackupsAndLog(region);
         }
     }
 
-    /** Returns the active region if the standby holds all its writes. Otherwise takes the next step, and throws. */
-    private String reprotectGroup() throws IOException {
+    void awaitProtection() throws IOException {
+        RecordingContext.retryStep(() -> reprotectGroup(false));
+    }
+
+    void takeOverStandby() throws IOException {
+        for (String region : context.client.listRegionNames()) {
+            while (RecordingContext.retryStep(() -> getStatus(region)).state() == CustodyState.STANDBY) {
+                jobs.runRequest(region, JobAction.TAKEOVER, true);
+            }
+        }
+    }
+
+    /** Returns the active region if the group is protected. Otherwise takes the next step, and throws. */
+    private String reprotectGroup(boolean requiresZeroAge) throws IOException {
         List<String> regions = context.client.listRegionNames();
         GroupView.Status first = getStatus(regions.getFirst());
         GroupView.Status second = getStatus(regions.getLast());
@@ -56,7 +68,7 @@ final class GroupAudit {
         } else if (loser.state() != CustodyState.STANDBY) {
             jobs.runRequest(context.getPeerRegion(survivorRegion), JobAction.RESYNC, false);
         } else if (survivor.protection() == Protection.PROTECTED
-                && Objects.equals(survivor.ageSeconds(), 0.0)
+                && (!requiresZeroAge || Objects.equals(survivor.ageSeconds(), 0.0))
                 && !survivor.splitBrainRisk()
                 && !loser.splitBrainRisk()) {
             return survivorRegion;

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  */
 public final class Recorder {
     /** Short, so that a snapshot is taken about once a second. */
-    private static final String RPO = "6s";
+    public static final Duration RPO = Duration.ofSeconds(6);
 
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
 
@@ -52,14 +52,25 @@ public final class Recorder {
 
     /** Runs the workload until {@code faultSchedule} returns, and then records each group's final state. */
     public void recordHistory(Activity faultSchedule) throws IOException {
+        recordClients(true, _ -> faultSchedule.runActivity());
+    }
+
+    /** Like {@link #recordHistory}, but custody changes only when {@code faultSchedule} changes it. */
+    public void recordDrills(ParallelTasks.Task<TakeoverDrill> faultSchedule) throws IOException {
+        recordClients(false, faultSchedule);
+    }
+
+    private void recordClients(boolean hasOperators, ParallelTasks.Task<TakeoverDrill> faultSchedule)
+            throws IOException {
         createGroups();
         Map<String, GroupAudit> audits = new LinkedHashMap<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (String region : context.client.listRegionNames()) {
                 executor.execute(() -> runOrRecordStall("status sampler", () -> sampleUntilStopped(region)));
             }
-            groups.forEach(group -> audits.put(group, startClients(group, executor)));
-            runOrRecordStall("fault schedule", faultSchedule);
+            groups.forEach(group -> audits.put(group, startClients(group, hasOperators, executor)));
+            var drill = new TakeoverDrill(List.copyOf(audits.values()));
+            runOrRecordStall("fault schedule", () -> faultSchedule.runTask(drill));
             context.stopWorkload();
         }
         ParallelTasks.runForEach(
@@ -68,15 +79,17 @@ public final class Recorder {
                 audit -> runOrRecordStall(audit.getKey(), audit.getValue()::recordFinalState));
     }
 
-    private GroupAudit startClients(String group, ExecutorService executor) {
+    private GroupAudit startClients(String group, boolean hasOperator, ExecutorService executor) {
         var lastId = new AtomicInteger();
         for (String region : context.client.listRegionNames()) {
             var writer = new GroupWriter(context, group, region, new Random(random.nextLong()), lastId);
             executor.execute(() -> runOrRecordStall(group, writer::writeUntilStopped));
         }
         var jobs = new GroupJobs(context, group);
-        var operator = new GroupOperator(context, group, jobs, new Random(random.nextLong()));
-        executor.execute(() -> runOrRecordStall(group, operator::operateUntilStopped));
+        if (hasOperator) {
+            var operator = new GroupOperator(context, group, jobs, new Random(random.nextLong()));
+            executor.execute(() -> runOrRecordStall(group, operator::operateUntilStopped));
+        }
         return new GroupAudit(context, group, jobs, new Random(random.nextLong()));
     }
 
@@ -113,7 +126,13 @@ public final class Recorder {
         List<GroupFile.Server> servers = List.of(new GroupFile.Server("server", null, null, null, null, disks));
         var file = new GroupFile(IntStream.range(0, groups.size())
                 .mapToObj(index -> new GroupFile.Group(
-                        groups.get(index), regions.get(index % regions.size()), null, RPO, null, null, servers))
+                        groups.get(index),
+                        regions.get(index % regions.size()),
+                        null,
+                        RPO.toSeconds() + "s",
+                        null,
+                        null,
+                        servers))
                 .toList());
         var applier = new GroupApplier(context.client, new Deadline(RecordingContext.STALL_TIMEOUT), _ -> {});
         for (GroupApplier.Result result : applier.applyFile(file, false)) {

@@ -38,10 +38,12 @@ public final class HistoryChecker {
         var lineage = new Lineage(record.sessions);
         new ImageCheck(record, lineage).checkImages();
         record.sessions.forEach(log -> ReadCheck.checkReads(record, log));
-        LagCheck.checkReportedLag(record, lineage);
+        var lagCheck = new LagCheck(record, lineage, start.rpoMillis());
+        lagCheck.checkStatuses();
         new CustodyCheck(record, faults).checkCustody();
         RequestCheck.checkRequests(record);
         if (start.faultsRecorded()) {
+            lagCheck.checkAcknowledgements(faults);
             ConnectionCheck.checkFailures(record, faults);
         }
         if (!record.isAudited()) {

@@ -1,38 +1,87 @@
 package dev.custody.lab.check.verification;
 
+import dev.custody.api.model.GroupView;
+import dev.custody.lab.check.history.Event.Fault;
+import dev.custody.lab.check.history.Event.Session;
 import dev.custody.lab.check.history.Event.StatusSample;
+import dev.custody.lab.check.history.Interval;
 import dev.custody.lab.check.history.Write;
 import dev.custody.model.CustodyState;
+import dev.custody.model.Protection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * A reported lag or age claims that the standby holds every write before some instant. Such a write is then in both
- * regions for good, so every image at a higher epoch must contain it.
+ * A reported lag or age, a status of {@code protected} and an acknowledgement under enforcement each claim that the
+ * standby holds every write before some instant. Such a write is then in both regions for good, so every image at a
+ * higher epoch must contain it.
  */
 final class LagCheck {
     /** For rounding to milliseconds, and for the clock offset between the nodes of a region. */
     private static final long TOLERANCE_MICROS = 50_000;
 
-    private LagCheck() {}
+    private record Claim(long mirroredMicros, Supplier<String> evidence) {}
 
-    static void checkReportedLag(GroupRecord record, Lineage lineage) {
-        List<StatusSample> samples = record.listEvents(StatusSample.class);
+    private final GroupRecord record;
+    private final Lineage lineage;
+    private final long rpoMicros;
+
+    LagCheck(GroupRecord record, Lineage lineage, long rpoMillis) {
+        this.record = record;
+        this.lineage = lineage;
+        this.rpoMicros = TimeUnit.MILLISECONDS.toMicros(rpoMillis);
+    }
+
+    void checkStatuses() {
         for (SessionLog log : record.sessions) {
-            samples.stream()
+            List<StatusSample> samples = record.listEvents(StatusSample.class).stream()
                     .filter(sample -> sample.region().equals(log.session.region())
                             && sample.status().epoch() == log.session.epoch()
                             && sample.status().state() != CustodyState.STANDBY)
-                    .max(Comparator.comparingLong(sample -> computeMirroredMicros(sample, log)))
-                    .ifPresent(sample -> checkClaim(record, lineage, log, sample));
+                    .toList();
+            checkStrongestClaim(
+                    Promise.HONEST_LAG,
+                    log,
+                    samples.stream().map(sample -> createClaim(computeMirroredMicros(sample, log), sample)));
+            checkStrongestClaim(
+                    Promise.HONEST_PROTECTION,
+                    log,
+                    samples.stream()
+                            .filter(sample -> sample.status().protection() == Protection.PROTECTED)
+                            .map(sample -> createClaim(subtractRpo(sample.time()), sample)));
         }
     }
 
-    private static void checkClaim(GroupRecord record, Lineage lineage, SessionLog log, StatusSample sample) {
-        long mirroredMicros = computeMirroredMicros(sample, log);
+    /** A write's acknowledgement also vouches for the earlier sessions of its region and epoch. */
+    void checkAcknowledgements(List<Fault> faults) {
+        for (SessionLog log : record.sessions) {
+            Session session = log.session;
+            List<Interval> periods =
+                    new EnforcementPeriods(record, faults, session.region()).listPeriods(session.epoch());
+            Stream<Claim> claims = record.sessions.stream()
+                    .filter(other ->
+                            other.session.region().equals(session.region()) && other.session.epoch() == session.epoch())
+                    .flatMap(other -> other.writes.stream()
+                            .filter(write -> write.acknowledged()
+                                    && periods.stream().anyMatch(period -> period.contains(write.time())))
+                            .map(write -> new Claim(
+                                    subtractRpo(write.time()),
+                                    () -> other.describeWrite(write) + " was acknowledged under enforcement")));
+            checkStrongestClaim(Promise.BOUNDED_LAG, log, claims);
+        }
+    }
+
+    private void checkStrongestClaim(Promise promise, SessionLog log, Stream<Claim> claims) {
+        claims.max(Comparator.comparingLong(Claim::mirroredMicros)).ifPresent(claim -> checkClaim(promise, log, claim));
+    }
+
+    private void checkClaim(Promise promise, SessionLog log, Claim claim) {
         List<Write> mirroredWrites = log.writes.stream()
-                .filter(write -> write.acknowledged() && write.time().endMicros() < mirroredMicros)
+                .filter(write -> write.acknowledged() && write.time().endMicros() < claim.mirroredMicros())
                 .toList();
         for (SessionLog later : record.sessions) {
             if (later.session.epoch() <= log.session.epoch()) {
@@ -42,17 +91,28 @@ final class LagCheck {
                     lineage.findMissingWrite(lineage.getInitialOrigin(later), log, mirroredWrites);
             if (missingWrite.isPresent()) {
                 record.reportViolation(
-                        Promise.HONEST_LAG,
-                        "lag_seconds=%s and age_seconds=%s at time=%s, but region=%s at epoch=%d lacks %s",
-                        String.valueOf(sample.status().lagSeconds()),
-                        String.valueOf(sample.status().ageSeconds()),
-                        sample.time(),
+                        promise,
+                        "%s, but region=%s at epoch=%d lacks %s",
+                        claim.evidence().get(),
                         later.session.region(),
                         later.session.epoch(),
                         log.describeWrite(missingWrite.get()));
                 return;
             }
         }
+    }
+
+    /** The server answered no earlier than the client asked. */
+    private long subtractRpo(Interval time) {
+        return time.startMicros() - rpoMicros - TOLERANCE_MICROS;
+    }
+
+    private static Claim createClaim(long mirroredMicros, StatusSample sample) {
+        GroupView.Status status = sample.status();
+        return new Claim(
+                mirroredMicros,
+                () -> "protection=%s, lag_seconds=%s and age_seconds=%s at time=%s"
+                        .formatted(status.protection(), status.lagSeconds(), status.ageSeconds(), sample.time()));
     }
 
     /** Returns the instant before which {@code sample} claims that every acknowledged write is mirrored. */

@@ -35,9 +35,10 @@ final class HistoryBuilder {
     static final String NORTH = "north";
     static final String SOUTH = "south";
     static final long STEP_MICROS = 1_000_000;
+    private static final long RPO_MILLIS = 6_000;
     private static final String GROUP = "orders";
 
-    private final List<Event> events = new ArrayList<>(List.of(new Start(1, 0, true)));
+    private final List<Event> events = new ArrayList<>(List.of(new Start(1, 0, true, RPO_MILLIS)));
     private final Map<String, Integer> sessionIdsByRegion = new HashMap<>();
     private final List<GroupHistory.Event> custodyChanges = new ArrayList<>();
     private long nowMicros;
@@ -76,20 +77,27 @@ final class HistoryBuilder {
 
     /** The flag is never set. {@code lagSeconds} is also the age. */
     void addStatus(String region, CustodyState state, long epoch, Double lagSeconds, GroupView.Peer peer) {
+        addStatus(region, state, epoch, Protection.UNKNOWN, lagSeconds, peer);
+    }
+
+    /** Adds a status of north, active at epoch 1, that makes no claim through its lag. */
+    void addProtection(Protection protection) {
+        addStatus(NORTH, CustodyState.ACTIVE, 1, protection, null, null);
+    }
+
+    void skipSteps(int stepCount) {
+        nowMicros += stepCount * STEP_MICROS;
+    }
+
+    private void addStatus(
+            String region,
+            CustodyState state,
+            long epoch,
+            Protection protection,
+            Double lagSeconds,
+            GroupView.Peer peer) {
         var status = new GroupView.Status(
-                state,
-                epoch,
-                false,
-                Protection.UNKNOWN,
-                lagSeconds,
-                lagSeconds,
-                0,
-                0,
-                null,
-                peer,
-                5,
-                Map.of(),
-                List.of());
+                state, epoch, false, protection, lagSeconds, lagSeconds, 0, 0, null, peer, 5, Map.of(), List.of());
         addEvent(new StatusSample(GROUP, region, advanceTime(), status));
     }
 

@@ -213,6 +213,52 @@ class HistoryCheckerTest {
         assertViolation(history.finishHistory(SOUTH, 2, 1), expectedPromise);
     }
 
+    /** The standby lacks write 2, which was acknowledged {@code seconds} before the sample. The RPO is 6 s. */
+    @ParameterizedTest
+    @CsvSource({"PROTECTED, 6,", "PROTECTED, 7, HONEST_PROTECTION", "CATCHING_UP, 7,"})
+    void checksProtectionAgainstLaterTakeover(Protection protection, int seconds, Promise expectedPromise) {
+        history.writeCells(NORTH, true, 1);
+        history.skipSteps(seconds);
+        history.addProtection(protection);
+        history.startSession(SOUTH, 2, 1);
+        history.standDown(NORTH, NORTH, 1, 1, 2);
+
+        assertViolation(history.finishHistory(SOUTH, 2, 1), expectedPromise);
+    }
+
+    /** The standby lacks write 2, which was acknowledged {@code seconds} before write 3 was sent. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # initialProtection, seconds, fault, faultNode, expectedPromise
+            PROTECTED,   6, KILL,        north-1,
+            PROTECTED,   7, KILL,        north-1, BOUNDED_LAG
+            PROTECTED,   7, PAUSE,       south-1, BOUNDED_LAG
+            PROTECTED,   7, REGION_KILL, north-1, BOUNDED_LAG
+            PROTECTED,   7, REGION_KILL, south-1,
+            PROTECTED,   7, LINK_CUT,    none,
+            CATCHING_UP, 7, KILL,        north-1,
+            """)
+    void checksAcknowledgementUnderEnforcementAgainstLaterTakeover(
+            Protection initialProtection, int seconds, FaultKind fault, String faultNode, Promise expectedPromise) {
+        history.addProtection(initialProtection);
+        history.writeCells(NORTH, true, 1);
+        history.addFault(fault, HistoryBuilder.STEP_MICROS, faultNode);
+        history.skipSteps(seconds);
+
+        assertViolation(loseLastTwoWrites(), expectedPromise);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, BOUNDED_LAG", "15,"})
+    void excusesLagOnlyAfterPeerTimeout(int seconds, Promise expectedPromise) {
+        history.addProtection(Protection.PROTECTED);
+        history.writeCells(NORTH, true, 1);
+        history.skipSteps(seconds);
+        history.addProtection(Protection.PEER_UNREACHABLE);
+
+        assertViolation(loseLastTwoWrites(), expectedPromise);
+    }
+
     @ParameterizedTest
     @CsvSource({"north-1,", "north-2, TRANSPARENT_FAILOVER"})
     void excusesOnlyConnectionsOfFailedNode(String gateway, Promise expectedPromise) {
@@ -227,6 +273,14 @@ class HistoryCheckerTest {
         history.addEvent(new Stall("orders", "timeout"));
 
         assertViolation(history.finishHistory(NORTH, 1, 1), Promise.RECOVERY);
+    }
+
+    /** North acknowledges write 3, and south then takes over with write 1 alone. */
+    private List<Promise> loseLastTwoWrites() {
+        history.writeCells(NORTH, true, 1);
+        history.startSession(SOUTH, 2, 1);
+        history.standDown(NORTH, NORTH, 1, 1, 3);
+        return history.finishHistory(SOUTH, 2, 1);
     }
 
     /** North alone has write 2, and south at epoch 2 alone has write 3. */

@@ -1,0 +1,77 @@
+package dev.custody.lab.check.verification;
+
+import dev.custody.lab.check.history.Event.Fault;
+import dev.custody.lab.check.history.Event.JobAnswer;
+import dev.custody.lab.check.history.Event.StatusSample;
+import dev.custody.lab.check.history.FaultKind;
+import dev.custody.lab.check.history.Interval;
+import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Derives when a region had to enforce a group's RPO: from a status of {@code protected} until the next event that may
+ * end enforcement. A fault of one node per region, or of the whole enforcing region, is no such event.
+ */
+final class EnforcementPeriods {
+    /** The time that a region may need to react to such an event. */
+    private static final long REACTION_MICROS = 3_000_000;
+
+    /** A peer's primary that does not answer for this long counts as a cut. */
+    private static final long PEER_TIMEOUT_MICROS = 15_000_000;
+
+    private final List<StatusSample> samples;
+    private final List<Interval> exemptions = new ArrayList<>();
+
+    EnforcementPeriods(GroupRecord record, List<Fault> faults, String region) {
+        samples = record.listEvents(StatusSample.class).stream()
+                .filter(sample -> sample.region().equals(region))
+                .toList();
+        faults.stream()
+                .filter(fault -> fault.kind() == FaultKind.LINK_CUT
+                        || (fault.kind() == FaultKind.REGION_KILL
+                                && !fault.nodes().getFirst().startsWith(region + "-")))
+                .forEach(fault -> addExemption(fault.time()));
+        record.listEvents(JobAnswer.class).stream()
+                .filter(answer -> answer.result().outcome() != Outcome.REFUSED)
+                .forEach(answer -> addExemption(answer.time()));
+        addPeerTimeouts();
+    }
+
+    /** Returns the periods that began with a status at {@code epoch}. */
+    List<Interval> listPeriods(long epoch) {
+        List<Interval> periods = new ArrayList<>();
+        for (StatusSample sample : samples) {
+            if (sample.status().protection() == Protection.PROTECTED
+                    && sample.status().epoch() == epoch
+                    && (periods.isEmpty() || periods.getLast().precedes(sample.time()))
+                    && exemptions.stream().noneMatch(sample.time()::overlaps)) {
+                long endMicros = exemptions.stream()
+                        .filter(sample.time()::precedes)
+                        .mapToLong(Interval::startMicros)
+                        .min()
+                        .orElse(Long.MAX_VALUE);
+                periods.add(new Interval(sample.time().endMicros(), endMicros));
+            }
+        }
+        return periods;
+    }
+
+    private void addPeerTimeouts() {
+        long contactMicros = 0;
+        boolean wasUnreachable = false;
+        for (StatusSample sample : samples) {
+            boolean isUnreachable = sample.status().protection() == Protection.PEER_UNREACHABLE;
+            if ((isUnreachable || wasUnreachable) && sample.time().endMicros() - contactMicros >= PEER_TIMEOUT_MICROS) {
+                addExemption(new Interval(contactMicros, sample.time().endMicros()));
+            }
+            contactMicros = isUnreachable ? contactMicros : sample.time().startMicros();
+            wasUnreachable = isUnreachable;
+        }
+    }
+
+    private void addExemption(Interval time) {
+        exemptions.add(new Interval(time.startMicros(), time.endMicros() + REACTION_MICROS));
+    }
+}
