@@ -23,7 +23,7 @@ final class DeltaSender {
     private static final int SNAPSHOTS_PER_RPO = 6;
 
     /** This much data is sent after a fifth of the interval, so that the throttle learns early of a slow link. */
-    private static final long EARLY_SNAPSHOT_BYTES = 16 << 20;
+    private static final long EARLY_SNAPSHOT_BYTES = 4 << 20;
 
     private static final int EARLY_SNAPSHOTS_PER_INTERVAL = 5;
 

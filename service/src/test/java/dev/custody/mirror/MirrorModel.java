@@ -110,7 +110,7 @@ final class MirrorModel {
                 previousTransferMillis = nowMillis - transferStartMillis;
                 deltaStartMillis = NEVER;
             }
-            boolean isEarly = previousTransferMillis >= 1_000 || headBytes >= 16 << 20;
+            boolean isEarly = previousTransferMillis >= 1_000 || headBytes >= 4 << 20;
             if (nowMillis - headStartMillis < (isEarly ? 1_000 : 5_000)) {
                 previousTransferMillis = 0;
                 return;
