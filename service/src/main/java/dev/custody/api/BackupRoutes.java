@@ -3,6 +3,7 @@ package dev.custody.api;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.SparseStreamWriter;
 import dev.custody.control.Region;
 import dev.custody.group.Attachment;
@@ -33,14 +34,16 @@ final class BackupRoutes {
 
     List<Route> listRoutes() {
         return List.of(
-                Route.createGet("/v1/backups", _ -> listBackups(finder.listAllGroups())),
+                Route.createGet("/v1/backups", _ -> listBackups(finder.selectBackupOwners(GroupSelection.ALL, true))),
                 Route.createQuery(
                         "/v1/backups/query",
                         Role.VIEWER,
-                        call -> listBackups(finder.queryGroups(call)),
+                        call -> listBackups(finder.selectBackupOwners(
+                                call.readBody(GroupSelection.class), call.getFlag("ignore_missing"))),
                         "ignore_missing"),
                 Route.createGet(
-                        "/v1/backups/{id}", call -> BackupView.describeBackup(getBackup(call.getPathParameter("id")))),
+                        "/v1/backups/{id}",
+                        call -> BackupView.describeBackup(getBackup(call.getPathParameter("id")), region.getName())),
                 Route.createRawGet(
                         "/v1/backups/{id}/disks/{disk}/content", Role.OPERATOR, this::serveContent, "offset"));
     }
@@ -62,7 +65,7 @@ final class BackupRoutes {
                 .filter(Objects::nonNull)
                 .flatMap(
                         detail -> calls.readAllBackups(detail).stream().sorted(Comparator.comparingLong(Backup::epoch)))
-                .map(BackupView::describeBackup)
+                .map(backup -> BackupView.describeBackup(backup, region.getName()))
                 .toList();
         return new BackupList(
                 region.getName(),

@@ -132,8 +132,11 @@ final class GroupFileApplier {
             return createTimeoutFailure(name);
         }
         GroupReply.Status status = detail.status();
-        if (detail.spec() == null && (status.peer() == null || status.peer().state() == CustodyState.STANDBY)) {
-            // An earlier apply placed the group, and failed before it sent the spec.
+        CustodyState peerState =
+                status.peer() == null ? CustodyState.STANDBY : status.peer().state();
+        // Without a spec, an earlier apply placed the group and failed before it sent one.
+        if ((status.deleted() && peerState != CustodyState.ACTIVE)
+                || (detail.spec() == null && peerState == CustodyState.STANDBY)) {
             return planNewGroup(group);
         }
         if (status.state() == CustodyState.STANDBY) {

@@ -6,14 +6,20 @@ import dev.custody.api.model.GroupSelection;
 import dev.custody.control.Region;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
+import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
 import dev.custody.model.NameLists;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves names and selections to groups with their current status. */
@@ -24,6 +30,16 @@ final class GroupFinder {
             return placement.groupName();
         }
 
+        /** A deleted group stays visible while it is flagged, so that the split can be resolved. */
+        boolean isDeleted() {
+            return status != null && status.deleted() && !status.splitBrainRisk();
+        }
+
+        /** Also true if the state is unknown. */
+        boolean mayHaveState(Predicate<CustodyState> condition) {
+            return status == null || condition.test(status.state());
+        }
+
         GroupReply.Status requireStatus() {
             if (status == null) {
                 throw ApiException.createUnavailable(getName());
@@ -31,6 +47,14 @@ final class GroupFinder {
             return status;
         }
     }
+
+    private record StatusQuery(GroupRequest<GroupReply.Status> request, Duration timeout) {}
+
+    private static final StatusQuery LISTING = new StatusQuery(new GroupRequest.GetStatus(), GroupCalls.QUERY_TIMEOUT);
+
+    /** Takes a time independent of the groups' divergence. */
+    private static final StatusQuery JOB_SELECTION =
+            new StatusQuery(new GroupRequest.GetQuickStatus(), GroupCalls.COMMAND_TIMEOUT);
 
     private final Region region;
     private final GroupCalls calls;
@@ -42,45 +66,109 @@ final class GroupFinder {
 
     FoundGroup findGroup(String groupName, Duration timeout) {
         return selectGroups(
-                        GroupSelection.selectNames(List.of(groupName)), false, timeout, new GroupRequest.GetStatus())
+                        GroupSelection.selectNames(List.of(groupName)),
+                        false,
+                        new StatusQuery(new GroupRequest.GetStatus(), timeout))
                 .getFirst();
     }
 
     List<FoundGroup> listAllGroups() {
-        return selectGroups(GroupSelection.ALL, true, GroupCalls.QUERY_TIMEOUT, new GroupRequest.GetStatus());
+        return selectGroups(GroupSelection.ALL, true, LISTING);
     }
 
     /** Serves a query whose body is a selection. */
     List<FoundGroup> queryGroups(ApiCall call) {
-        return selectGroups(
-                call.readBody(GroupSelection.class),
-                call.getFlag("ignore_missing"),
-                GroupCalls.QUERY_TIMEOUT,
-                new GroupRequest.GetStatus());
+        return selectGroups(call.readBody(GroupSelection.class), call.getFlag("ignore_missing"), LISTING);
     }
 
-    /** Resolves the selection of a job, in time independent of the groups' divergence. */
-    List<FoundGroup> selectJobGroups(GroupSelection selection) {
-        return selectGroups(selection, false, GroupCalls.COMMAND_TIMEOUT, new GroupRequest.GetQuickStatus());
+    List<FoundGroup> listDrills() {
+        return selectDrills(GroupSelection.ALL, LISTING);
     }
 
-    /** Returns the matches sorted by name. An unavailable group counts as a match, so that it is never silently omitted. */
-    private List<FoundGroup> selectGroups(
-            GroupSelection selection,
-            boolean ignoreMissing,
-            Duration timeout,
-            GroupRequest<GroupReply.Status> request) {
+    /**
+     * Returns the matches sorted by name. An unavailable group counts as a match, so that it is never silently omitted. A
+     * drill matches only by name.
+     */
+    private List<FoundGroup> selectGroups(GroupSelection selection, boolean ignoreMissing, StatusQuery query) {
+        return filterGroups(selection, ignoreMissing, query, group -> !group.isDeleted());
+    }
+
+    /** Includes deleted groups, because their backups stay. */
+    List<FoundGroup> selectBackupOwners(GroupSelection selection, boolean ignoreMissing) {
+        return filterGroups(selection, ignoreMissing, LISTING, _ -> true);
+    }
+
+    /** Returns the running drills of the selected groups. A drill's own name selects it too. */
+    private List<FoundGroup> selectDrills(GroupSelection selection, StatusQuery query) {
+        checkSelection(selection);
+        Set<String> drillNames = selection.names().stream()
+                .map(name -> Names.isDrillName(name) ? name : Names.formatDrillName(name))
+                .collect(Collectors.toSet());
+        List<Placement> placements = region.listPlacements().stream()
+                .filter(placement -> drillNames.isEmpty()
+                        ? Names.isDrillName(placement.groupName())
+                        : drillNames.contains(placement.groupName()))
+                .toList();
+        return readMatches(placements, selection, query)
+                .filter(group -> group.mayHaveState(state -> state == CustodyState.ACTIVE))
+                .toList();
+    }
+
+    /**
+     * Returns the groups of a new job. An action that belongs to one role skips the groups in which this region has the
+     * other, so that a client sends one selection to both regions. Such a job may be empty, and then keeps a retry
+     * from acting here after the roles have changed.
+     */
+    List<FoundGroup> selectForAction(JobAction action, GroupSelection selection) {
+
+        return switch (action) {
+            case TAKEOVER, RELEASE, RESYNC, RESEED -> selectGroups(selection, false, JOB_SELECTION);
+            case PAUSE_MIRROR, RESUME_MIRROR, DELETE_GROUP ->
+                selectByState(selection, state -> state != CustodyState.STANDBY);
+            case START_DRILL -> selectByState(selection, state -> state == CustodyState.STANDBY);
+            case STOP_DRILL -> selectDrills(selection, JOB_SELECTION);
+            default -> filterGroups(selection, false, JOB_SELECTION, _ -> true);
+        };
+    }
+
+    private List<FoundGroup> selectByState(GroupSelection selection, Predicate<CustodyState> condition) {
+        return filterGroups(
+                selection, true, JOB_SELECTION, group -> !group.isDeleted() && group.mayHaveState(condition));
+    }
+
+    private List<FoundGroup> filterGroups(
+            GroupSelection selection, boolean ignoreMissing, StatusQuery query, Predicate<FoundGroup> exists) {
         checkSelection(selection);
         List<Placement> placements = selection.names().isEmpty()
-                ? region.listPlacements()
-                : findPlacements(selection.names(), ignoreMissing);
-        Map<String, GroupReply.Status> statuses =
-                calls.callGroups(placements.stream().map(Placement::groupName).toList(), _ -> request, timeout);
-        List<FoundGroup> matches = placements.stream()
-                .map(placement -> new FoundGroup(placement, statuses.get(placement.groupName())))
-                .filter(group -> group.status() == null || matchesStatus(selection, group.status()))
+                ? region.listPlacements().stream()
+                        .filter(placement -> !Names.isDrillName(placement.groupName()))
+                        .toList()
+                : new TreeSet<>(selection.names())
+                        .stream()
+                                .map(region::findPlacement)
+                                .filter(Objects::nonNull)
+                                .toList();
+        List<FoundGroup> groups = readMatches(placements, GroupSelection.ALL, query)
+                .filter(exists)
                 .toList();
-        if (matches.isEmpty() && !ignoreMissing) {
+        if (!ignoreMissing) {
+            checkNamesFound(selection.names(), groups);
+        }
+        List<FoundGroup> matches =
+                groups.stream().filter(group -> mayMatch(selection, group)).toList();
+        return ignoreMissing ? matches : requireMatches(matches, selection);
+    }
+
+    private Stream<FoundGroup> readMatches(List<Placement> placements, GroupSelection selection, StatusQuery query) {
+        Map<String, GroupReply.Status> statuses = calls.callGroups(
+                placements.stream().map(Placement::groupName).toList(), _ -> query.request(), query.timeout());
+        return placements.stream()
+                .map(placement -> new FoundGroup(placement, statuses.get(placement.groupName())))
+                .filter(group -> mayMatch(selection, group));
+    }
+
+    private List<FoundGroup> requireMatches(List<FoundGroup> matches, GroupSelection selection) {
+        if (matches.isEmpty()) {
             throw new ApiException(
                     ApiError.Code.EMPTY_SELECTION,
                     "no group in region %s matches the selection (selector=%s, split=%s); see `custody group list`"
@@ -106,27 +194,19 @@ final class GroupFinder {
                 .forEach((key, value) -> ApiCall.checkPresent("the value of selector key \"" + key + "\"", value));
     }
 
-    private List<Placement> findPlacements(List<String> groupNames, boolean ignoreMissing) {
-        List<Placement> placements = new ArrayList<>();
-        List<String> unknownNames = new ArrayList<>();
-        for (String groupName : new TreeSet<>(groupNames)) {
-            Placement placement = region.findPlacement(groupName);
-            if (placement == null) {
-                unknownNames.add(groupName);
-            } else {
-                placements.add(placement);
-            }
-        }
-        if (!unknownNames.isEmpty() && !ignoreMissing) {
+    private void checkNamesFound(List<String> groupNames, List<FoundGroup> groups) {
+        Set<String> unknownNames = new TreeSet<>(groupNames);
+        groups.forEach(group -> unknownNames.remove(group.getName()));
+        if (!unknownNames.isEmpty()) {
             throw new ApiException(
                     ApiError.Code.UNKNOWN_GROUP,
                     "unknown group in region %s: %s; see `custody group list`"
-                            .formatted(region.getName(), NameLists.abbreviateNames(unknownNames)));
+                            .formatted(region.getName(), NameLists.abbreviateNames(List.copyOf(unknownNames))));
         }
-        return placements;
     }
 
-    private static boolean matchesStatus(GroupSelection selection, GroupReply.Status status) {
-        return selection.matchesGroup(status.splitBrainRisk(), status.labels());
+    private static boolean mayMatch(GroupSelection selection, FoundGroup group) {
+        GroupReply.Status status = group.status();
+        return status == null || selection.matchesGroup(status.splitBrainRisk(), status.labels());
     }
 }

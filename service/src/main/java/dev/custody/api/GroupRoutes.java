@@ -35,6 +35,7 @@ final class GroupRoutes {
         GroupFileApplier applier = new GroupFileApplier(region, calls);
         return List.of(
                 Route.createGet("/v1/groups", _ -> describeGroups(finder.listAllGroups())),
+                Route.createGet("/v1/drills", _ -> describeGroups(finder.listDrills())),
                 Route.createQuery(
                         "/v1/groups/query",
                         Role.VIEWER,
@@ -67,7 +68,7 @@ final class GroupRoutes {
                 describeGroup(new GroupFinder.FoundGroup(group.placement(), detail.status())),
                 detail.spec(),
                 calls.readAllBackups(detail).stream()
-                        .map(BackupView::describeBackup)
+                        .map(backup -> BackupView.describeBackup(backup, region.getName()))
                         .toList());
     }
 

@@ -6,6 +6,7 @@ import dev.custody.api.model.Json;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.model.Digests;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import java.util.HexFormat;
 import java.util.List;
@@ -29,6 +30,7 @@ final class JobRequests {
         if (request.force() && request.action() != JobAction.TAKEOVER) {
             throw ApiException.createInvalidRequest("force applies only to action takeover");
         }
+        checkTarget(request);
         if (request.clientUser() != null
                 && !CLIENT_USER.matcher(request.clientUser()).matches()) {
             throw ApiException.createInvalidRequest(
@@ -45,7 +47,35 @@ final class JobRequests {
     }
 
     static JobParameters deriveParameters(JobRequest request) {
-        return new JobParameters(request.action(), request.force(), digestSelection(request.groups()));
+        return new JobParameters(
+                request.action(), request.force(), digestSelection(request.groups()), request.target());
+    }
+
+    private static void checkTarget(JobRequest request) {
+        JobAction action = request.action();
+        JobTarget target = request.target();
+        String backupId = target.backupId();
+        if (action.needsBackup() != (backupId != null)) {
+            throw ApiException.createInvalidRequest(
+                    "target.backup_id is required for the actions on a backup, and applies to no other");
+        }
+        if (backupId != null) {
+            String groupName =
+                    Names.findGroupOfBackup(ApiException.validateInput(() -> Names.checkId("backup", backupId)));
+            if (groupName == null || !request.groups().equals(GroupSelection.selectNames(List.of(groupName)))) {
+                throw ApiException.createInvalidRequest(
+                        "groups must name exactly the group of backup \"%s\"".formatted(backupId));
+            }
+        }
+        if (action == JobAction.RESTORE_AS_GROUP) {
+            ApiCall.checkPresent("target.new_group", target.newGroup());
+            ApiException.validateInput(() -> Names.checkNewGroupName(target.newGroup()));
+        } else if (target.newGroup() != null) {
+            throw ApiException.createInvalidRequest("target.new_group applies only to action restore_as_group");
+        } else if (target.startServers() && action != JobAction.START_DRILL) {
+            throw ApiException.createInvalidRequest(
+                    "target.start_servers applies only to actions restore_as_group and start_drill");
+        }
     }
 
     /** The digest is stored with the job, so this canonical form must not change. */

@@ -3,7 +3,6 @@ package dev.custody.api;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.api.model.ApiError;
-import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobList;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.JobView;
@@ -61,7 +60,7 @@ final class JobRoutes {
         JobRequests.checkRequest(request);
         JobParameters parameters = JobRequests.deriveParameters(request);
         Supplier<JobDefinition> resolveDefinition = () -> new JobDefinition(
-                request.requestId(), parameters, operator, System.currentTimeMillis(), resolveGroups(request.groups()));
+                request.requestId(), parameters, operator, System.currentTimeMillis(), resolveGroups(request));
         Job job = request.dryRun()
                 ? dryRun.evaluateJob(submitter.previewJob(request.requestId(), parameters, resolveDefinition))
                 : submitter.submitJob(request.requestId(), parameters, request.attempt(), resolveDefinition);
@@ -79,8 +78,8 @@ final class JobRoutes {
     }
 
     /** The controller dispatches groups in this order: by priority, then by name. */
-    private List<JobDefinition.Group> resolveGroups(GroupSelection selection) {
-        return finder.selectJobGroups(selection).stream()
+    private List<JobDefinition.Group> resolveGroups(JobRequest request) {
+        return finder.selectForAction(request.action(), request.groups()).stream()
                 .sorted(Comparator.comparingInt(JobRoutes::getPriority))
                 .map(group -> group.status() == null
                         ? new JobDefinition.Group(group.getName(), null, 0)

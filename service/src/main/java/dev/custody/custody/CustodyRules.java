@@ -162,7 +162,8 @@ public record CustodyRules(String groupName, RegionPair regions) {
                 "{local} is past the point of no return of a resync. Next: custody group wait {group} --for protected");
     }
 
-    private Refusal refuse(RefusalReason reason, String template) {
+    /** Fills in the placeholders <code>{group}</code>, <code>{local}</code> and <code>{peer}</code>. */
+    public Refusal refuse(RefusalReason reason, String template) {
         return new Refusal(
                 reason,
                 template.replace("{group}", groupName)

@@ -69,6 +69,14 @@ public record RegionCustody(
                 !holdsFinalSnapshot(newestSnapshotId));
     }
 
+    /** Continues at a new epoch from other content, so the attachments of the earlier epochs end. */
+    public RegionCustody restart(long epoch, UUID takeoverId, String requestId) {
+        return release(requestId)
+                .activate(
+                        new CustodyRecord(CustodyState.ACTIVE, epoch, takeoverId, current.recoveredFrom(), requestId),
+                        splitBrainRisk);
+    }
+
     public RegionCustody release(String requestId) {
         CustodyRecord released = new CustodyRecord(
                 CustodyState.RELEASED, current.epoch(), current.takeoverId(), current.recoveredFrom(), requestId);

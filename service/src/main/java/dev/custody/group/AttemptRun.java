@@ -3,6 +3,7 @@ package dev.custody.group;
 import dev.custody.custody.Refusal;
 import dev.custody.group.GroupRequest.Attempt;
 import dev.custody.group.RequestTable.Action;
+import dev.custody.model.BlockBatch;
 import dev.custody.model.CommandResult;
 import dev.custody.model.RefusalReason;
 import java.util.UUID;
@@ -59,13 +60,22 @@ record AttemptRun(
 
     /** Logs the command, which carries the result, and answers. A dry run only answers. */
     void finish(CommandResult result, Function<RequestTable.Entry, GroupCommand> createCommand) {
+        finish(result, createCommand, null);
+    }
+
+    void finish(
+            CommandResult result,
+            Function<RequestTable.Entry, GroupCommand> createCommand,
+            @Nullable BlockBatch blocks) {
         if (attempt.dryRun()) {
             publishResult(result);
             return;
         }
         long timeMillis = context.getLoop().getWallClockMillis();
-        context.propose(createCommand.apply(new RequestTable.Entry(
-                attempt.requestId(), action, attempt.number(), attempt.operator(), timeMillis, result)));
+        context.propose(
+                createCommand.apply(new RequestTable.Entry(
+                        attempt.requestId(), action, attempt.number(), attempt.operator(), timeMillis, result)),
+                blocks);
         answerFromTable.run();
     }
 

@@ -15,6 +15,14 @@ record AuditedChange(String action, long timeMillis, String actor, String reques
             case GroupCommand.BeginStandDown begin ->
                 describeRequest("begin_stand_down", begin.request(), before, after);
             case GroupCommand.Seal seal -> describeRequest("stand_down", seal.request(), before, after);
+            case GroupCommand.RestoreInPlace restore -> describeResult(restore.request());
+            case GroupCommand.RecordCloneCreation(RequestTable.Entry request) ->
+                request.hasActed() ? describeResult(request) : null;
+            case GroupCommand.CreateClone create -> describeResult(create.request());
+            case GroupCommand.DeleteGroup deletion -> describeResult(deletion.request());
+            case GroupCommand.DeleteBackup deletion -> describeResult(deletion.request());
+            case GroupCommand.SetHold hold -> describeResult(hold.request());
+            case GroupCommand.SetPaused pause -> describeResult(pause.request());
             case GroupCommand.ObservePeer observation ->
                 before.state() == after.state()
                         ? null
@@ -35,6 +43,12 @@ record AuditedChange(String action, long timeMillis, String actor, String reques
                     GroupCommand.PinSnapshot _,
                     GroupCommand.UnpinSnapshot _,
                     GroupCommand.RecordComparison _,
+                    GroupCommand.BeginClone _,
+                    GroupCommand.EndClone _,
+                    GroupCommand.FillGap _,
+                    GroupCommand.RecordCopiedAddress _,
+                    GroupCommand.DetachOrigin _,
+                    GroupCommand.ForgetOrigin _,
                     GroupCommand.ConfirmAudit _ -> null;
         };
     }
@@ -54,6 +68,15 @@ record AuditedChange(String action, long timeMillis, String actor, String reques
                 request.operator(),
                 request.requestId(),
                 describeTransition(before, after) + (backupId == null ? "" : ", backup " + backupId));
+    }
+
+    private static AuditedChange describeResult(RequestTable.Entry request) {
+        return new AuditedChange(
+                request.action().name().toLowerCase(Locale.ROOT),
+                request.timeMillis(),
+                request.operator(),
+                request.requestId(),
+                request.result().message());
     }
 
     private static String describeTransition(CustodyRecord before, CustodyRecord after) {

@@ -14,6 +14,10 @@ final class CommandResults {
         return new CommandResult(Outcome.DONE, null, message, epoch, null, null);
     }
 
+    static CommandResult createRunning(String message, long epoch) {
+        return new CommandResult(Outcome.RUNNING, null, message, epoch, null, null);
+    }
+
     static CommandResult createRefused(Refusal refusal, long epoch, @Nullable UUID peerTakeoverId) {
         return new CommandResult(Outcome.REFUSED, refusal.reason(), refusal.message(), epoch, peerTakeoverId, null);
     }

@@ -160,9 +160,7 @@ final class CustodyCommands {
     private boolean isReleaseAllowed(AttemptRun run) {
         return !run.answerIfClosed()
                 && !run.refuseIfPresent(
-                        context.getRules()
-                                .checkRelease(getCustody(), run.attempt().expectedEpoch()),
-                        null);
+                        new ChangeRules(context).checkOwnership(run.attempt().expectedEpoch()), null);
     }
 
     private boolean isStandDownAllowedLocally(AttemptRun run, GroupRequest.StandDown request) {
@@ -173,7 +171,8 @@ final class CustodyCommands {
                         context.getRules()
                                 .checkStandDownLocally(
                                         getCustody(), run.attempt().expectedEpoch(), reseedsSnapshot),
-                        null);
+                        null)
+                && !run.refuseIfPresent(new ChangeRules(context).checkIndependence(), null);
     }
 
     private void decideStandDown(AttemptRun run, GroupRequest.StandDown request, PeerReport report) {
@@ -248,13 +247,7 @@ final class CustodyCommands {
                 demotion.peerEpoch(),
                 begun.result().peerTakeoverId(),
                 demotion.backupId());
-        RequestTable.Entry finished = new RequestTable.Entry(
-                begun.requestId(),
-                begun.action(),
-                begun.attemptNumber(),
-                begun.operator(),
-                context.getLoop().getWallClockMillis(),
-                result);
+        RequestTable.Entry finished = begun.withResult(result, context.getLoop().getWallClockMillis());
         context.propose(new GroupCommand.Seal(finished, context.getRegions().localRegion()), SnapshotChain.ERASURE);
     }
 
@@ -265,7 +258,7 @@ final class CustodyCommands {
                         - context.getShard().reservations().getTotalBytes());
     }
 
-    private AttemptRun createRun(Attempt attempt, Action action, Consumer<GroupReply> respond) {
+    AttemptRun createRun(Attempt attempt, Action action, Consumer<GroupReply> respond) {
         return new AttemptRun(context, attempt, action, respond, () -> answerFromTable(attempt.requestId(), respond));
     }
 
@@ -288,8 +281,9 @@ final class CustodyCommands {
             return true;
         }
         // A release waits for its final snapshot to be mirrored, so that a takeover that follows it loses nothing.
+        boolean isRelease = entry.action() == Action.RELEASE || entry.action() == Action.DELETE_GROUP;
         if (entry.result().outcome() == Outcome.RUNNING
-                || (entry.action() == Action.RELEASE && entry.hasActed() && mirror.isSendingFinalSnapshot())) {
+                || (isRelease && entry.hasActed() && mirror.isSendingFinalSnapshot())) {
             return false;
         }
         caller.respond().accept(new GroupReply.Command(entry.result()));

@@ -104,6 +104,8 @@ final class DeltaSender {
                 && peer.custody().isStandby()
                 && peer.custody().epoch() <= state.getCustody().current().epoch()
                 && findBase() != null
+                && !state.isMirrorSuspended()
+                && !context.getProposed().isMirrorSuspended()
                 && holdsCustody(state)
                 && holdsCustody(context.getProposed())
                 && channel.findReachablePeer() != null;

@@ -136,7 +136,10 @@ final class Divergence {
             context.getLog().runAfterCommit(() -> isComparingBackup = false);
         };
         Runnable retryAfterRepair = () -> context.getLoop().schedule(RETRY_DELAY, () -> isComparingBackup = false);
-        context.startScan(() -> runStep(comparison, backup.layerId(), logResult, retryAfterRepair));
+        context.startScan(() -> {
+            isComparingBackup = context.getCommitted().findBackup(backup.label().id()) != null;
+            return isComparingBackup && runStep(comparison, backup.layerId(), logResult, retryAfterRepair);
+        });
     }
 
     private boolean runStep(LayerComparison comparison, long layerId, Runnable onFinished, Runnable onCorruption) {

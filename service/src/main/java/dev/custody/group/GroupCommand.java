@@ -20,7 +20,40 @@ sealed interface GroupCommand {
 
     record ReplaceWriter(int diskNumber, long sessionId) implements GroupCommand {}
 
+    /** Also creates a deleted group again. */
     record Create(GroupSpec spec, long epoch, UUID takeoverId, long timeMillis) implements GroupCommand {}
+
+    record CreateClone(RequestTable.Entry request, CloneOrigin origin, UUID takeoverId) implements GroupCommand {}
+
+    /** Writes the entry's blocks, which are copied from the clone's origin. */
+    record FillGap(long timeMillis) implements GroupCommand {}
+
+    record RecordCopiedAddress(long address) implements GroupCommand {}
+
+    record DetachOrigin() implements GroupCommand {}
+
+    /** The former origin has released its backup. */
+    record ForgetOrigin(String requestId) implements GroupCommand {}
+
+    /** Pins the source of a clone: a backup or, for a drill, the newest snapshot. */
+    record BeginClone(RequestTable.Entry request, BackupTable.Clone order, String region) implements GroupCommand {}
+
+    record RecordCloneCreation(RequestTable.Entry request) implements GroupCommand {}
+
+    record EndClone(String requestId) implements GroupCommand {}
+
+    /** Erases the disks with the entry's blocks and releases custody, so that the peer follows as after any release. */
+    record DeleteGroup(RequestTable.Entry request, UUID finalSnapshotId) implements GroupCommand {}
+
+    /** The request's result has the new epoch, and the ID of the backup that keeps the replaced state. */
+    record RestoreInPlace(RequestTable.Entry request, String backupId, UUID takeoverId, String region)
+            implements GroupCommand {}
+
+    record SetPaused(RequestTable.Entry request, boolean paused) implements GroupCommand {}
+
+    record SetHold(RequestTable.Entry request, String backupId, boolean held) implements GroupCommand {}
+
+    record DeleteBackup(RequestTable.Entry request, String backupId) implements GroupCommand {}
 
     record ChangeSpec(GroupSpec spec, long timeMillis) implements GroupCommand {}
 

@@ -39,7 +39,8 @@ record GroupDescriber(PrimaryContext context, GroupMirror mirror, Divergence div
                 mirror.getSender().getRemainingBytes(),
                 context.getShard().context().servers().listRunningServers(context.getGroupId()),
                 state.listBackups().size(),
-                state.getRequests().getRecordCount());
+                state.getRequests().getRecordCount(),
+                state.isDeleted());
     }
 
     GroupReply.Detail buildDetail(@Nullable String afterBackupId) {

@@ -5,7 +5,7 @@ import dev.custody.transport.Message;
 import java.util.UUID;
 
 /** Messages to and from a group's primary within its region. */
-sealed interface GroupMessage extends Message {
+public sealed interface GroupMessage extends Message {
     record Call(UUID groupId, long callId, GroupRequest<?> request) implements GroupMessage {
         /** All writes share one connection, which keeps those of a session in order. */
         @Override

@@ -16,6 +16,7 @@ import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
+import dev.custody.model.Names;
 import dev.custody.model.Protection;
 import dev.custody.storage.Layers;
 import dev.custody.transport.Network;
@@ -163,6 +164,11 @@ final class GroupMirror {
         }
         if (custody.isSplit()) {
             return Protection.SPLIT;
+        }
+        if (context.getCommitted().isMirrorSuspended()) {
+            return context.getCommitted().getOrigin() == null || Names.isDrillName(context.getGroupName())
+                    ? Protection.PAUSED
+                    : Protection.SEEDING;
         }
         if (peer == null || !isPeerReachable()) {
             return peer == null && isLinkUp() ? Protection.SEEDING : Protection.PEER_UNREACHABLE;

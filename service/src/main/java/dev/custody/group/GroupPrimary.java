@@ -2,6 +2,7 @@ package dev.custody.group;
 
 import dev.custody.group.GroupMessage.Call;
 import dev.custody.mirror.MirrorMessage;
+import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicatedLog;
 import java.util.function.Consumer;
@@ -19,6 +20,10 @@ final class GroupPrimary {
     private final Divergence divergence;
     private final SnapshotDigests digests;
     private final AuditExport audit;
+    private final CloneSource cloneSource;
+    private final CloneRequests cloneRequests;
+    private final CloneCompletion cloneCompletion;
+    private final GroupChanges changes;
 
     private final GroupDescriber describer;
     private final RunningCalls runningCalls = new RunningCalls();
@@ -36,6 +41,11 @@ final class GroupPrimary {
         this.digests = new SnapshotDigests(context);
         this.audit = new AuditExport(context);
         this.describer = new GroupDescriber(context, mirror, divergence);
+        CloneBlocks cloneBlocks = new CloneBlocks(context);
+        this.cloneSource = new CloneSource(context);
+        this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest);
+        this.cloneCompletion = new CloneCompletion(context, cloneBlocks);
+        this.changes = new GroupChanges(context, mirror, servers, cloneSource);
         markBusy();
     }
 
@@ -64,8 +74,15 @@ final class GroupPrimary {
                 finish.accept(new GroupMessage.Response(call.callId(), reply));
             }
         };
+        cloneRequests.handleRequest(call.request(), respond, retryLater);
+        if (!runningCalls.isEmpty()) {
+            markBusy();
+        }
+    }
+
+    private void routeRequest(GroupRequest<?> request, Consumer<GroupReply> respond, Runnable retryLater) {
         ReplicatedLog log = context.getLog();
-        switch (call.request()) {
+        switch (request) {
             case GroupRequest.Write write -> writer.write(write, respond, retryLater);
             case GroupRequest.OpenWriter open -> writer.openWriter(open, respond);
             case GroupRequest.Attach attach -> log.runUnderLease(() -> respond.accept(reader.attach(attach)));
@@ -86,9 +103,16 @@ final class GroupPrimary {
             case GroupRequest.TakeOver takeOver -> commands.takeOver(takeOver, respond);
             case GroupRequest.Release release -> commands.release(release, respond);
             case GroupRequest.StandDown standDown -> commands.standDown(standDown, respond);
-        }
-        if (!runningCalls.isEmpty()) {
-            markBusy();
+            case GroupRequest.Change change ->
+                changes.runChange(
+                        commands.createRun(
+                                change.attempt(),
+                                RequestTable.Action.valueOf(change.action().name()),
+                                respond),
+                        change.action(),
+                        change.target());
+            case GroupRequest.CreateClone create -> specs.createClone(create, respond);
+            case GroupRequest.ReleaseOrigin release -> cloneSource.releaseOrigin(release, respond);
         }
     }
 
@@ -111,11 +135,16 @@ final class GroupPrimary {
 
     /** Does whatever the committed state and the time call for. A new primary resumes unfinished work through it. */
     void advance(long nowMillis) {
-        mirror.advance(nowMillis);
+        // A drill exists in one region only.
+        if (!Names.isDrillName(context.getGroupName())) {
+            mirror.advance(nowMillis);
+        }
         lag.advance(nowMillis);
         servers.advance(nowMillis, mirror.isPeerReachable());
         commands.advance();
         audit.advance();
+        cloneSource.advance();
+        cloneCompletion.advance();
         divergence.compareNewBackups(nowMillis);
         digests.releaseIdlePins(nowMillis);
     }
@@ -126,7 +155,7 @@ final class GroupPrimary {
                 && switch (mirror.computeProtection()) {
                     case PROTECTED -> mirror.measureAgeMillis() == 0;
                     case PEER_UNREACHABLE -> !mirror.isLinkUp();
-                    case SPLIT, UNKNOWN, NO_COMMON_SNAPSHOT -> true;
+                    case SPLIT, PAUSED, UNKNOWN, NO_COMMON_SNAPSHOT -> true;
                     default -> false;
                 };
     }

@@ -49,7 +49,8 @@ public sealed interface GroupReply {
             long remainingBytes,
             List<String> runningServers,
             int backupCount,
-            long requestRecordCount)
+            long requestRecordCount,
+            boolean deleted)
             implements GroupReply {}
 
     /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first. */

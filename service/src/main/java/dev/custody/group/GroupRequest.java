@@ -1,6 +1,9 @@
 package dev.custody.group;
 
+import dev.custody.mirror.Layout;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +60,17 @@ public sealed interface GroupRequest<R extends GroupReply> {
      */
     record StandDown(Attempt attempt, @Nullable UUID expectedPeerTakeoverId, boolean reseed)
             implements GroupRequest<GroupReply.Command> {}
+
+    /** Any action that has no request type of its own. */
+    record Change(Attempt attempt, JobAction action, JobTarget target) implements GroupRequest<GroupReply.Command> {}
+
+    /** Creates the group as a clone of a backup of {@code originGroup}. It acts once for each {@code requestId}. */
+    record CreateClone(
+            String requestId, String operator, String originGroup, String backupId, Layout layout, boolean dryRun)
+            implements GroupRequest<GroupReply.Command> {}
+
+    /** Tells the origin that the clone which {@code requestId} created no longer reads from it. */
+    record ReleaseOrigin(String requestId) implements GroupRequest<GroupReply.Command> {}
 
     /**
      * Ends attempts up to {@code attemptNumber}. Answers {@code INTERRUPTED} once they can no longer act or, if one has

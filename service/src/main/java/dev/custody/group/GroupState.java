@@ -15,8 +15,10 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Backup;
 import dev.custody.model.Cbor;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.Names;
 import dev.custody.storage.Layers;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,12 +46,15 @@ final class GroupState {
     private int formatVersion = FORMAT_VERSION;
     private long logIndex;
     private boolean enforcing;
+    private boolean paused;
     private RegionCustody custody = RegionCustody.UNCREATED;
-    private @Nullable HistoryEvent creation;
+    private @Nullable CloneOrigin origin;
+    private final List<CloneOrigin> formerOrigins = new ArrayList<>();
+    private final List<HistoryEvent> creations = new ArrayList<>();
     private final SnapshotChain chain = new SnapshotChain();
     private final RequestTable requests = new RequestTable();
     private final Map<Integer, Writer> writers = new TreeMap<>();
-    private final Map<String, StoredBackup> backups = new LinkedHashMap<>();
+    private final BackupTable backups = new BackupTable();
     private final Map<UUID, Retained> pinnedSnapshots = new LinkedHashMap<>();
     private final NavigableMap<Long, AuditedChange> unconfirmedChanges = new TreeMap<>();
 
@@ -75,6 +80,27 @@ final class GroupState {
         return enforcing;
     }
 
+    /** Returns whether no snapshot may be taken or sent: on an operator's order, or because the disks are incomplete. */
+    boolean isMirrorSuspended() {
+        return paused || origin != null;
+    }
+
+    boolean isDeleted() {
+        Layout layout = chain.getLayout();
+        return layout != null && layout.spec().describesDeletedGroup();
+    }
+
+    /** Returns null unless the group is a clone that still reads from its origin. */
+    @Nullable
+    CloneOrigin getOrigin() {
+        return origin;
+    }
+
+    /** Lists the origins that have not confirmed the release of their backup. */
+    List<CloneOrigin> listFormerOrigins() {
+        return formerOrigins;
+    }
+
     RegionCustody getCustody() {
         return custody;
     }
@@ -91,13 +117,17 @@ final class GroupState {
         return writers.getOrDefault(diskNumber, Writer.NONE);
     }
 
-    Collection<StoredBackup> listBackups() {
-        return backups.values();
+    BackupTable getBackups() {
+        return backups;
+    }
+
+    List<StoredBackup> listBackups() {
+        return backups.listBackups();
     }
 
     @Nullable
     StoredBackup findBackup(String backupId) {
-        return backups.get(backupId);
+        return backups.findBackup(backupId);
     }
 
     @Nullable
@@ -115,7 +145,8 @@ final class GroupState {
     }
 
     List<HistoryEvent> listHistory() {
-        return Stream.concat(Stream.ofNullable(creation), requests.listCustodyChanges().stream())
+        return Stream.concat(creations.stream(), requests.listCustodyChanges().stream())
+                .sorted(Comparator.comparingLong(HistoryEvent::epoch))
                 .toList();
     }
 
@@ -149,10 +180,7 @@ final class GroupState {
     Set<Long> listRetainedLayerIds() {
         Set<Long> layerIds = new TreeSet<>();
         chain.collectLayerIds(layerIds);
-        for (StoredBackup backup : backups.values()) {
-            layerIds.add(backup.layerId());
-            layerIds.add(backup.forkLayerId());
-        }
+        backups.collectLayerIds(layerIds);
         pinnedSnapshots.values().forEach(pinned -> layerIds.add(pinned.layerId()));
         layerIds.remove(Layers.EMPTY);
         return layerIds;
@@ -177,10 +205,40 @@ final class GroupState {
             case GroupCommand.ReplaceWriter(int diskNumber, long sessionId) ->
                 writers.put(diskNumber, new Writer(sessionId, 0));
             case GroupCommand.Create create -> {
-                custody = custody.create(create.epoch(), create.takeoverId());
-                creation = new HistoryEvent("create", create.epoch(), create.timeMillis(), "", "");
-                chain.openHead(index, editor);
-                chain.changeSpec(create.spec(), create.timeMillis());
+                creations.add(new HistoryEvent("create", create.epoch(), create.timeMillis(), "", ""));
+                applyCreation(
+                        Layout.create(create.spec()), create.epoch(), create.takeoverId(), create.timeMillis(), editor);
+            }
+            case GroupCommand.CreateClone(RequestTable.Entry request, CloneOrigin newOrigin, UUID takeoverId) -> {
+                requests.putEntry(request);
+                origin = newOrigin;
+                applyCreation(newOrigin.layout(), request.result().epoch(), takeoverId, request.timeMillis(), editor);
+            }
+            case GroupCommand.FillGap(long timeMillis) -> chain.writeHead(timeMillis, editor);
+            case GroupCommand.RecordCopiedAddress(long address) ->
+                origin = requireNonNull(origin).withCopiedAddress(address);
+            case GroupCommand.DetachOrigin _ -> detachOrigin();
+            case GroupCommand.ForgetOrigin(String requestId) ->
+                formerOrigins.removeIf(former -> former.requestId().equals(requestId));
+            case GroupCommand.BeginClone begin -> applyBeginClone(begin);
+            case GroupCommand.RecordCloneCreation(RequestTable.Entry request) -> {
+                requests.putEntry(request);
+                backups.recordCloneCreation(request.requestId(), request.hasActed());
+            }
+            case GroupCommand.EndClone(String requestId) -> backups.removeClone(requestId);
+            case GroupCommand.DeleteGroup deletion -> applyDeletion(deletion, editor);
+            case GroupCommand.RestoreInPlace restore -> applyRestore(restore, editor);
+            case GroupCommand.SetPaused(RequestTable.Entry request, boolean isPaused) -> {
+                requests.putEntry(request);
+                paused = isPaused;
+            }
+            case GroupCommand.SetHold(RequestTable.Entry request, String backupId, boolean held) -> {
+                requests.putEntry(request);
+                backups.updateBackup(backupId, backup -> backup.withHold(held));
+            }
+            case GroupCommand.DeleteBackup(RequestTable.Entry request, String backupId) -> {
+                requests.putEntry(request);
+                backups.removeBackup(backupId);
             }
             case GroupCommand.ChangeSpec(GroupSpec spec, long timeMillis) -> chain.changeSpec(spec, timeMillis);
             case GroupCommand.TakeOver(RequestTable.Entry request, UUID takeoverId) -> {
@@ -194,11 +252,8 @@ final class GroupState {
                         request.requestId(),
                         chain.getNewest().snapshot().id());
             }
-            case GroupCommand.Release(RequestTable.Entry request, UUID finalSnapshotId) -> {
-                requests.putEntry(request);
-                chain.freezeHead(finalSnapshotId, custody.current().epoch(), request.timeMillis());
-                custody = custody.release(request.requestId());
-            }
+            case GroupCommand.Release(RequestTable.Entry request, UUID finalSnapshotId) ->
+                applyRelease(request, finalSnapshotId);
             case GroupCommand.BeginStandDown(RequestTable.Entry request, Demotion demotion) -> {
                 requests.putEntry(request);
                 custody = custody.beginDemotion(demotion);
@@ -223,7 +278,7 @@ final class GroupState {
                 pinnedSnapshots.put(snapshotId, requireNonNull(chain.findSnapshot(snapshotId)));
             case GroupCommand.UnpinSnapshot(UUID snapshotId) -> pinnedSnapshots.remove(snapshotId);
             case GroupCommand.RecordComparison(String backupId, long divergedBytes, long differingBytes) ->
-                backups.computeIfPresent(backupId, (_, backup) -> backup.withSizes(divergedBytes, differingBytes));
+                backups.updateBackup(backupId, backup -> backup.withSizes(divergedBytes, differingBytes));
         }
     }
 
@@ -238,33 +293,104 @@ final class GroupState {
         }
     }
 
+    private void applyCreation(Layout layout, long epoch, UUID takeoverId, long timeMillis, LayerEditor editor) {
+        custody = custody.create(epoch, takeoverId);
+        chain.replaceHead(logIndex, chain.getNewest().layerId(), layout, timeMillis, editor);
+    }
+
+    /** A pause ends here, because a handover needs the final snapshot. */
+    private void applyRelease(RequestTable.Entry request, UUID finalSnapshotId) {
+        requests.putEntry(request);
+        paused = false;
+        chain.freezeHead(finalSnapshotId, custody.current().epoch(), request.timeMillis());
+        custody = custody.release(request.requestId());
+    }
+
+    private void applyDeletion(GroupCommand.DeleteGroup deletion, LayerEditor editor) {
+        GroupSpec spec =
+                requireNonNull(chain.getLayout(), "an active group has a spec").spec();
+        chain.replaceHead(
+                logIndex,
+                chain.getNewest().layerId(),
+                Layout.create(spec.withServers(spec.name(), List.of())),
+                deletion.request().timeMillis(),
+                editor);
+        editor.writeBlocks(logIndex);
+        detachOrigin();
+        applyRelease(deletion.request(), deletion.finalSnapshotId());
+        if (Names.isDrillName(spec.name())) {
+            // No peer ever acknowledges a drill's snapshot.
+            chain.resetTo(chain.getNewest());
+        }
+    }
+
+    private void detachOrigin() {
+        if (origin != null) {
+            formerOrigins.add(origin);
+            origin = null;
+        }
+    }
+
+    private void applyBeginClone(GroupCommand.BeginClone begin) {
+        requests.putEntry(begin.request());
+        if (Names.isDrillName(begin.order().groupName())) {
+            keepHeadAsBackup(
+                    begin.order().backupId(), Backup.Cause.DRILL, chain.getNewest(), begin.request(), begin.region());
+        }
+        backups.addClone(begin.order());
+    }
+
+    /** Enforcement ends, because the restored content is not within the objective until it has been mirrored. */
+    private void applyRestore(GroupCommand.RestoreInPlace restore, LayerEditor editor) {
+        RequestTable.Entry request = restore.request();
+        StoredBackup backup = requireNonNull(backups.findBackup(restore.backupId()));
+        requests.putEntry(request);
+        keepHeadAsBackup(
+                requireNonNull(request.result().backupId()),
+                Backup.Cause.RESTORE_IN_PLACE,
+                chain.getOldest(),
+                request,
+                restore.region());
+        chain.replaceHead(logIndex, backup.layerId(), backup.layout(), request.timeMillis(), editor);
+        custody = custody.restart(request.result().epoch(), restore.takeoverId(), request.requestId());
+        enforcing = false;
+    }
+
     private void applySeal(GroupCommand.Seal seal, LayerEditor editor) {
         Demotion demotion = requireNonNull(custody.demotion(), "seal without a point of no return");
         Retained fork = requireNonNull(chain.findBase(demotion.forkSnapshotId()), "fork snapshot is not retained");
-        Layout layout = requireNonNull(chain.getLayout(), "a region that stands down has a spec");
-        Backup label = new Backup(
-                demotion.backupId(),
-                layout.spec().name(),
-                seal.region(),
-                custody.current().epoch(),
-                custody.heldEpochs().stream()
-                        .filter(epoch -> epoch >= fork.snapshot().epoch())
-                        .toList(),
-                fork.snapshot().id(),
-                fork.snapshot().timeMillis(),
-                seal.request().timeMillis(),
-                demotion.requestId(),
-                demotion.operator(),
-                layout.spec(),
-                0,
-                null);
-        backups.put(label.id(), new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId()));
         requests.putEntry(seal.request());
+        keepHeadAsBackup(demotion.backupId(), Backup.Cause.STAND_DOWN, fork, seal.request(), seal.region());
         if (fork.layerId() == Layers.EMPTY) {
             chain.eraseAll(logIndex, editor);
         } else {
             chain.resetTo(fork);
         }
         custody = custody.follow(demotion.peerEpoch(), true);
+        paused = false;
+    }
+
+    private void keepHeadAsBackup(
+            String backupId, Backup.Cause cause, Retained fork, RequestTable.Entry request, String region) {
+        Layout layout = requireNonNull(chain.getLayout(), "a group that is backed up has a spec");
+        Backup label = new Backup(
+                backupId,
+                layout.spec().name(),
+                region,
+                custody.current().epoch(),
+                custody.heldEpochs().stream()
+                        .filter(epoch -> epoch >= fork.snapshot().epoch())
+                        .toList(),
+                fork.snapshot().id(),
+                fork.snapshot().timeMillis(),
+                request.timeMillis(),
+                request.requestId(),
+                request.operator(),
+                layout.spec(),
+                0,
+                null,
+                cause,
+                false);
+        backups.addBackup(new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId()));
     }
 }

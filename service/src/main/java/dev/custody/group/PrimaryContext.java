@@ -123,6 +123,10 @@ final class PrimaryContext {
         return isRepairExpected;
     }
 
+    boolean isStopped() {
+        return stopped;
+    }
+
     void stop() {
         stopped = true;
     }

@@ -23,6 +23,16 @@ final class RequestTable {
         TAKEOVER,
         RELEASE,
         STAND_DOWN,
+        PAUSE_MIRROR,
+        RESUME_MIRROR,
+        DELETE_GROUP,
+        START_DRILL,
+        STOP_DRILL,
+        HOLD_BACKUP,
+        UNHOLD_BACKUP,
+        DELETE_BACKUP,
+        RESTORE_IN_PLACE,
+        RESTORE_AS_GROUP,
         /** The abort arrived before any attempt, so the request's action is unknown. */
         ABORT
     }
@@ -34,6 +44,10 @@ final class RequestTable {
             String operator,
             long timeMillis,
             CommandResult result) {
+        Entry withResult(CommandResult newResult, long newTimeMillis) {
+            return new Entry(requestId, action, attemptNumber, operator, newTimeMillis, newResult);
+        }
+
         boolean hasActed() {
             return result.outcome() == Outcome.DONE || result.outcome() == Outcome.RUNNING;
         }

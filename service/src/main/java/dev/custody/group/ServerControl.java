@@ -62,7 +62,7 @@ final class ServerControl {
             if (order == null || order.goal() != Goal.STOPPED) {
                 issueOrder(new Order(Goal.STOPPED, 0, servers));
             }
-        } else if (allowsServers(proposed)) {
+        } else if (allowsServers(proposed) && proposed.activeSinceEpoch() == committed.activeSinceEpoch()) {
             long epoch = committed.current().epoch();
             boolean awaitsPeer = epoch == initialEpoch && !peerReachable && nowMillis < peerWaitEndMillis;
             Goal goal = awaitsPeer || proposed.getPeerEpoch() > epoch ? Goal.UNCHANGED : Goal.RUNNING;

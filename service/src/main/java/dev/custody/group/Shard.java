@@ -35,16 +35,18 @@ public final class Shard {
     public Shard(ShardContext context, ShardStore store, int chunkBlockCount) {
         this.context = context;
         Map<UUID, GroupPrimary> primaries = new LinkedHashMap<>();
+        this.client = new RoutingGroupClient(context.loop(), context.regionNetwork(), context.catalog());
         this.services = new ShardServices(
                 context,
                 store,
+                context.widenClient().apply(client),
                 new TransferScheduler(context.loop(), context.linkNetwork(), chunkBlockCount),
                 new WriteAdmission(context.loop(), store),
                 new ScanQueue(context.loop()),
                 new SpaceReservations(),
                 new PrimaryTicker(context.loop(), context.linkNetwork(), primaries.values()),
                 primaries);
-        this.client = new RoutingGroupClient(context.loop(), context.regionNetwork(), context.catalog());
+
         this.replicaManager = new ReplicaManager(
                 context.loop(),
                 context.regionNetwork(),

@@ -5,10 +5,11 @@ import dev.custody.storage.ShardStore;
 import java.util.Map;
 import java.util.UUID;
 
-/** What the groups of one shard share. {@code primaries} holds the groups that this node currently leads. */
+/** What the groups of one shard share. {@code primaries} holds the groups that this node currently leads, and {@code groups} reaches those of all shards. */
 record ShardServices(
         ShardContext context,
         ShardStore store,
+        GroupClient groups,
         TransferScheduler transfers,
         WriteAdmission admission,
         ScanQueue scans,

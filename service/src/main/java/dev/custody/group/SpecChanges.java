@@ -8,6 +8,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.model.CommandResult;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.Names;
 import dev.custody.model.RefusalReason;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -27,11 +28,56 @@ final class SpecChanges {
         context.publish(() -> respond.accept(reply));
     }
 
+    /** A refusal is logged too, so that a delayed copy of the request cannot act later. */
+    void createClone(GroupRequest.CreateClone request, Consumer<GroupReply> respond) {
+        GroupState state = context.getProposed();
+        // A deleted group can be restored from its own backup, and then has an entry for each of its two roles.
+        String entryId = request.requestId() + (request.originGroup().equals(context.getGroupName()) ? ":clone" : "");
+        RequestTable.Entry known = state.getRequests().findEntry(entryId);
+        CommandResult result = known != null ? known.result() : decideClone();
+        if (known == null && !request.dryRun()) {
+            var entry = new RequestTable.Entry(
+                    entryId,
+                    Names.isDrillName(context.getGroupName())
+                            ? RequestTable.Action.START_DRILL
+                            : RequestTable.Action.RESTORE_AS_GROUP,
+                    1,
+                    request.operator(),
+                    context.getLoop().getWallClockMillis(),
+                    result);
+            var origin = new CloneOrigin(
+                    request.originGroup(),
+                    request.backupId(),
+                    request.requestId(),
+                    request.layout(),
+                    state.getChain().getNewest().layerId(),
+                    0);
+            context.propose(
+                    entry.hasActed()
+                            ? new GroupCommand.CreateClone(entry, origin, context.generateId())
+                            : new GroupCommand.CloseAttempt(entry));
+        }
+        context.publish(() -> respond.accept(new GroupReply.Command(result)));
+    }
+
+    private CommandResult decideClone() {
+        RegionCustody custody = context.getProposed().getCustody();
+        Refusal refusal = new ChangeRules(context).checkCreation();
+        return refusal != null
+                ? CommandResults.createRefused(refusal, custody.current().epoch(), null)
+                : CommandResults.createDone(
+                        "created", custody.computeNextEpoch(context.getRegions().issuesOddEpochs()));
+    }
+
     private CommandResult decideSpec(GroupSpec spec, boolean dryRun) {
         RegionCustody custody = context.getProposed().getCustody();
         long epoch = custody.current().epoch();
         long timeMillis = context.getLoop().getWallClockMillis();
-        if (epoch == 0 && custody.getPeerEpoch() == 0) {
+        Refusal creationRefusal = new ChangeRules(context).checkCreation();
+        if (creationRefusal != null && context.getProposed().isDeleted()) {
+            return CommandResults.createRefused(creationRefusal, epoch, null);
+        }
+        if (creationRefusal == null) {
             long firstEpoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
             if (!dryRun) {
                 context.propose(new GroupCommand.Create(spec, firstEpoch, context.generateId(), timeMillis));

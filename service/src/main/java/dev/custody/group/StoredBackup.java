@@ -7,20 +7,12 @@ import org.jspecify.annotations.Nullable;
 /** A backup's label and the layers that it pins: its own and, to list what changed, the fork's, if any. */
 record StoredBackup(Backup label, Layout layout, long layerId, long forkLayerId) {
     StoredBackup withSizes(long divergedBytes, @Nullable Long differingBytes) {
-        Backup sizedLabel = new Backup(
-                label.id(),
-                label.group(),
-                label.region(),
-                label.epoch(),
-                label.spannedEpochs(),
-                label.forkSnapshot(),
-                label.forkTimeMillis(),
-                label.sealTimeMillis(),
-                label.requestId(),
-                label.operator(),
-                label.spec(),
-                divergedBytes,
-                differingBytes);
-        return new StoredBackup(sizedLabel, layout, layerId, forkLayerId);
+        return new StoredBackup(
+                label.withState(divergedBytes, differingBytes, label.held()), layout, layerId, forkLayerId);
+    }
+
+    StoredBackup withHold(boolean held) {
+        return new StoredBackup(
+                label.withState(label.divergedBytes(), label.differingBytes(), held), layout, layerId, forkLayerId);
     }
 }

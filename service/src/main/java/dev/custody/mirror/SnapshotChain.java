@@ -1,5 +1,7 @@
 package dev.custody.mirror;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
@@ -121,6 +123,15 @@ public final class SnapshotChain {
         editor.createLayer(headLayerId, getNewest().layerId());
     }
 
+    /** Abandons the head for a new one with the content of {@code parentLayerId}, which is mirrored like a write. */
+    public void replaceHead(long logIndex, long parentLayerId, Layout newLayout, long timeMillis, LayerEditor editor) {
+        staging = null;
+        headLayerId = logIndex;
+        layout = newLayout;
+        oldestHeadWriteMillis = Math.min(oldestHeadWriteMillis, timeMillis);
+        editor.createLayer(headLayerId, parentLayerId);
+    }
+
     public void writeHead(long timeMillis, LayerEditor editor) {
         oldestHeadWriteMillis = Math.min(oldestHeadWriteMillis, timeMillis);
         editor.writeBlocks(headLayerId);
@@ -128,7 +139,8 @@ public final class SnapshotChain {
 
     /** Changes the spec, which is mirrored like a write. */
     public void changeSpec(GroupSpec spec, long timeMillis) {
-        layout = layout == null ? Layout.create(spec) : layout.withSpec(spec);
+        layout = requireNonNull(layout, "a group is created before its spec changes")
+                .withSpec(spec);
         oldestHeadWriteMillis = Math.min(oldestHeadWriteMillis, timeMillis);
     }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param spannedEpochs the local epochs held since the fork, ascending; the last is {@code epoch}
  * @param divergedBytes the size of the 4 KiB blocks written since the fork
  * @param differingBytes the size of those whose content differs from the fork; null until they have been compared
+ * @param held whether deletion is refused
  */
 public record Backup(
         String id,
@@ -24,4 +25,33 @@ public record Backup(
         String operator,
         GroupSpec spec,
         long divergedBytes,
-        @Nullable Long differingBytes) {}
+        @Nullable Long differingBytes,
+        Cause cause,
+        boolean held) {
+    /** What ended the state that the backup holds. */
+    public enum Cause {
+        STAND_DOWN,
+        RESTORE_IN_PLACE,
+        /** Not a backup to operators: the snapshot that a running drill reads from. */
+        DRILL
+    }
+
+    public Backup withState(long newDivergedBytes, @Nullable Long newDifferingBytes, boolean newHeld) {
+        return new Backup(
+                id,
+                group,
+                region,
+                epoch,
+                spannedEpochs,
+                forkSnapshot,
+                forkTimeMillis,
+                sealTimeMillis,
+                requestId,
+                operator,
+                spec,
+                newDivergedBytes,
+                newDifferingBytes,
+                cause,
+                newHeld);
+    }
+}

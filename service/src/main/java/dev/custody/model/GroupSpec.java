@@ -17,6 +17,15 @@ public record GroupSpec(
         REPORT
     }
 
+    public GroupSpec withServers(String newName, List<ServerSpec> newServers) {
+        return new GroupSpec(newName, priority, rpoMillis, rpoPolicy, labels, newServers);
+    }
+
+    /** Only a deleted group has no servers. Its log stays, for its backups and for a later group of the same name. */
+    public boolean describesDeletedGroup() {
+        return servers.isEmpty();
+    }
+
     public List<DiskSpec> listDisks() {
         return servers.stream().flatMap(server -> server.disks().stream()).toList();
     }

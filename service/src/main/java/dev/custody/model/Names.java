@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Rules for the names of groups, servers, disks, nodes and regions, and the identifiers derived from them. */
 public final class Names {
-    private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+    private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}(\\.drill)?");
+    private static final String DRILL_SUFFIX = ".drill";
     private static final Pattern VALID_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
 
     private Names() {}
@@ -42,6 +43,25 @@ public final class Names {
      */
     public static UUID deriveGroupId(String groupName) {
         return UUID.nameUUIDFromBytes(("custody-group:" + groupName).getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns the name of the group that a drill of {@code groupName} creates. No other group may have such a name. */
+    public static String formatDrillName(String groupName) {
+        return groupName + DRILL_SUFFIX;
+    }
+
+    public static boolean isDrillName(String groupName) {
+        return groupName.endsWith(DRILL_SUFFIX);
+    }
+
+    /** Like {@link #checkName}, for a group that an operator creates. */
+    public static String checkNewGroupName(@Nullable String name) {
+        String validName = checkName("group", name);
+        if (isDrillName(validName)) {
+            throw new IllegalArgumentException(
+                    "group name \"%s\" is invalid: the suffix %s is reserved for drills".formatted(name, DRILL_SUFFIX));
+        }
+        return validName;
     }
 
     /** Formats {@code GROUP.eEPOCH-RANDOM}, from which {@link #findGroupOfBackup} recovers the group. */

@@ -121,10 +121,12 @@ final class DataPlane implements GroupClient {
         return loops.createLoop(threadName);
     }
 
-    /** Waits for {@link #start}. The API and the job controller make no call before it has returned. */
+    /** A shard may call another while that is starting, and must not block. Such a call cannot be cancelled. */
     @Override
     public <R extends GroupReply> CompletableFuture<R> call(UUID groupId, GroupRequest<R> request, Duration timeout) {
-        return groupClient.join().call(groupId, request, timeout);
+        return groupClient.isDone()
+                ? groupClient.join().call(groupId, request, timeout)
+                : groupClient.thenCompose(client -> client.call(groupId, request, timeout));
     }
 
     private StartedShard startShard(
@@ -134,8 +136,8 @@ final class DataPlane implements GroupClient {
         Network linkNetwork = linkTransport.getNetwork(shardIndex);
         var supervisor = new ShardSupervisor(loop, regionNetwork, configuration.region(), shardIndex, serverDriver);
         supervisor.start();
-        var context =
-                new ShardContext(loop, regionNetwork, linkNetwork, catalog, supervisor, region::findRegionPair, audit);
+        var context = new ShardContext(
+                loop, regionNetwork, linkNetwork, catalog, supervisor, _ -> this, region::findRegionPair, audit);
         Shard shard = new Shard(context, store);
         shard.start();
         if (shardIndex == 0) {

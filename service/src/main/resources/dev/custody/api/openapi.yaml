@@ -111,6 +111,15 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/GroupList'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/drills:
+    get:
+      operationId: listDrills
+      summary: The drills that run in this region, each a group named GROUP.drill
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/GroupList'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/groups/query:
     post:
       operationId: queryGroups
@@ -418,7 +427,7 @@ components:
       content: {application/json: {schema: {$ref: '#/components/schemas/ApiError'}}}
 
   schemas:
-    Name: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$'}
+    Name: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]{0,62}(\.drill)?$'}
     RequestId: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$'}
     AuditEvent:
       type: object
@@ -466,10 +475,25 @@ components:
       type: string
       enum: [no_newer_custody, peer_unreachable, no_common_snapshot, epoch_changed, request_id_conflict,
              insufficient_space, already_standby, not_active, no_complete_snapshot, peer_active, resync_incomplete,
-             stand_down_in_progress, invalid_spec_change]
+             stand_down_in_progress, invalid_spec_change, not_standby, split_brain_risk, group_exists,
+             restore_in_progress, unknown_backup, backup_held, backup_in_use]
     JobAction:
       type: string
-      enum: [takeover, release, resync, reseed]
+      enum: [takeover, release, resync, reseed, pause_mirror, resume_mirror, delete_group, start_drill, stop_drill,
+             hold_backup, unhold_backup, delete_backup, restore_in_place, restore_as_group]
+    JobTarget:
+      type: object
+      additionalProperties: false
+      properties:
+        backup_id:
+          description: Required for an action on a backup, whose group alone must be selected
+          type: [string, 'null']
+        new_group:
+          description: The group that restore_as_group creates
+          type: [string, 'null']
+        start_servers:
+          description: Whether the servers of a restored group or drill keep their drivers
+          type: boolean
     ApiError:
       type: object
       properties:
@@ -513,6 +537,11 @@ components:
         request_id: {type: string}
         operator: {type: string}
         spec: {$ref: '#/components/schemas/GroupSpec'}
+        cause: {type: string, enum: [stand_down, restore_in_place]}
+        held: {type: boolean}
+        stored_in:
+          description: The region that holds this backup or copy
+          type: string
     GroupDetail:
       type: object
       properties:
@@ -690,6 +719,7 @@ components:
         attempt:
           description: Retries interrupted and peer_unreachable groups if it is absent or exceeds the job's attempt
           type: integer
+        target: {$ref: '#/components/schemas/JobTarget'}
     JobView:
       type: object
       properties:

@@ -55,7 +55,9 @@ class BackupRoutesTest {
                 "operator",
                 group.spec,
                 0,
-                null));
+                null,
+                Backup.Cause.STAND_DOWN,
+                false));
         new Random(1).nextBytes(blocks);
         Arrays.fill(blocks, BLOCK_BYTES, 2 * BLOCK_BYTES, (byte) 0);
         Arrays.fill(blocks, 4 * BLOCK_BYTES, 5 * BLOCK_BYTES, (byte) 0);

@@ -86,7 +86,8 @@ final class FakeRegion implements Region, GroupClient {
                 0,
                 List.of(),
                 group.backups.size(),
-                0);
+                0,
+                false);
     }
 
     /** Each page holds one backup. */

@@ -168,8 +168,22 @@ public final class InMemoryGroup {
     private GroupReply.Detail createDetail() {
         var server = new ServerSpec("db", 1, null, Map.of(), Map.of(), List.of(new DiskSpec("data", content.length)));
         var spec = new GroupSpec("orders", 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server));
-        var backup =
-                new Backup(BACKUP_ID, "orders", "north", 1, List.of(1L), new UUID(0, 1), 0, 0, "r", "o", spec, 0, 0L);
+        var backup = new Backup(
+                BACKUP_ID,
+                "orders",
+                "north",
+                1,
+                List.of(1L),
+                new UUID(0, 1),
+                0,
+                0,
+                "r",
+                "o",
+                spec,
+                0,
+                0L,
+                Backup.Cause.STAND_DOWN,
+                false);
         var status = new GroupReply.Status(
                 "orders",
                 1,
@@ -188,7 +202,8 @@ public final class InMemoryGroup {
                 0,
                 List.of(),
                 1,
-                0);
+                0,
+                false);
         return new GroupReply.Detail(status, spec, List.of(), List.of(backup), false);
     }
 }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A region's nodes, its network, and stand-ins for the parts that ZooKeeper provides. */
@@ -85,6 +86,7 @@ final class SimulatedRegion {
                 link.attachNode(id, loop, listNodeNames(pair.peerRegion())),
                 catalog.openView(id.name(), loop),
                 new SimulatedServers(loop),
+                UnaryOperator.identity(),
                 () -> pair,
                 (_, onDurable) -> loop.schedule(Duration.ofMillis(500), onDurable));
     }

@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.PeerDirectoryMessage;
 import dev.custody.control.RegionIdentity;
+import dev.custody.group.GroupMessage;
+import dev.custody.group.GroupRequest;
+import dev.custody.mirror.Layout;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Extent;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import dev.custody.model.ServerSpec;
 import dev.custody.node.NodeMessages;
 import dev.custody.replication.ReplicationMessage;
@@ -74,6 +80,25 @@ final class MessageFuzzTest {
         return MessageSamples.captureMessages(
                 NodeMessages.TYPES,
                 List.of(
+                        new GroupMessage.Call(
+                                id,
+                                1,
+                                new GroupRequest.Change(
+                                        new GroupRequest.Attempt("r", 1, 1, 1, 0, "o", false),
+                                        JobAction.HOLD_BACKUP,
+                                        JobTarget.selectBackup("b"))),
+                        new GroupMessage.Call(
+                                id,
+                                1,
+                                new GroupRequest.CreateClone(
+                                        "r",
+                                        "o",
+                                        "g",
+                                        "b",
+                                        Layout.create(new GroupSpec(
+                                                "g", 1, 1, GroupSpec.RpoPolicy.REPORT, Map.of(), List.of(server))),
+                                        false)),
+                        new GroupMessage.Call(id, 1, new GroupRequest.ReleaseOrigin("r")),
                         new ReplicationMessage.RepairRequest(id, range),
                         new ReplicationMessage.RepairRefusal(id, range),
                         new ReplicationMessage.RepairBlocks(id, range, 1, blocks),

@@ -105,6 +105,10 @@ public final class ApiClient {
         return sendRequest("/v1/groups/query?ignore_missing=true", selection, GroupList.class);
     }
 
+    public GroupList listDrills() {
+        return sendRequest("/v1/drills", null, GroupList.class);
+    }
+
     public Optional<GroupDetail> findGroup(String groupName) {
         return findResource(formatGroupPath(groupName), GroupDetail.class);
     }

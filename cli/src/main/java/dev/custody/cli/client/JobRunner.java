@@ -4,13 +4,28 @@ import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.JobView;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import java.time.Duration;
 import java.util.function.Consumer;
 
 /** Submits jobs to one region and waits for them, through failures of its nodes. */
 public final class JobRunner {
     /** What an operator asks of a region. */
-    public record Order(String requestId, JobAction action, GroupSelection groups, boolean force, boolean dryRun) {}
+    public record Order(
+            String requestId,
+            JobAction action,
+            GroupSelection groups,
+            boolean force,
+            boolean dryRun,
+            JobTarget target) {
+        public Order(String requestId, JobAction action, GroupSelection groups, boolean force, boolean dryRun) {
+            this(requestId, action, groups, force, dryRun, JobTarget.NONE);
+        }
+
+        public Order asDryRun() {
+            return new Order(requestId, action, groups, force, true, target);
+        }
+    }
 
     private static final Duration POLL_DURATION = Duration.ofSeconds(1);
 
@@ -39,7 +54,8 @@ public final class JobRunner {
                 order.force(),
                 order.dryRun(),
                 System.getProperty("user.name"),
-                attempt);
+                attempt,
+                order.target());
         return retrier.retryRequest(() -> region.submitJob(request));
     }
 

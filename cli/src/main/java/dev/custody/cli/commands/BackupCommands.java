@@ -5,6 +5,14 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "backup",
-        description = "Inspect and export divergence backups.",
-        subcommands = {BackupListCommand.class, BackupShowCommand.class, BackupExportCommand.class})
+        description = "Inspect, export, restore and delete divergence backups.",
+        subcommands = {
+            BackupListCommand.class,
+            BackupShowCommand.class,
+            BackupExportCommand.class,
+            BackupRestoreCommand.class,
+            BackupHoldCommand.Hold.class,
+            BackupHoldCommand.Unhold.class,
+            BackupDeleteCommand.class
+        })
 final class BackupCommands implements Interruptible {}

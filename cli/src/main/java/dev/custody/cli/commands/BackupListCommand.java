@@ -5,6 +5,7 @@ import static dev.custody.cli.commands.Formats.formatCount;
 
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupSelection;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
@@ -14,6 +15,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -32,11 +35,8 @@ final class BackupListCommand extends ClusterCommand {
     @Override
     int runCommand(ClusterClient cluster) {
         ClusterClient regions = regionFilter.restrictClient(cluster);
-        List<String> groupNames = selectionOptions.findSelection().stream()
-                .flatMap(selection -> regions.selectGroups(selection).groups().stream())
-                .map(MergedGroup::name)
-                .toList();
-        RegionResponses<BackupList> lists = reportFailures(regions.listBackups(groupNames));
+        RegionResponses<BackupList> lists = reportFailures(
+                listBackups(regions, selectionOptions.findSelection().orElse(GroupSelection.ALL)));
         Map<String, List<String>> unavailableGroups = new LinkedHashMap<>();
         lists.responses().forEach((regionName, list) -> {
             if (!list.unavailableGroups().isEmpty()) {
@@ -54,8 +54,26 @@ final class BackupListCommand extends ClusterCommand {
         return ExitCode.DONE;
     }
 
+    /** A deleted group is known by its backups alone. Any other unknown name is an error. */
+    private static RegionResponses<BackupList> listBackups(ClusterClient regions, GroupSelection selection) {
+        if (selection.split() || !selection.selector().isEmpty()) {
+            return regions.listBackups(regions.selectGroups(selection).groups().stream()
+                    .map(MergedGroup::name)
+                    .toList());
+        }
+        RegionResponses<BackupList> lists = regions.listBackups(selection.names());
+        Set<String> namesWithoutBackup = new TreeSet<>(selection.names());
+        lists.responses()
+                .values()
+                .forEach(list -> list.backups().forEach(backup -> namesWithoutBackup.remove(backup.group())));
+        if (!namesWithoutBackup.isEmpty()) {
+            regions.selectGroups(GroupSelection.selectNames(List.copyOf(namesWithoutBackup)));
+        }
+        return lists;
+    }
+
     static String formatRows(List<BackupView> backups) {
-        Table table = new Table("BACKUP", "GROUP", "REGION", "EPOCH", "DIVERGED", "DIFFERING", "SEALED");
+        Table table = new Table("BACKUP", "GROUP", "REGION", "EPOCH", "DIVERGED", "DIFFERING", "SEALED", "STORED IN");
         backups.forEach(backup -> table.addRow(
                 backup.id(),
                 backup.group(),
@@ -63,7 +81,8 @@ final class BackupListCommand extends ClusterCommand {
                 backup.epoch(),
                 formatBytes(backup.divergedBytes()),
                 formatBytes(backup.differingBytes()),
-                Formats.formatTime(backup.sealTimeMillis())));
+                Formats.formatTime(backup.sealTimeMillis()),
+                backup.storedIn() + (backup.held() ? " (held)" : "")));
         return table.formatRows();
     }
 

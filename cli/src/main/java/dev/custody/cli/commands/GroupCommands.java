@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             GroupDiffCommand.class,
             GroupVerifyCommand.class,
             GroupWaitCommand.class,
-            GroupRecoverCommand.class
+            GroupRecoverCommand.class,
+            GroupDeleteCommand.class
         })
 final class GroupCommands implements Interruptible {}

@@ -7,6 +7,7 @@ import static dev.custody.cli.commands.Formats.formatEnum;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.Output;
 import dev.custody.cli.Table;
+import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import java.util.List;
@@ -56,7 +57,9 @@ record JobReport(JobView job) {
         results.forEach(result -> table.addRow(
                 result.group(),
                 result.epoch(),
-                result.backupId() == null ? result.message() : "stood down, backup " + result.backupId()));
+                result.backupId() == null || job.action() == JobAction.RESTORE_IN_PLACE
+                        ? result.message()
+                        : "stood down, backup " + result.backupId()));
         return table.formatFirstRows();
     }
 

@@ -1,5 +1,6 @@
 package dev.custody.cli.client;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import dev.custody.api.model.BackupView;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.SparseStreamWriter;
 import dev.custody.cli.FakeNode;
+import dev.custody.model.Backup;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.ServerSpec;
@@ -57,7 +59,22 @@ class BackupExporterTest {
         node.setHandler(
                 "/v1/backups/" + BACKUP_ID,
                 _ -> new BackupView(
-                        BACKUP_ID, "orders", "north", 1, List.of(1L), new UUID(0, 1), 0, 0, 0, 0L, "r", "ann", spec));
+                        BACKUP_ID,
+                        "orders",
+                        "north",
+                        1,
+                        List.of(1L),
+                        new UUID(0, 1),
+                        0,
+                        0,
+                        0,
+                        0L,
+                        "r",
+                        "ann",
+                        spec,
+                        Backup.Cause.STAND_DOWN,
+                        false,
+                        "north"));
         node.setHandler(formatContentPath("empty"), _ -> {
             ByteArrayOutputStream stream = new ByteArrayOutputStream();
             new SparseStreamWriter(stream, 1L << 30).writeEnd();

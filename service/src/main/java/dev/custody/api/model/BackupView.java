@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The response of {@code GET /v1/backups/{id}}: the label of a divergence backup.
  *
  * @param differingBytes null until the diverged blocks have been compared with the fork
+ * @param storedIn the region that holds this backup or copy; {@code region} is the one whose writes it keeps
  * @param spec the group at the seal; {@link GroupSpec#listDisks} lists the backup's disks
  */
 public record BackupView(
@@ -25,8 +26,11 @@ public record BackupView(
         @Nullable Long differingBytes,
         String requestId,
         String operator,
-        GroupSpec spec) {
-    public static BackupView describeBackup(Backup backup) {
+        GroupSpec spec,
+        Backup.Cause cause,
+        boolean held,
+        String storedIn) {
+    public static BackupView describeBackup(Backup backup, String regionName) {
         return new BackupView(
                 backup.id(),
                 backup.group(),
@@ -40,6 +44,9 @@ public record BackupView(
                 backup.differingBytes(),
                 backup.requestId(),
                 backup.operator(),
-                backup.spec());
+                backup.spec(),
+                backup.cause(),
+                backup.held(),
+                regionName);
     }
 }

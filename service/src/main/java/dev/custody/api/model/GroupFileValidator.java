@@ -63,7 +63,7 @@ public final class GroupFileValidator {
             checkRegion("active_region", activeRegion);
         }
         GroupSpec spec = new GroupSpec(
-                name,
+                Names.checkNewGroupName(name),
                 checkRank("priority", requireNonNullElse(group.priority(), DEFAULT_PRIORITY), 1),
                 addLocation("rpo", () -> parseRpoMillis(requireNonNullElse(group.rpo(), DEFAULT_RPO))),
                 requireNonNullElse(group.rpoPolicy(), GroupSpec.RpoPolicy.ENFORCE),

@@ -1,11 +1,14 @@
 package dev.custody.api.model;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code POST /v1/jobs}, sent to the region that is to change. The response is a {@link JobView}, at once.
- * A known {@code requestId} joins its job if {@code action}, {@code groups} and {@code force} are the same, and is a
+ * A known {@code requestId} joins its job if {@code action}, {@code groups}, {@code force} and {@code target} are the same, and is a
  * {@code request_id_conflict} if not.
  *
  * @param requestId 1 to 128 letters, digits, '.', '_', ':' or '-', starting with a letter or digit
@@ -24,4 +27,20 @@ public record JobRequest(
         boolean force,
         boolean dryRun,
         @Nullable String clientUser,
-        @Nullable Integer attempt) {}
+        @Nullable Integer attempt,
+        JobTarget target) {
+    public JobRequest {
+        target = requireNonNullElse(target, JobTarget.NONE);
+    }
+
+    public JobRequest(
+            String requestId,
+            JobAction action,
+            GroupSelection groups,
+            boolean force,
+            boolean dryRun,
+            @Nullable String clientUser,
+            @Nullable Integer attempt) {
+        this(requestId, action, groups, force, dryRun, clientUser, attempt, JobTarget.NONE);
+    }
+}

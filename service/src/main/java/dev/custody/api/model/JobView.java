@@ -3,7 +3,9 @@ package dev.custody.api.model;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,30 @@ public record JobView(
         int attempt,
         boolean finished,
         List<Result> results) {
+    /** Returns one request's jobs in both regions as one. A job without groups is left out. */
+    public static JobView mergeJobs(List<JobView> jobs) {
+        List<JobView> usedJobs =
+                jobs.stream().filter(job -> !job.results.isEmpty()).toList();
+        if (usedJobs.size() < 2) {
+            return usedJobs.isEmpty() ? jobs.getFirst() : usedJobs.getFirst();
+        }
+        JobView first = usedJobs.getFirst();
+        return new JobView(
+                first.requestId,
+                usedJobs.stream().map(JobView::region).collect(Collectors.joining(",")),
+                first.action,
+                first.force,
+                first.dryRun,
+                first.operator,
+                first.submitTimeMillis,
+                first.attempt,
+                usedJobs.stream().allMatch(JobView::finished),
+                usedJobs.stream()
+                        .flatMap(job -> job.results.stream())
+                        .sorted(Comparator.comparing(Result::group))
+                        .toList());
+    }
+
     /** {@code epoch} is the local epoch after the command or, until then, at submission; null if it is unknown. */
     public record Result(
             String group,

@@ -67,6 +67,11 @@ public record Job(JobDefinition definition, int eventCount, int attempt, List<Gr
             case RELEASE -> new GroupRequest.Release(current);
             case RESYNC -> new GroupRequest.StandDown(current, group.result().peerTakeoverId(), false);
             case RESEED -> new GroupRequest.StandDown(current, group.result().peerTakeoverId(), true);
+            default ->
+                new GroupRequest.Change(
+                        current,
+                        definition.parameters().action(),
+                        definition.parameters().target());
         };
     }
 

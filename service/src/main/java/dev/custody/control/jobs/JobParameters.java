@@ -1,10 +1,15 @@
 package dev.custody.control.jobs;
 
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 
 /**
  * What two submissions of one request ID must agree on.
  *
  * @param selectionDigest identifies the selection as the operator gave it, not the groups that it matched
  */
-public record JobParameters(JobAction action, boolean force, String selectionDigest) {}
+public record JobParameters(JobAction action, boolean force, String selectionDigest, JobTarget target) {
+    public JobParameters(JobAction action, boolean force, String selectionDigest) {
+        this(action, force, selectionDigest, JobTarget.NONE);
+    }
+}

@@ -123,7 +123,8 @@ final class ModelPrimaries implements GroupClient {
                         0,
                         List.of(),
                         0,
-                        0);
+                        0,
+                        false);
             case GroupRequest.StandDown command -> standDown(primary, command);
             case GroupRequest.AbortAttempt abort -> {
                 primary.abortedAttempt = Math.max(primary.abortedAttempt, abort.attemptNumber());

@@ -20,6 +20,7 @@ import dev.custody.lab.check.history.Event.StatusSample;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.Interval;
 import dev.custody.lab.check.history.Write;
+import dev.custody.model.Backup;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
@@ -116,7 +117,22 @@ final class HistoryBuilder {
         answerRequest(region, JobAction.RESYNC, "resync", Outcome.DONE, 2);
         logCustodyChange("resync", 2);
         var label = new BackupView(
-                "backup-resync", GROUP, labelRegion, labelEpoch, List.of(), null, 0, 0, 0, null, "resync", "", null);
+                "backup-resync",
+                GROUP,
+                labelRegion,
+                labelEpoch,
+                List.of(),
+                null,
+                0,
+                0,
+                0,
+                null,
+                "resync",
+                "",
+                null,
+                Backup.Cause.STAND_DOWN,
+                false,
+                "north");
         addEvent(new BackupImage(GROUP, region, label, toRuns(backupCells)));
     }
 

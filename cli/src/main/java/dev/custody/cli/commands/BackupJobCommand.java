@@ -1,0 +1,57 @@
+package dev.custody.cli.commands;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.GroupSelection;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ApiException;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.JobRunner;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
+import java.util.List;
+import java.util.function.Supplier;
+import picocli.CommandLine.Parameters;
+
+/** A command that runs a job on one backup. */
+abstract class BackupJobCommand extends JobCommand {
+    @Parameters(paramLabel = "ID", description = "The backup's ID.")
+    String backupId;
+
+    final JobRunner.Order createOrder(JobAction action, JobTarget target) {
+        return createOrder(action, GroupSelection.selectNames(List.of(getGroupName())), false, target);
+    }
+
+    final String getGroupName() {
+        String groupName = Names.findGroupOfBackup(Names.checkId("backup", backupId));
+        if (groupName == null) {
+            throw new ApiException(
+                    ApiError.Code.UNKNOWN_BACKUP,
+                    "backup %s does not exist; see `custody backup list`".formatted(backupId));
+        }
+        return groupName;
+    }
+
+    /** Returns the regions that hold the backup or a copy of it. */
+    final List<ApiClient> findHolders(ClusterClient cluster) {
+        return reportFailures(cluster.findInRegions("backup " + backupId, region -> region.findBackup(backupId)))
+                .responses()
+                .keySet()
+                .stream()
+                .map(cluster::getRegion)
+                .toList();
+    }
+
+    /** A repeated request goes where it went before, even if the backup has been deleted or copied since. */
+    final ApiClient chooseRegion(ClusterClient cluster, Supplier<ApiClient> chooseForNewRequest) {
+        return cluster
+                .queryRegions(region -> region.findJob(changeOptions.getRequestId()))
+                .responses()
+                .entrySet()
+                .stream()
+                .filter(entry -> entry.getValue().isPresent())
+                .map(entry -> cluster.getRegion(entry.getKey()))
+                .findFirst()
+                .orElseGet(chooseForNewRequest);
+    }
+}

@@ -1,0 +1,74 @@
+package dev.custody.cli.commands;
+
+import dev.custody.api.model.GroupSelection;
+import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.JobRunner;
+import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "restore", description = "Restore a backup as a new group, or in place of its group's disks.")
+final class BackupRestoreCommand extends BackupJobCommand {
+    @ArgGroup(multiplicity = "1")
+    private Destination destination = new Destination();
+
+    @Option(
+            names = "--start-servers",
+            description =
+                    "With --as-group: keep the servers' drivers, so that a second set starts beside the original's.")
+    private boolean startServers;
+
+    @Mixin
+    private RegionFilter regionFilter;
+
+    static final class Destination {
+        @Option(
+                names = "--as-group",
+                paramLabel = "NAME",
+                description = "Create this group, writable at once, in a region that stores the backup.")
+        @Nullable
+        String newGroup;
+
+        @Option(
+                names = "--in-place",
+                description = "Stop the group's servers, back up its disks, replace them, and start the servers again.")
+        boolean inPlace;
+    }
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        ClusterClient candidates = regionFilter.restrictClient(cluster);
+        if (!destination.inPlace) {
+            JobRunner.Order order = createOrder(
+                    JobAction.RESTORE_AS_GROUP, new JobTarget(backupId, destination.newGroup, startServers));
+            return runJob(chooseRegion(candidates, () -> findHolders(candidates).getFirst()), order, FollowUp.NONE);
+        }
+        if (startServers) {
+            throw new CommandException(ExitCode.USAGE, "--start-servers applies only to --as-group");
+        }
+        JobRunner.Order order = createOrder(JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
+        ApiClient region = chooseRegion(candidates, () -> findActiveRegion(candidates));
+        confirmChange("Stop the servers of %s in %s, and replace its disks with backup %s?"
+                .formatted(getGroupName(), region.getRegionName(), backupId));
+        return runJob(region, order, FollowUp.NONE);
+    }
+
+    /** Without one, a region that stores the backup gets the job, and says why it refuses. */
+    private ApiClient findActiveRegion(ClusterClient cluster) {
+        return cluster.queryGroups(GroupSelection.selectNames(List.of(getGroupName()))).groups().stream()
+                .flatMap(group -> group.regions().entrySet().stream())
+                .filter(side -> side.getValue() != null && side.getValue().state() == CustodyState.ACTIVE)
+                .map(side -> cluster.getRegion(side.getKey()))
+                .findFirst()
+                .orElseGet(() -> findHolders(cluster).getFirst());
+    }
+}

@@ -1,0 +1,110 @@
+package dev.custody.cli.commands;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.JobView;
+import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ApiException;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.Deadline;
+import dev.custody.cli.client.IncompleteException;
+import dev.custody.cli.client.JobRunner;
+import dev.custody.cli.client.MergedGroup;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+
+/** A command that makes its change by running a job, in one region or under one request ID in both. */
+abstract class JobCommand extends ClusterCommand {
+    @Mixin
+    ChangeOptions changeOptions;
+
+    /** What a command does once a job has finished. */
+    interface FollowUp {
+        /** For a command that ends with its job. */
+        FollowUp NONE = (_, _) -> ExitCode.DONE;
+
+        /** Returns an {@link ExitCode}, which applies only if all the job's groups are done. */
+        int awaitEffect(JobView job, Deadline deadline);
+    }
+
+    /** Prints the request ID before anything is sent. */
+    final JobRunner.Order createOrder(JobAction action, GroupSelection selection, boolean force, JobTarget target) {
+        String requestId = changeOptions.getRequestId();
+        output.printProgress("request_id: " + requestId);
+        return new JobRunner.Order(requestId, action, selection, force, changeOptions.dryRun, target);
+    }
+
+    final int runJob(ApiClient region, JobRunner.Order order, FollowUp followUp) {
+        return runJobs(List.of(region), order, followUp);
+    }
+
+    /** Submits {@code order}, waits unless told not to, prints the result and returns the exit code. */
+    final int runJobs(List<ApiClient> regions, JobRunner.Order order, FollowUp followUp) {
+        try {
+            return submitAndAwait(regions, order, followUp);
+        } catch (IncompleteException exception) {
+            throw new CommandException(
+                    ExitCode.INCOMPLETE,
+                    "%s; the request may continue. To resume, repeat the command with --request-id %s"
+                            .formatted(exception.getMessage(), order.requestId()));
+        } catch (ApiException exception) {
+            return reportConflict(regions, order, exception);
+        }
+    }
+
+    /** Asks on the terminal, unless the change is confirmed or a dry run. */
+    final void confirmChange(String question) {
+        if (!changeOptions.confirmed && !changeOptions.dryRun) {
+            Confirmation.askForConfirmation(question);
+        }
+    }
+
+    private int submitAndAwait(List<ApiClient> regions, JobRunner.Order order, FollowUp followUp) {
+        Deadline deadline = changeOptions.startDeadline();
+        List<JobRunner> runners = regions.stream()
+                .map(region -> new JobRunner(region, deadline, output::printWarning))
+                .toList();
+        List<JobView> jobs = new ArrayList<>();
+        runners.forEach(runner -> jobs.add(runner.submitJob(order)));
+        for (int index = 0; index < jobs.size() && !changeOptions.noWait; index++) {
+            jobs.set(index, runners.get(index).awaitJob(jobs.get(index), JobReport.createProgressListener(output)));
+        }
+        JobView job = JobView.mergeJobs(jobs);
+        JobReport report = new JobReport(job);
+        report.printResult(output);
+        int exitCode = report.computeExitCode();
+        if (changeOptions.noWait && !job.finished()) {
+            return exitCode == ExitCode.INCOMPLETE ? ExitCode.DONE : exitCode;
+        } else if (changeOptions.noWait || job.dryRun() || !job.finished()) {
+            return exitCode;
+        }
+        int followUpExitCode = followUp.awaitEffect(job, deadline);
+        return exitCode == ExitCode.DONE ? followUpExitCode : exitCode;
+    }
+
+    /** The API rejects the whole request; scripts see it as a refusal of each selected group. Rethrows other errors. */
+    final int reportConflict(List<ApiClient> regions, JobRunner.Order order, ApiException exception) {
+        if (exception.getCode() != ApiError.Code.REQUEST_ID_CONFLICT) {
+            throw exception;
+        }
+        String message = String.valueOf(exception.getMessage());
+        List<JobView.Result> results = new ClusterClient(regions)
+                .queryGroups(order.groups()).groups().stream()
+                        .map(MergedGroup::name)
+                        .map(name -> new JobView.Result(
+                                name, Outcome.REFUSED, RefusalReason.REQUEST_ID_CONFLICT, null, null, message))
+                        .toList();
+        output.printResult(
+                Map.of("request_id", order.requestId(), "results", results),
+                () -> "refused (request_id_conflict): " + message);
+        return ExitCode.REFUSED;
+    }
+}

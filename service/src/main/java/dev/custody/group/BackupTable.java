@@ -1,0 +1,86 @@
+package dev.custody.group;
+
+import dev.custody.model.Backup;
+import dev.custody.model.Names;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A group's backups in one region, and the other groups that read from them. It is part of {@link GroupState}. */
+final class BackupTable {
+    /**
+     * A group that is being restored from a backup, or a drill. The backup cannot be deleted while this exists.
+     *
+     * @param created whether the clone is known to exist
+     */
+    record Clone(String requestId, String backupId, String groupName, boolean startServers, boolean created) {}
+
+    private final Map<String, StoredBackup> backups = new LinkedHashMap<>();
+    private final Map<String, Clone> clonesByRequestId = new LinkedHashMap<>();
+
+    /** Omits the snapshots that drills read from. */
+    List<StoredBackup> listBackups() {
+        return backups.values().stream()
+                .filter(backup -> backup.label().cause() != Backup.Cause.DRILL)
+                .toList();
+    }
+
+    @Nullable
+    StoredBackup findBackup(String backupId) {
+        return backups.get(backupId);
+    }
+
+    Collection<Clone> listClones() {
+        return clonesByRequestId.values();
+    }
+
+    @Nullable
+    Clone findClone(String requestId) {
+        return clonesByRequestId.get(requestId);
+    }
+
+    void collectLayerIds(Set<Long> layerIds) {
+        for (StoredBackup backup : backups.values()) {
+            layerIds.add(backup.layerId());
+            layerIds.add(backup.forkLayerId());
+        }
+    }
+
+    void addBackup(StoredBackup backup) {
+        backups.put(backup.label().id(), backup);
+    }
+
+    void updateBackup(String backupId, UnaryOperator<StoredBackup> update) {
+        backups.computeIfPresent(backupId, (_, backup) -> update.apply(backup));
+    }
+
+    void removeBackup(String backupId) {
+        backups.remove(backupId);
+    }
+
+    void addClone(Clone clone) {
+        clonesByRequestId.put(clone.requestId(), clone);
+    }
+
+    void recordCloneCreation(String requestId, boolean created) {
+        if (created) {
+            clonesByRequestId.computeIfPresent(
+                    requestId,
+                    (_, clone) ->
+                            new Clone(requestId, clone.backupId(), clone.groupName(), clone.startServers(), true));
+        } else {
+            removeClone(requestId);
+        }
+    }
+
+    void removeClone(String requestId) {
+        Clone clone = clonesByRequestId.remove(requestId);
+        if (clone != null && Names.isDrillName(clone.groupName())) {
+            backups.remove(clone.backupId());
+        }
+    }
+}

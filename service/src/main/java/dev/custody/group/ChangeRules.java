@@ -1,0 +1,149 @@
+package dev.custody.group;
+
+import dev.custody.custody.CustodyRecord;
+import dev.custody.custody.Refusal;
+import dev.custody.custody.RegionCustody;
+import dev.custody.mirror.PeerReport;
+import dev.custody.model.Backup;
+import dev.custody.model.Names;
+import dev.custody.model.RefusalReason;
+import org.jspecify.annotations.Nullable;
+
+/** The preconditions of changes to a group or its backups, in the proposed state. A check returns null if they hold. */
+record ChangeRules(PrimaryContext context) {
+    /** Checks that the name is free here and, as far as is known, in the peer region. */
+    @Nullable
+    Refusal checkCreation() {
+        GroupState state = context.getProposed();
+        RegionCustody custody = state.getCustody();
+        boolean isNew = custody.current().epoch() == 0 && custody.getPeerEpoch() == 0;
+        boolean isActiveInPeer =
+                custody.peer() != null && custody.peer().custody().isActive();
+        if (isNew
+                || (state.isDeleted() && !isActiveInPeer && !custody.splitBrainRisk() && custody.demotion() == null)) {
+            return null;
+        }
+        return refuse(
+                RefusalReason.GROUP_EXISTS,
+                Names.isDrillName(context.getGroupName())
+                        ? "drill {group} is running. Next: custody drill stop {group}"
+                        : "group {group} exists. Next: choose another name, or custody group delete {group}");
+    }
+
+    /** A clone's disks are incomplete, so they must not become a final snapshot or a backup. */
+    @Nullable
+    Refusal checkIndependence() {
+        CloneOrigin origin = context.getProposed().getOrigin();
+        return origin == null
+                ? null
+                : refuse(
+                        RefusalReason.RESTORE_IN_PROGRESS,
+                        Names.isDrillName(context.getGroupName())
+                                ? "{group} is a drill, which is not mirrored. Next: custody drill stop {group}"
+                                : "{group} is still being copied from backup " + origin.backupId()
+                                        + ". Next: custody group wait {group} --for protected");
+    }
+
+    /** Checks that the region is active at {@code expectedEpoch}, and holds the group's disks itself. */
+    @Nullable
+    Refusal checkOwnership(long expectedEpoch) {
+        Refusal refusal = context.getRules().checkRelease(context.getProposed().getCustody(), expectedEpoch);
+        return refusal != null ? refusal : checkIndependence();
+    }
+
+    @Nullable
+    Refusal checkDeletion(long expectedEpoch) {
+        Refusal refusal = context.getRules().checkRelease(context.getProposed().getCustody(), expectedEpoch);
+        return refusal != null ? refusal : checkNotFlagged();
+    }
+
+    /** {@code report} is the peer's fresh answer, or null. */
+    @Nullable
+    Refusal checkDeletionAgainstPeer(@Nullable PeerReport report) {
+        if (report == null) {
+            return refuse(
+                    RefusalReason.PEER_UNREACHABLE,
+                    "{peer} did not answer, and may have taken {group} over. Next: restore the link and repeat this command");
+        }
+        CustodyRecord peer = report.record().custody();
+        return peer.isStandby()
+                        && peer.epoch()
+                                <= context.getProposed().getCustody().current().epoch()
+                ? null
+                : refuse(
+                        RefusalReason.PEER_ACTIVE,
+                        "{peer} is not the standby of {local}. Next: custody group show {group}");
+    }
+
+    @Nullable
+    Refusal checkRestoreInPlace(long expectedEpoch) {
+        Refusal refusal = checkOwnership(expectedEpoch);
+        return refusal != null ? refusal : checkNotFlagged();
+    }
+
+    @Nullable
+    Refusal checkDrill() {
+        GroupState state = context.getProposed();
+        if (!state.getCustody().current().isStandby()) {
+            return refuse(
+                    RefusalReason.NOT_STANDBY,
+                    "{local} is not the standby of {group}. Next: custody group show {group}");
+        }
+        if (state.getChain().getLayout() == null || state.isDeleted()) {
+            return refuse(
+                    RefusalReason.NO_COMPLETE_SNAPSHOT,
+                    "{local} has not received a complete snapshot. Next: custody group wait {group} --for protected");
+        }
+        return null;
+    }
+
+    @Nullable
+    Refusal checkBackupExists(String backupId) {
+        StoredBackup backup = context.getProposed().findBackup(backupId);
+        return backup != null && backup.label().cause() != Backup.Cause.DRILL
+                ? null
+                : refuse(
+                        RefusalReason.UNKNOWN_BACKUP,
+                        "{local} holds no backup " + backupId + ". Next: custody backup list {group}");
+    }
+
+    @Nullable
+    Refusal checkBackupHasDisks(StoredBackup backup) {
+        return backup.layout().spec().describesDeletedGroup()
+                ? refuse(
+                        RefusalReason.INVALID_SPEC_CHANGE,
+                        "backup " + backup.label().id()
+                                + " holds no disks, because {group} had been deleted. Next: custody backup list {group}")
+                : null;
+    }
+
+    @Nullable
+    Refusal checkBackupDeletion(StoredBackup backup) {
+        String backupId = backup.label().id();
+        if (backup.label().held()) {
+            return refuse(
+                    RefusalReason.BACKUP_HELD,
+                    "backup " + backupId + " is held. Next: custody backup unhold " + backupId);
+        }
+        return context.getProposed().getBackups().listClones().stream()
+                .filter(clone -> clone.backupId().equals(backupId))
+                .findFirst()
+                .map(clone -> refuse(
+                        RefusalReason.BACKUP_IN_USE,
+                        "group %1$s is still being copied from backup %2$s. Next: custody group wait %1$s --for protected"
+                                .formatted(clone.groupName(), backupId)))
+                .orElse(null);
+    }
+
+    private @Nullable Refusal checkNotFlagged() {
+        return context.getProposed().getCustody().splitBrainRisk()
+                ? refuse(
+                        RefusalReason.SPLIT_BRAIN_RISK,
+                        "{group} is flagged split_brain_risk in {local}. Next: custody group show {group}, and resync it if it is split")
+                : null;
+    }
+
+    private Refusal refuse(RefusalReason reason, String template) {
+        return context.getRules().refuse(reason, template);
+    }
+}

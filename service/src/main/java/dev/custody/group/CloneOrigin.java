@@ -1,0 +1,27 @@
+package dev.custody.group;
+
+import dev.custody.mirror.Layout;
+import dev.custody.model.DiskSpec;
+
+/**
+ * The backup, in another group's log, that supplies the blocks which a restored group or a drill does not hold itself.
+ *
+ * @param requestId identifies the clone to the origin
+ * @param layout the backup's, whose disk numbers the clone keeps
+ * @param baseLayerId the clone's empty layer; a block that has not been written since belongs to the origin
+ * @param copiedAddress all the blocks below it have been copied
+ */
+record CloneOrigin(
+        String groupName, String backupId, String requestId, Layout layout, long baseLayerId, long copiedAddress) {
+    CloneOrigin withCopiedAddress(long address) {
+        return new CloneOrigin(groupName, backupId, requestId, layout, baseLayerId, address);
+    }
+
+    /** The size is 0 for a disk that was added to the clone. */
+    Attachment attachDisk(int diskNumber) {
+        DiskSpec disk = diskNumber < layout.diskNames().size()
+                ? layout.findDisk(layout.diskNames().get(diskNumber))
+                : null;
+        return new Attachment(diskNumber, disk == null ? 0 : disk.sizeBytes(), 0, backupId);
+    }
+}

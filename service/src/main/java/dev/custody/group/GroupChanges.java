@@ -1,0 +1,162 @@
+package dev.custody.group;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.custody.Refusal;
+import dev.custody.custody.RegionCustody;
+import dev.custody.mirror.SnapshotChain;
+import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the operator's changes other than takeovers, releases and stand-downs. {@link ChangeRules} allows them. */
+final class GroupChanges {
+    private static final Duration PEER_CHECK_TIMEOUT = Duration.ofSeconds(4);
+
+    private final PrimaryContext context;
+    private final ChangeRules rules;
+    private final GroupMirror mirror;
+    private final ServerControl servers;
+    private final CloneSource clones;
+
+    GroupChanges(PrimaryContext context, GroupMirror mirror, ServerControl servers, CloneSource clones) {
+        this.context = context;
+        this.rules = new ChangeRules(context);
+        this.mirror = mirror;
+        this.servers = servers;
+        this.clones = clones;
+    }
+
+    void runChange(AttemptRun run, JobAction action, JobTarget target) {
+        String backupId = target.backupId();
+        if (!isAllowed(run, () -> backupId == null ? null : rules.checkBackupExists(backupId))) {
+            return;
+        }
+        switch (action) {
+            case PAUSE_MIRROR -> setPaused(run, true);
+            case RESUME_MIRROR -> setPaused(run, false);
+            case DELETE_GROUP, STOP_DRILL -> deleteGroup(run);
+            case START_DRILL -> clones.startDrill(run, target);
+            case HOLD_BACKUP -> setHold(run, getBackup(target), true);
+            case UNHOLD_BACKUP -> setHold(run, getBackup(target), false);
+            case DELETE_BACKUP -> deleteBackup(run, getBackup(target));
+            case RESTORE_IN_PLACE -> restoreInPlace(run, getBackup(target));
+            case RESTORE_AS_GROUP -> {
+                if (isAllowed(run, () -> rules.checkBackupHasDisks(getBackup(target)))) {
+                    clones.restoreAsGroup(run, getBackup(target), target);
+                }
+            }
+            case TAKEOVER, RELEASE, RESYNC, RESEED ->
+                throw new IllegalArgumentException("action=%s has its own request type".formatted(action));
+        }
+    }
+
+    private void setPaused(AttemptRun run, boolean paused) {
+        if (isAllowed(run, () -> rules.checkOwnership(run.attempt().expectedEpoch()))) {
+            run.finish(
+                    createDone(paused ? "mirroring is paused" : "mirroring is resumed"),
+                    entry -> new GroupCommand.SetPaused(entry, paused));
+        }
+    }
+
+    private void setHold(AttemptRun run, StoredBackup backup, boolean held) {
+        String backupId = backup.label().id();
+        run.finish(
+                createDone("backup %s is %s".formatted(backupId, held ? "held" : "not held")),
+                entry -> new GroupCommand.SetHold(entry, backupId, held));
+    }
+
+    private void deleteBackup(AttemptRun run, StoredBackup backup) {
+        String backupId = backup.label().id();
+        if (isAllowed(run, () -> rules.checkBackupDeletion(backup))) {
+            run.finish(
+                    createDone("backup %s is deleted".formatted(backupId)),
+                    entry -> new GroupCommand.DeleteBackup(entry, backupId));
+        }
+    }
+
+    /** A drill exists in one region only, so its peer is not asked. */
+    private void deleteGroup(AttemptRun run) {
+        Supplier<@Nullable Refusal> check =
+                () -> rules.checkDeletion(run.attempt().expectedEpoch());
+        Runnable logDeletion = () -> run.finish(
+                createDone("deleted"),
+                entry -> new GroupCommand.DeleteGroup(entry, context.generateId()),
+                SnapshotChain.ERASURE);
+        if (Names.isDrillName(context.getGroupName())) {
+            runWithStoppedServers(run, check, logDeletion);
+        } else if (isAllowed(run, check)) {
+            mirror.readFreshReport(PEER_CHECK_TIMEOUT, report -> {
+                if (isAllowed(run, () -> rules.checkDeletionAgainstPeer(report))) {
+                    runWithStoppedServers(run, check, logDeletion);
+                }
+            });
+        }
+    }
+
+    private void restoreInPlace(AttemptRun run, StoredBackup backup) {
+        String backupId = backup.label().id();
+        Supplier<@Nullable Refusal> check = () -> Stream.of(
+                        rules.checkBackupExists(backupId),
+                        rules.checkBackupHasDisks(backup),
+                        rules.checkRestoreInPlace(run.attempt().expectedEpoch()))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        runWithStoppedServers(run, check, () -> {
+            RegionCustody custody = context.getProposed().getCustody();
+            long epoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
+            String newBackupId = run.attempt().dryRun()
+                    ? null
+                    : Names.formatBackupId(
+                            context.getGroupName(),
+                            custody.current().epoch(),
+                            context.getLoop().getRandom().nextInt());
+            String message = "restored from backup %s at epoch %d".formatted(backupId, epoch)
+                    + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId);
+            run.finish(
+                    new CommandResult(Outcome.DONE, null, message, epoch, null, newBackupId),
+                    entry -> new GroupCommand.RestoreInPlace(
+                            entry,
+                            backupId,
+                            context.generateId(),
+                            context.getRegions().localRegion()));
+        });
+    }
+
+    /** Checks before and after the servers stop. If the second check refuses, they start again. */
+    private void runWithStoppedServers(AttemptRun run, Supplier<@Nullable Refusal> check, Runnable change) {
+        if (!isAllowed(run, check)) {
+            return;
+        }
+        if (run.attempt().dryRun()) {
+            change.run();
+            return;
+        }
+        context.publish(() -> servers.stopServers(_ -> {
+            if (isAllowed(run, check)) {
+                change.run();
+            }
+        }));
+    }
+
+    private static boolean isAllowed(AttemptRun run, Supplier<@Nullable Refusal> check) {
+        return !run.answerIfClosed() && !run.refuseIfPresent(check.get(), null);
+    }
+
+    private StoredBackup getBackup(JobTarget target) {
+        return requireNonNull(context.getProposed().findBackup(requireNonNull(target.backupId())));
+    }
+
+    private CommandResult createDone(String message) {
+        return CommandResults.createDone(
+                message, context.getProposed().getCustody().current().epoch());
+    }
+}

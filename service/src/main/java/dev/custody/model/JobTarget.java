@@ -1,0 +1,18 @@
+package dev.custody.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an action needs besides its groups.
+ *
+ * @param backupId the backup of the group to which a backup action applies
+ * @param newGroup the name of the group that {@link JobAction#RESTORE_AS_GROUP} creates
+ * @param startServers whether a restored group or drill keeps its drivers; otherwise its servers are managed externally
+ */
+public record JobTarget(@Nullable String backupId, @Nullable String newGroup, boolean startServers) {
+    public static final JobTarget NONE = new JobTarget(null, null, false);
+
+    public static JobTarget selectBackup(String backupId) {
+        return new JobTarget(backupId, null, false);
+    }
+}
