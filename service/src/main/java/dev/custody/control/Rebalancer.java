@@ -69,6 +69,10 @@ final class Rebalancer implements ControllerListener {
         isPlanningDue = false;
         List<NodeStatus> nodes = caches.listNodes();
         Set<String> overdueNodes = findOverdueNodes(nodes);
+        if (overdueNodes.size() < absenceStartNanos.size()) {
+            // The repair delay of an absent node is still running.
+            isPlanningDue = true;
+        }
         var input = new PlannerInput(nodes, overdueNodes, caches.listPlacements());
         if (input.equals(stableInput)) {
             return;
@@ -77,11 +81,10 @@ final class Rebalancer implements ControllerListener {
         if (changes.isEmpty()) {
             stableInput = input;
         } else {
+            isPlanningDue = true;
             LOG.info("changing {} placements; nodes past the repair delay: {}", changes.size(), overdueNodes);
         }
-        if (!changes.isEmpty() || overdueNodes.size() < absenceStartNanos.size()) {
-            isPlanningDue = true;
-        }
+
         for (Placement change : changes) {
             handle.setData(
                     Znodes.getGroupPath(change.groupName()),
