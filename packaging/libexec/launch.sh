@@ -13,6 +13,7 @@ exec_custody() {
       ;;
     *" bench "* | *" demo "* | *" backup export "*)
       # These move data, and need the optimizing compiler for its SHA-256 and array intrinsics.
+      jvm_options+=("-Dcustody.launcher=$(readlink -f "$0")")
       ;;
     *)
       # A short command ends before the optimizing compiler pays off (journal/cli-start-up.md).

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 
 /** Compares, in bounded steps, the blocks written since a fork with the fork's content, disk by disk. */
 final class LayerComparison {
-    private static final int STEP_EXTENT_COUNT = 32;
+    private static final int STEP_EXTENT_COUNT = 2_048;
+    private static final int STEP_READ_COUNT = 32;
     private static final int STEP_BLOCK_COUNT = 128;
     private static final ByteBuffer ZERO_BLOCK =
             ByteBuffer.allocate(BLOCK_BYTES).asReadOnlyBuffer();
@@ -29,6 +30,10 @@ final class LayerComparison {
     private final long forkLayerId;
     private final List<DiskDiff> results = new ArrayList<>();
     private long address;
+
+    /** The fork holds no data from {@link #address} up to here, as far as is known. */
+    private long forkHoleEndAddress;
+
     private long divergedBlockCount;
     private long differingBlockCount;
 
@@ -49,11 +54,21 @@ final class LayerComparison {
         }
         long diskEndAddress = Blocks.toAddress(results.size() + 1, 0);
         ExtentSlice changes = layers.listChanges(forkLayerId, layerId, address, diskEndAddress, STEP_EXTENT_COUNT);
-        long stepEndBlockCount = divergedBlockCount + STEP_BLOCK_COUNT;
+        int readCount = 0;
+        long readBlockCount = 0;
         for (Extent extent : changes.extents()) {
+            if (extent.zero() && extent.endAddress() <= forkHoleEndAddress) {
+                divergedBlockCount += extent.countBlocks();
+                continue;
+            }
             address = comparePrefix(layerId, extent);
+            readBlockCount += address - extent.startAddress();
+            if (extent.zero()) {
+                findForkHole(diskEndAddress);
+            }
             if (address < extent.endAddress()
-                    || (divergedBlockCount >= stepEndBlockCount && address < diskEndAddress)) {
+                    || ((++readCount == STEP_READ_COUNT || readBlockCount >= STEP_BLOCK_COUNT)
+                            && address < diskEndAddress)) {
                 return true;
             }
         }
@@ -67,6 +82,18 @@ final class LayerComparison {
             differingBlockCount = 0;
         }
         return true;
+    }
+
+    /** Zeroes in a hole of the fork cannot differ from it, so a thin disk's trims are counted without any read. */
+    private void findForkHole(long diskEndAddress) {
+        if (forkLayerId == Layers.EMPTY || address == diskEndAddress) {
+            forkHoleEndAddress = diskEndAddress;
+            return;
+        }
+        ExtentSlice data = layers.listChanges(Layers.EMPTY, forkLayerId, address, diskEndAddress, 1);
+        forkHoleEndAddress = data.extents().isEmpty()
+                ? data.endAddress()
+                : data.extents().getFirst().startAddress();
     }
 
     /** Compares as much of the extent as one read of each side covers, and returns where that ends. */

@@ -1,5 +1,6 @@
 package dev.custody.lab.bench;
 
+import dev.custody.lab.bench.fleet.FleetCommand;
 import dev.custody.lab.bench.overload.OverloadCommand;
 import dev.custody.lab.bench.write.WriteCommand;
 import picocli.CommandLine.Command;
@@ -8,5 +9,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bench",
         description = "Run a benchmark on its own local cluster.",
-        subcommands = {StormCommand.class, OverloadCommand.class, WriteCommand.class})
+        subcommands = {StormCommand.class, FleetCommand.class, OverloadCommand.class, WriteCommand.class})
 final class BenchCommand {}

@@ -1,0 +1,174 @@
+package dev.custody.lab.bench.fleet;
+
+import static dev.custody.lab.local.LocalCluster.NORTH;
+import static dev.custody.lab.local.LocalCluster.SOUTH;
+
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupSelection;
+import dev.custody.cli.client.GroupCondition;
+import dev.custody.lab.bench.GroupOperations;
+import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.local.Polling;
+import dev.custody.lab.nbd.NbdClient;
+import dev.custody.model.Blocks;
+import dev.custody.model.JobAction;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** Stands down a group with very many separate changed blocks, beside empty groups. */
+final class ScatterRun {
+    private static final String SCATTERED_GROUP = "scattered";
+    private static final String EMPTY_GROUP = "empty";
+
+    /** Stands down first, so that neither timed group pays for class loading. */
+    private static final String WARM_UP_GROUP = "warm-up";
+
+    private static final List<String> GROUP_NAMES = List.of(WARM_UP_GROUP, EMPTY_GROUP, SCATTERED_GROUP);
+    private static final int QUEUE_DEPTH = 512;
+
+    /** Changed blocks are this many blocks apart, so that no two form one extent. */
+    private static final int BLOCK_STRIDE = 4;
+
+    /** A prime above every block count, so multiplying by it permutes the blocks. */
+    private static final long PERMUTATION_FACTOR = 2_654_435_761L;
+
+    /** See docs/performance.md for the meaning of each figure. */
+    record Result(
+            int blockCount,
+            double writeSeconds,
+            double statusSeconds,
+            double emptyStandDownSeconds,
+            double scatteredStandDownSeconds,
+            double comparisonSeconds,
+            LoadMonitor.Peaks whileWriting,
+            LoadMonitor.Peaks whileComparing) {
+        String formatText() {
+            return String.format(
+                    Locale.ROOT,
+                    "%d scattered blocks written in %.1f s%nstatus: %.3f s%nstand-down: %.3f s (an empty group: %.3f s)%ncomparison of the backup: %.1f s%npeak resident memory: %d MiB",
+                    blockCount,
+                    writeSeconds,
+                    statusSeconds,
+                    scatteredStandDownSeconds,
+                    emptyStandDownSeconds,
+                    comparisonSeconds,
+                    whileComparing.peakResidentBytes() >> 20);
+        }
+    }
+
+    private final LocalCluster cluster;
+    private final GroupOperations operations;
+    private final int blockCount;
+    private double workloadSeconds;
+
+    ScatterRun(LocalCluster cluster, GroupOperations operations, int blockCount) {
+        this.cluster = cluster;
+        this.operations = operations;
+        this.blockCount = blockCount;
+    }
+
+    /** Throws unless the backup reports exactly the zeroed blocks as diverged, and the one that held data as differing. */
+    Result measureStandDown() throws IOException {
+        createGroups();
+        cluster.connectLink().cutLink();
+        operations.runJob(JobAction.TAKEOVER, SOUTH, GroupSelection.ALL, true);
+        LoadMonitor.Peaks whileWriting = runMonitored(this::zeroBlocks);
+        double writeSeconds = workloadSeconds;
+        cluster.connectLink().healLink();
+        operations.awaitGroups(GroupSelection.ALL, GroupCondition.SPLIT);
+        double statusSeconds =
+                Stopwatch.measureSeconds(() -> operations.client().queryGroups(GroupSelection.ALL));
+        var _ = standDown(WARM_UP_GROUP);
+        double emptySeconds = standDown(EMPTY_GROUP);
+        double scatteredSeconds = standDown(SCATTERED_GROUP);
+        LoadMonitor.Peaks whileComparing = runMonitored(this::awaitComparison);
+        return new Result(
+                blockCount,
+                writeSeconds,
+                statusSeconds,
+                emptySeconds,
+                scatteredSeconds,
+                workloadSeconds,
+                whileWriting,
+                whileComparing);
+    }
+
+    private LoadMonitor.Peaks runMonitored(Stopwatch.Operation workload) throws IOException {
+        return LoadMonitor.monitorWorkload(
+                cluster, GroupSelection.ALL, () -> workloadSeconds = Stopwatch.measureSeconds(workload));
+    }
+
+    private void createGroups() throws IOException {
+        long diskBytes = (long) blockCount * BLOCK_STRIDE * Blocks.BLOCK_BYTES;
+        operations.applyGroups(GROUP_NAMES.stream()
+                .map(name -> Fleet.defineGroup(name, 1, diskBytes))
+                .toList());
+        try (NbdClient client = connectDisk()) {
+            client.write(0, new byte[] {1});
+        }
+        awaitCondition(
+                "the first write is mirrored",
+                () -> operations.client().queryGroups(GroupSelection.ALL).groups().stream()
+                        .allMatch(group ->
+                                GroupCondition.PROTECTED.isMetBy(group) && Objects.equals(group.lagSeconds(), 0.0)));
+    }
+
+    private void zeroBlocks() throws IOException {
+        try (NbdClient client = connectDisk()) {
+            Queue<CompletableFuture<Void>> replies = new ArrayDeque<>();
+            for (long index = 0; index < blockCount; index++) {
+                if (replies.size() == QUEUE_DEPTH) {
+                    client.awaitReply(replies.remove());
+                }
+                long offset = index * PERMUTATION_FACTOR % blockCount * BLOCK_STRIDE * Blocks.BLOCK_BYTES;
+                replies.add(client.writeZeroesAsync(offset, Blocks.BLOCK_BYTES));
+            }
+            for (CompletableFuture<Void> reply : replies) {
+                client.awaitReply(reply);
+            }
+        }
+    }
+
+    private double standDown(String groupName) throws IOException {
+        return Stopwatch.measureSeconds(() ->
+                operations.runJob(JobAction.RESYNC, NORTH, GroupSelection.selectNames(List.of(groupName)), false));
+    }
+
+    private void awaitComparison() throws IOException {
+        awaitCondition(
+                "the backup is compared with the fork",
+                () -> readBackups().stream().anyMatch(backup -> backup.differingBytes() != null));
+        BackupView backup = readBackups().getFirst();
+        if (backup.divergedBytes() != (long) blockCount * Blocks.BLOCK_BYTES
+                || !Objects.equals(backup.differingBytes(), (long) Blocks.BLOCK_BYTES)) {
+            throw new IOException(
+                    "the backup has diverged_bytes=%d and differing_bytes=%d, expected %d blocks and 1 block"
+                            .formatted(backup.divergedBytes(), backup.differingBytes(), blockCount));
+        }
+    }
+
+    private List<BackupView> readBackups() {
+        return operations
+                .client()
+                .getRegion(NORTH)
+                .queryBackups(GroupSelection.selectNames(List.of(SCATTERED_GROUP)))
+                .backups();
+    }
+
+    private void awaitCondition(String description, Polling.Condition condition) throws IOException {
+        if (!Polling.waitUntil(operations.timeout(), Duration.ofMillis(100), condition)) {
+            throw new IOException("timeout while waiting until " + description);
+        }
+    }
+
+    private NbdClient connectDisk() throws IOException {
+        return NbdClient.connect(
+                cluster.listNodes(NORTH).getFirst().nbdUrl(), SCATTERED_GROUP + "/" + Fleet.formatDiskName(0));
+    }
+}
