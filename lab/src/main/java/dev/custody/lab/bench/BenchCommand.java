@@ -2,6 +2,7 @@ package dev.custody.lab.bench;
 
 import dev.custody.lab.bench.fleet.FleetCommand;
 import dev.custody.lab.bench.overload.OverloadCommand;
+import dev.custody.lab.bench.storm.StormCommand;
 import dev.custody.lab.bench.write.WriteCommand;
 import picocli.CommandLine.Command;
 

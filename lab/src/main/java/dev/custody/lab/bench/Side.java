@@ -1,7 +1,0 @@
-package dev.custody.lab.bench;
-
-/** One of the two copies of a split group. */
-enum Side {
-    SURVIVOR,
-    LOSER
-}

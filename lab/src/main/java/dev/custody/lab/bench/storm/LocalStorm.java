@@ -1,0 +1,152 @@
+package dev.custody.lab.bench.storm;
+
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Output;
+import dev.custody.cli.client.Deadline;
+import dev.custody.lab.bench.storm.workload.Partition;
+import dev.custody.lab.bench.storm.workload.Side;
+import dev.custody.lab.bench.storm.workload.StormParameters;
+import dev.custody.lab.bench.storm.workload.WorkloadGenerator;
+import dev.custody.lab.link.LinkControl;
+import dev.custody.lab.link.LinkSettings;
+import dev.custody.lab.local.ClusterOptions;
+import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.local.Polling;
+import dev.custody.lab.local.ScopedCluster;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Runs all the steps of a storm on a new local cluster, whose link it cuts and heals itself. */
+final class LocalStorm {
+    /** The options that only a local cluster can obey. */
+    static final class Options {
+        @Option(
+                names = "--installation",
+                paramLabel = "FILE",
+                description = "The custody command of another build, whose nodes and link emulator are measured.")
+        private @Nullable Path launcher;
+
+        @Option(names = "--tls", description = "Use TLS on every port.")
+        private boolean tls;
+
+        @Option(names = "--cold-cache", description = "Evict the nodes' files from the page cache before the heal.")
+        private boolean coldCache;
+
+        @Option(
+                names = "--kill-after",
+                paramLabel = "DURATION",
+                description = "Kill the node with the most data to transfer, this long after the resync command.")
+        private @Nullable Duration killDelay;
+
+        @Option(
+                names = "--kill-side",
+                paramLabel = "SIDE",
+                defaultValue = "survivor",
+                description = "The side of that node: survivor or loser.")
+        private Side killSide;
+
+        boolean isAnyGiven() {
+            return launcher != null || tls || coldCache || killDelay != null;
+        }
+    }
+
+    private final WorkloadGenerator generator;
+    private final StormParameters parameters;
+    private final Options options;
+    private final Duration timeout;
+    private final Output output;
+
+    LocalStorm(WorkloadGenerator generator, Options options, Duration timeout, Output output) {
+        this.generator = generator;
+        this.parameters = generator.getParameters();
+        this.options = options;
+        this.timeout = timeout;
+        this.output = output;
+    }
+
+    /** Returns the exit code. With a null {@code directory}, the cluster is temporary. */
+    int runStorm(@Nullable Path directory) throws IOException {
+        // Loading is not measured, so it gets the fastest link.
+        var loadingLink = new LinkSettings(parameters.link().rttMillis(), LinkSettings.DEFAULT.rateBitsPerSecond());
+        var clusterOptions = new ClusterOptions(parameters.nodeCount(), loadingLink, Map.of()).withTls(options.tls);
+        output.printProgress("starting %d+%1$d nodes".formatted(parameters.nodeCount()));
+        try (ScopedCluster scope =
+                ScopedCluster.start(directory, clusterDirectory -> createCluster(clusterDirectory, clusterOptions))) {
+            StormReport report = null;
+            try {
+                PhaseTimer timer = new PhaseTimer(output::printProgress);
+                report = StormReport.evaluateStorm(
+                        generator, recordStorm(scope.getCluster(), timer), timer.getPhaseSeconds());
+                return report.printReport(output);
+            } finally {
+                if (report == null || !report.verified()) {
+                    output.printProgress("the cluster's logs are in " + scope.keepLogs());
+                }
+            }
+        }
+    }
+
+    private StormRecord recordStorm(LocalCluster localCluster, PhaseTimer timer) throws IOException {
+        var cluster = new StormCluster(localCluster.createClient(), timeout, output::printWarning);
+        LinkControl link = localCluster.connectLink();
+        try (var host = new LoadHost(cluster, generator, Partition.ALL, timer);
+                var meter = new MachineMeter(
+                        localCluster,
+                        options.killDelay,
+                        () -> NodeKill.selectVictim(cluster, parameters, options.killSide))) {
+            cluster.createGroups(parameters, timer);
+            host.loadMirroredData();
+            localCluster.updateLinkSettings(parameters.link());
+            double[] referenceLatencySeconds = host.measureReferenceLatencies();
+            link.cutLink();
+            Deadline cutTime = new Deadline(null);
+            host.startUnsplitServers();
+            host.splitGroups();
+            host.startSplitServers();
+            Polling.sleepFor(Duration.ofMillis(parameters.cutDurationMillis()).minus(cutTime.getElapsed()));
+            if (options.coldCache) {
+                PageCache.evictFiles(localCluster.getLayout().getDataRootDirectory());
+            }
+            timer.finishPhase("remaining_cut");
+            long healNanos = StormClock.readNanos();
+            link.healLink();
+            host.startLoserServers();
+            TimedResync resync = TimedResync.runResync(cluster, parameters, healNanos, meter, timer);
+            ServerLogs logs = host.stopServers();
+            return new StormRecord(referenceLatencySeconds, resync, logs, host.verifyGroups(logs), meter.getReadings());
+        }
+    }
+
+    private LocalCluster createCluster(Path directory, ClusterOptions clusterOptions) throws IOException {
+        if (options.launcher == null) {
+            return LocalCluster.create(directory, clusterOptions);
+        }
+        List<String> command = new ArrayList<>(List.of(
+                options.launcher.toAbsolutePath().toString(),
+                "local",
+                "up",
+                "--dir=" + directory,
+                "--nodes=" + clusterOptions.nodeCount(),
+                "--rtt=" + clusterOptions.link().rttMillis() + "ms",
+                "--link-rate=" + clusterOptions.link().rateBitsPerSecond() + "bit"));
+        if (clusterOptions.tls()) {
+            command.add("--tls");
+        }
+        Process process = new ProcessBuilder(command)
+                .redirectOutput(Redirect.DISCARD)
+                .redirectError(Redirect.INHERIT)
+                .start();
+        int exitCode = process.onExit().join().exitValue();
+        if (exitCode != ExitCode.DONE) {
+            throw new IOException("%s local up ended with exitCode=%d".formatted(options.launcher, exitCode));
+        }
+        return LocalCluster.open(directory);
+    }
+}

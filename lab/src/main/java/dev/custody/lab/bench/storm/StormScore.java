@@ -1,0 +1,113 @@
+package dev.custody.lab.bench.storm;
+
+import static dev.custody.lab.bench.storm.StormClock.toSeconds;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.custody.lab.bench.Distribution;
+import dev.custody.lab.bench.storm.ProtectionSampler.Sample;
+import dev.custody.lab.bench.storm.workload.StormGroup;
+import dev.custody.lab.bench.storm.workload.StormParameters;
+import dev.custody.lab.bench.storm.workload.WorkloadGenerator;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The figures of a verified run; docs/performance.md defines each. Times count from the resync command. A component is
+ * null if the run did not measure it.
+ */
+record StormScore(
+        double standDownSeconds,
+        @Nullable Fencing fencing,
+        Distribution protectionSeconds,
+        Distribution samplingErrorSeconds,
+        long relapsedGroupCount,
+        LinkLimit linkLimit,
+        double meanToLimitRatio,
+        double lastToLimitRatio,
+        LinkLimit sharedLinkLimit,
+        @Nullable Unsplit unsplit,
+        long ongoingWriteBytes,
+        @Nullable Distribution writeLatencySeconds,
+        @Nullable Distribution referenceWriteLatencySeconds,
+        RecoveryAudit audit,
+        @JsonUnwrapped MachineMeter.@Nullable Readings machine) {
+    /** The last fence lies between the two times, as NBD clients of the losing sides saw it. */
+    record Fencing(double lastAcceptedSeconds, double lastRefusedSeconds) {}
+
+    /** The groups that never split. Their times count from the heal. */
+    record Unsplit(
+            Distribution protectionSeconds,
+            LinkLimit linkLimit,
+            long relapsedGroupCount,
+            double maxAgeSeconds,
+            long writeBytes) {}
+
+    static StormScore computeScore(WorkloadGenerator generator, StormRecord record, RecoveryAudit audit) {
+        StormParameters parameters = generator.getParameters();
+        TimedResync resync = record.resync();
+        List<StormGroup> groups = StormGroup.listSplitGroups(parameters);
+        List<Sample> samples = groups.stream().map(resync::getSample).toList();
+        Distribution protection = summarizeProtection(samples, resync.commandNanos());
+        LinkDemand demand = new LinkDemand(generator, record);
+        LinkLimit limit = demand.computeExclusiveLimit();
+        return new StormScore(
+                toSeconds(resync.stoodDownNanos() - resync.commandNanos()),
+                parameters.loserWriteIntervalMillis() == 0 ? null : measureFencing(record),
+                protection,
+                Distribution.summarizeValues(samples.stream()
+                        .mapToDouble(sample -> toSeconds(sample.protectedNanos() - sample.unprotectedNanos()))),
+                samples.stream().filter(Sample::relapsed).count(),
+                limit,
+                protection.mean() / limit.meanSeconds(),
+                protection.max() / limit.lastSeconds(),
+                demand.computeSharedLimit(),
+                measureUnsplit(StormGroup.listUnsplitGroups(parameters), resync, demand),
+                demand.countScheduledBytes(groups),
+                summarizeLatencies(record.servers().survivorLogs().values().stream()
+                        .flatMapToDouble(log -> log.streamLatencySeconds(resync.commandNanos(), resync.endNanos()))
+                        .toArray()),
+                summarizeLatencies(record.referenceLatencySeconds()),
+                audit,
+                record.machine());
+    }
+
+    private static Fencing measureFencing(StormRecord record) {
+        Collection<WriteLog> logs = record.servers().loserLogs().values();
+        long acceptedNanos = logs.stream()
+                .flatMapToLong(log -> Arrays.stream(log.sendNanos()))
+                .max()
+                .orElseThrow();
+        long refusedNanos = logs.stream()
+                .mapToLong(log -> Objects.requireNonNull(log.fencedNanos()))
+                .max()
+                .orElseThrow();
+        long commandNanos = record.resync().commandNanos();
+        return new Fencing(
+                toSeconds(Math.max(0, acceptedNanos - commandNanos)), toSeconds(refusedNanos - commandNanos));
+    }
+
+    private static @Nullable Unsplit measureUnsplit(List<StormGroup> groups, TimedResync resync, LinkDemand demand) {
+        if (groups.isEmpty()) {
+            return null;
+        }
+        List<Sample> samples = groups.stream().map(resync::getSample).toList();
+        return new Unsplit(
+                summarizeProtection(samples, resync.healNanos()),
+                demand.computeUnsplitLimit(),
+                samples.stream().filter(Sample::relapsed).count(),
+                samples.stream().mapToDouble(Sample::maxAgeSeconds).max().orElseThrow(),
+                demand.countScheduledBytes(groups));
+    }
+
+    private static Distribution summarizeProtection(List<Sample> samples, long startNanos) {
+        return Distribution.summarizeValues(
+                samples.stream().mapToDouble(sample -> toSeconds(sample.protectedNanos() - startNanos)));
+    }
+
+    private static @Nullable Distribution summarizeLatencies(double[] seconds) {
+        return seconds.length == 0 ? null : Distribution.summarizeValues(Arrays.stream(seconds));
+    }
+}

@@ -1,0 +1,106 @@
+package dev.custody.lab.bench.storm;
+
+import dev.custody.lab.bench.storm.workload.DiskWrite;
+import dev.custody.lab.bench.storm.workload.GroupWorkload;
+import dev.custody.lab.bench.storm.workload.Side;
+import dev.custody.lab.bench.storm.workload.StormParameters;
+import dev.custody.lab.nbd.NbdClient;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Compares the copies of each group with the model, and collects the differences. Thread-safe. */
+final class StormVerifier {
+    private final Gateways gateways;
+    private final StormParameters parameters;
+    private final ServerLogs logs;
+    private final Queue<String> mismatches = new ConcurrentLinkedQueue<>();
+    private final Map<Integer, Integer> standbyWriteCounts = new ConcurrentHashMap<>();
+    private final AtomicInteger diskCount = new AtomicInteger();
+
+    StormVerifier(Gateways gateways, StormParameters parameters, ServerLogs logs) {
+        this.gateways = gateways;
+        this.parameters = parameters;
+        this.logs = logs;
+    }
+
+    Verification getResult() {
+        return new Verification(mismatches.stream().sorted().toList(), standbyWriteCounts, diskCount.get());
+    }
+
+    void verifySurvivor(GroupWorkload workload) throws IOException {
+        try (GroupDisks disks =
+                gateways.openDisks(workload.group(), workload.group().survivorRegion())) {
+            compareDisks("survivor", disks, workload, Side.SURVIVOR, countAcknowledged(workload, Side.SURVIVOR));
+        }
+    }
+
+    /** The backup must hold every acknowledged write of the losing side. It may hold the one that was refused. */
+    void verifyBackup(GroupWorkload workload, List<String> backupIds) throws IOException {
+        if (backupIds.size() != 1) {
+            mismatches.add("backup %s: found backupIds=%s, expected one"
+                    .formatted(workload.group().getName(), backupIds));
+            return;
+        }
+        try (GroupDisks disks = gateways.openBackupDisks(workload.group(), backupIds.getFirst())) {
+            int acknowledgedCount = countAcknowledged(workload, Side.LOSER);
+            int prefixCount =
+                    findPrefix(disks, workload.loserSchedule().listWrites(acknowledgedCount + 1), acknowledgedCount);
+            compareDisks("backup", disks, workload, Side.LOSER, prefixCount);
+        }
+    }
+
+    /**
+     * The standby, which has taken over, must hold all the survivor's divergence and a prefix of its scheduled writes.
+     * {@link RecoveryAudit} decides whether that prefix is long enough.
+     */
+    void verifyStandby(GroupWorkload workload) throws IOException {
+        try (GroupDisks disks =
+                gateways.openDisks(workload.group(), workload.group().getLoserRegion())) {
+            int prefixCount = findPrefix(
+                    disks, workload.survivorSchedule().listWrites(countAcknowledged(workload, Side.SURVIVOR)), 0);
+            standbyWriteCounts.put(workload.group().index(), prefixCount);
+            compareDisks("standby", disks, workload, Side.SURVIVOR, prefixCount);
+        }
+    }
+
+    /** The last write of a prefix is never overwritten within it, so its content identifies the prefix. */
+    private int findPrefix(GroupDisks disks, List<DiskWrite> writes, int minCount) throws IOException {
+        int prefixCount = writes.size();
+        while (prefixCount > minCount && !isWritePresent(disks, writes.get(prefixCount - 1))) {
+            prefixCount--;
+        }
+        return prefixCount;
+    }
+
+    private boolean isWritePresent(GroupDisks disks, DiskWrite write) throws IOException {
+        byte[] expected = write.generateData(parameters.data());
+        return Arrays.equals(expected, disks.connectDisk(write.diskIndex()).read(write.offset(), expected.length));
+    }
+
+    private void compareDisks(String copyName, GroupDisks disks, GroupWorkload workload, Side side, int scheduledCount)
+            throws IOException {
+        List<DiskWrite> expectedWrites = workload.listAllWrites(side, scheduledCount);
+        Side otherSide = side == Side.SURVIVOR ? Side.LOSER : Side.SURVIVOR;
+        List<DiskWrite> absentWrites = workload.listWritesSinceFork(otherSide, countAcknowledged(workload, otherSide));
+        for (int diskIndex = 0; diskIndex < workload.group().diskCount(); diskIndex++) {
+            NbdClient disk = disks.connectDisk(diskIndex);
+            String mismatch = disk.getSizeBytes() != parameters.diskBytes()
+                    ? "sizeBytes=%d, expected %d".formatted(disk.getSizeBytes(), parameters.diskBytes())
+                    : new DiskComparison(disk, diskIndex, parameters.data(), expectedWrites).findMismatch(absentWrites);
+            if (mismatch != null) {
+                mismatches.add("%s %s: %s".formatted(copyName, disks.formatExportName(diskIndex), mismatch));
+            }
+            diskCount.incrementAndGet();
+        }
+    }
+
+    private int countAcknowledged(GroupWorkload workload, Side side) {
+        return logs.getLog(side, workload.group().index()).countWrites();
+    }
+}

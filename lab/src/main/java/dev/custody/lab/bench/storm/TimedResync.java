@@ -1,0 +1,77 @@
+package dev.custody.lab.bench.storm;
+
+import dev.custody.cli.client.IncompleteException;
+import dev.custody.lab.bench.storm.workload.StormGroup;
+import dev.custody.lab.bench.storm.workload.StormParameters;
+import dev.custody.lab.local.Polling;
+import dev.custody.model.JobAction;
+import dev.custody.model.NameLists;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The measured part of a storm, from the heal until every group is protected. The times are those of {@link StormClock}.
+ *
+ * @param stoodDownNanos when the answer arrived that every losing side is sealed
+ * @param samplesByGroupIndex of every written group
+ */
+record TimedResync(
+        long healNanos,
+        long commandNanos,
+        long stoodDownNanos,
+        long endNanos,
+        Map<Integer, ProtectionSampler.Sample> samplesByGroupIndex) {
+    private static final Duration END_POLL_INTERVAL = Duration.ofMillis(5);
+
+    /** Called just before the resync command, and as soon as every group is protected. */
+    interface Listener {
+        Listener NONE = new Listener() {};
+
+        default void startMeasurement() throws IOException {}
+
+        default void finishMeasurement() throws IOException {}
+    }
+
+    /** Like an operator, it issues the resync once both regions show the split. */
+    static TimedResync runResync(
+            StormCluster cluster, StormParameters parameters, long healNanos, Listener listener, PhaseTimer timer)
+            throws IOException {
+        List<StormGroup> splitGroups = StormGroup.listSplitGroups(parameters);
+        try (var unsplitSampler = new ProtectionSampler(cluster, StormGroup.listUnsplitGroups(parameters), healNanos)) {
+            cluster.awaitSplits(splitGroups);
+            timer.finishPhase("detect_split");
+            listener.startMeasurement();
+            long commandNanos = StormClock.readNanos();
+            try (var splitSampler = new ProtectionSampler(cluster, splitGroups, commandNanos)) {
+                cluster.runJobs(JobAction.RESYNC, splitGroups, StormGroup::getLoserRegion);
+                long stoodDownNanos = StormClock.readNanos();
+                awaitProtection(cluster.getTimeout(), splitSampler, unsplitSampler);
+                long endNanos = StormClock.readNanos();
+                listener.finishMeasurement();
+                Map<Integer, ProtectionSampler.Sample> samples = new HashMap<>(splitSampler.getSamples());
+                samples.putAll(unsplitSampler.getSamples());
+                timer.finishPhase("resync");
+                return new TimedResync(healNanos, commandNanos, stoodDownNanos, endNanos, samples);
+            }
+        }
+    }
+
+    ProtectionSampler.Sample getSample(StormGroup group) {
+        return Objects.requireNonNull(samplesByGroupIndex.get(group.index()), group::getName);
+    }
+
+    private static void awaitProtection(
+            Duration timeout, ProtectionSampler splitSampler, ProtectionSampler unsplitSampler) throws IOException {
+        if (!Polling.waitUntil(
+                timeout, END_POLL_INTERVAL, () -> splitSampler.areAllProtected() && unsplitSampler.areAllProtected())) {
+            List<String> names = new ArrayList<>(splitSampler.listUnprotectedNames());
+            names.addAll(unsplitSampler.listUnprotectedNames());
+            throw new IncompleteException("timeout: not protected: " + NameLists.abbreviateNames(names));
+        }
+    }
+}
