@@ -1,7 +1,9 @@
 package dev.custody.security;
 
+import dev.custody.config.InvalidFileException;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -71,6 +73,19 @@ record CertificateAuthority(CertifiedKey issuer) {
                 throw new IllegalStateException("a parsed certificate cannot be encoded", exception);
             }
         }
+    }
+
+    /** Throws {@link InvalidFileException} unless the files hold a CA whose chain leads to one in {@code rootsFile}. */
+    static CertificateAuthority readFiles(Path rootsFile, Path certificateFile, Path keyFile) {
+        var authority = new CertificateAuthority(CertifiedKey.readFiles(certificateFile, keyFile));
+        if (authority.issuer.getCertificate().getBasicConstraints() < 0
+                || PemFiles.readCertificates(rootsFile).stream().noneMatch(authority::isAnchoredAt)) {
+            throw new InvalidFileException(
+                    "%s: expected a CA certificate, followed by its chain up to one in %s"
+                            .formatted(certificateFile, rootsFile),
+                    null);
+        }
+        return authority;
     }
 
     /** Its subject is unique, so that the old and the new root of a rotation cannot be confused. */

@@ -32,13 +32,14 @@ record CertifiedKey(List<X509Certificate> chain, PrivateKey key) {
 
     /** Throws {@link InvalidFileException}, also if the key does not belong to the certificate. */
     static CertifiedKey readFiles(Path directory, Kind kind) {
-        var content = new CertifiedKey(
-                PemFiles.readCertificates(kind.getCertificateFile(directory)),
-                PrivateKeys.readKey(kind.getKeyFile(directory)));
+        return readFiles(kind.getCertificateFile(directory), kind.getKeyFile(directory));
+    }
+
+    static CertifiedKey readFiles(Path certificateFile, Path keyFile) {
+        var content = new CertifiedKey(PemFiles.readCertificates(certificateFile), PrivateKeys.readKey(keyFile));
         if (!PrivateKeys.isKeyPair(content.key, content.getCertificate().getPublicKey())) {
             throw new InvalidFileException(
-                    "%s: the key does not belong to the first certificate in %s"
-                            .formatted(kind.getKeyFile(directory), kind.getCertificateFile(directory)),
+                    "%s: the key does not belong to the first certificate in %s".formatted(keyFile, certificateFile),
                     null);
         }
         return content;

@@ -1,6 +1,5 @@
 package dev.custody.security;
 
-import dev.custody.config.InvalidFileException;
 import dev.custody.config.TextFiles;
 import dev.custody.security.CertificateAuthority.Profile;
 import dev.custody.security.CertifiedKey.Kind;
@@ -65,7 +64,7 @@ public record CredentialDirectory(Path path) {
                 .forEach(request -> tokens.addToken((CredentialRequest.Token) request));
         List<Path> paths = new ArrayList<>();
         if (!Files.exists(getIssuerDirectory())) {
-            paths.addAll(addAuthority(List.of()));
+            paths.addAll(addGeneratedAuthority());
         }
         for (CredentialRequest request : requests) {
             switch (request) {
@@ -98,8 +97,17 @@ public record CredentialDirectory(Path path) {
     }
 
     /** Creates the CA that issues from now on, and makes everyone trust it as well as the earlier ones. */
-    public List<Path> addAuthority() throws IOException {
-        return addAuthority(PemFiles.readCertificates(getAuthoritiesFile()));
+    public List<Path> addGeneratedAuthority() throws IOException {
+        CertifiedKey root = CertificateAuthority.generateRoot().issuer();
+        return addAuthority(root.chain(), root);
+    }
+
+    /** Like {@link #addGeneratedAuthority}, with a CA of the operator's. Its key is copied into this directory. */
+    public List<Path> addOwnAuthority(Path rootsFile, Path certificateFile, Path keyFile) throws IOException {
+        return addAuthority(
+                PemFiles.readCertificates(rootsFile),
+                CertificateAuthority.readFiles(rootsFile, certificateFile, keyFile)
+                        .issuer());
     }
 
     /** Makes everyone trust only the current CA. It is refused while a certificate depends on another. */
@@ -117,13 +125,14 @@ public record CredentialDirectory(Path path) {
                 .toList());
     }
 
-    private List<Path> addAuthority(List<X509Certificate> earlierAuthorities) throws IOException {
-        CertifiedKey root = CertificateAuthority.generateRoot().issuer();
-        List<Path> paths = writeAuthorities(Stream.concat(earlierAuthorities.stream(), root.chain().stream())
-                .toList());
-        var issuer = new Holder(getIssuerDirectory(), Kind.ISSUER);
-        issuer.writeKey(root.toKeyPair());
-        issuer.writeChain(root.chain());
+    private List<Path> addAuthority(List<X509Certificate> roots, CertifiedKey issuer) throws IOException {
+        List<X509Certificate> earlier =
+                Files.exists(getAuthoritiesFile()) ? PemFiles.readCertificates(getAuthoritiesFile()) : List.of();
+        List<Path> paths = writeAuthorities(
+                Stream.concat(earlier.stream(), roots.stream()).distinct().toList());
+        var holder = new Holder(getIssuerDirectory(), Kind.ISSUER);
+        holder.writeKey(issuer.toKeyPair());
+        holder.writeChain(issuer.chain());
         return paths;
     }
 
@@ -158,15 +167,10 @@ public record CredentialDirectory(Path path) {
     }
 
     private CertificateAuthority readIssuer() {
-        var authority = new CertificateAuthority(CertifiedKey.readFiles(getIssuerDirectory(), Kind.ISSUER));
-        if (authority.issuer().getCertificate().getBasicConstraints() < 0
-                || PemFiles.readCertificates(getAuthoritiesFile()).stream().noneMatch(authority::isAnchoredAt)) {
-            throw new InvalidFileException(
-                    "%s: expected a CA certificate, followed by its chain up to one in %s"
-                            .formatted(Kind.ISSUER.getCertificateFile(getIssuerDirectory()), getAuthoritiesFile()),
-                    null);
-        }
-        return authority;
+        return CertificateAuthority.readFiles(
+                getAuthoritiesFile(),
+                Kind.ISSUER.getCertificateFile(getIssuerDirectory()),
+                Kind.ISSUER.getKeyFile(getIssuerDirectory()));
     }
 
     private List<Path> writeAuthorities(List<X509Certificate> authorities) throws IOException {

@@ -23,6 +23,8 @@ import org.bouncycastle.util.io.pem.PemObject;
 
 /** RSA and EC private keys. */
 final class PrivateKeys {
+    private static final String PKCS8_LABEL = "PRIVATE KEY";
+
     private PrivateKeys() {}
 
     /** Reads PKCS #8, PKCS #1 or SEC 1 in PEM. A failure is an {@link InvalidFileException} that omits the content. */
@@ -46,13 +48,15 @@ final class PrivateKeys {
         return key;
     }
 
-    /** Returns PKCS #8 for an EC key pair. The JDK's encoding omits the public key, without which GnuTLS cannot read it. */
+    /** Returns PKCS #8. The JDK's encoding of an EC key omits the public key, without which GnuTLS cannot read it. */
     static PemObject encodeKeyPair(KeyPair keys) throws IOException {
-        var privateKey = (ECPrivateKey) keys.getPrivate();
+        if (!(keys.getPrivate() instanceof ECPrivateKey privateKey)) {
+            return new PemObject(PKCS8_LABEL, keys.getPrivate().getEncoded());
+        }
         var publicKey = SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded());
         var content = new org.bouncycastle.asn1.sec.ECPrivateKey(
                 privateKey.getParams().getOrder().bitLength(), privateKey.getS(), publicKey.getPublicKeyData(), null);
-        return new PemObject("PRIVATE KEY", new PrivateKeyInfo(publicKey.getAlgorithm(), content).getEncoded());
+        return new PemObject(PKCS8_LABEL, new PrivateKeyInfo(publicKey.getAlgorithm(), content).getEncoded());
     }
 
     static String getSignatureAlgorithm(Key key) {

@@ -26,11 +26,15 @@ final class RawClient implements AutoCloseable {
 
     /** Connects and reads the greeting. */
     RawClient(InetSocketAddress address) throws IOException {
-        socket = new Socket(address.getAddress(), address.getPort());
+        this(new Socket(address.getAddress(), address.getPort()));
+        assertThat(new String(input.readNBytes(18), UTF_8)).isEqualTo("NBDMAGICIHAVEOPT\0\3");
+    }
+
+    RawClient(Socket socket) throws IOException {
+        this.socket = socket;
         socket.setSoTimeout(30_000);
         socket.setTcpNoDelay(true);
         input = new DataInputStream(socket.getInputStream());
-        assertThat(new String(input.readNBytes(18), UTF_8)).isEqualTo("NBDMAGICIHAVEOPT\0\3");
     }
 
     static byte[] encodeInt(int value) {

@@ -37,6 +37,10 @@ final class TestServer implements GroupClient, AutoCloseable {
     private boolean stalled;
 
     TestServer(Duration clientTimeout) {
+        this(clientTimeout, ChannelSecurity.PLAIN);
+    }
+
+    TestServer(Duration clientTimeout, ChannelSecurity security) {
         int groupShardIndex = ExportName.parseName(InMemoryGroup.EXPORT_NAME).getShardIndex();
         List<Gateway> gateways = IntStream.range(0, Shards.COUNT)
                 .mapToObj(index -> new Gateway(
@@ -44,7 +48,7 @@ final class TestServer implements GroupClient, AutoCloseable {
                         this,
                         InMemoryGroup.createCatalog(index == groupShardIndex ? List.of("orders") : List.of())))
                 .toList();
-        address = new NbdServer(loops, gateways, ChannelSecurity.PLAIN, clientTimeout)
+        address = new NbdServer(loops, gateways, security, clientTimeout)
                 .start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     }
 

@@ -17,6 +17,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,6 +51,21 @@ final class CredentialCommands {
             }
             return Instant.now().plus(Duration.ofDays(dayCount));
         }
+    }
+
+    static final class OwnAuthorityOptions {
+        @Option(names = "--root", required = true, paramLabel = "FILE", description = "Your root certificate.")
+        private Path rootsFile;
+
+        @Option(
+                names = "--issuer",
+                required = true,
+                paramLabel = "FILE",
+                description = "The certificate of the CA that signs, and any others between it and the root.")
+        private Path certificateFile;
+
+        @Option(names = "--issuer-key", required = true, paramLabel = "FILE", description = "That CA's key.")
+        private Path keyFile;
     }
 
     static final class RequestOptions {
@@ -127,9 +144,17 @@ final class CredentialCommands {
         printPaths(output, directory.openDirectory().renewCertificates(validity.computeExpiry()));
     }
 
-    @Command(name = "add-ca", description = "Start a CA rotation: create a new CA, and add it to every ca-cert.pem.")
-    void addAuthority(@Mixin DirectoryOption directory, @Mixin Output output) throws IOException {
-        printPaths(output, directory.openDirectory().addAuthority());
+    @Command(name = "add-ca", description = "Issue from a new CA, or from your own, and add it to every ca-cert.pem.")
+    void addAuthority(
+            @Mixin DirectoryOption directory,
+            @ArgGroup(exclusive = false) @Nullable OwnAuthorityOptions own,
+            @Mixin Output output)
+            throws IOException {
+        printPaths(
+                output,
+                own == null
+                        ? directory.openDirectory().addGeneratedAuthority()
+                        : directory.openDirectory().addOwnAuthority(own.rootsFile, own.certificateFile, own.keyFile));
     }
 
     @Command(name = "retire-ca", description = "End a CA rotation: leave only the current CA in every ca-cert.pem.")

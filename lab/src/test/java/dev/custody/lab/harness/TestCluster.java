@@ -46,10 +46,14 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
             return;
         }
         if (context.getExecutionException().isPresent()) {
-            System.err.printf("%s failed; its cluster's logs are in %s%n", context.getDisplayName(), scope.keepLogs());
+            keepLogs(context);
         }
         scope.close();
         scope = null;
+    }
+
+    void keepLogs(ExtensionContext failedTest) {
+        System.err.printf("%s failed; its cluster's logs are in %s%n", failedTest.getDisplayName(), scope.keepLogs());
     }
 
     public LocalCluster getLocalCluster() {
@@ -65,14 +69,16 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
         return getLocalCluster().getLayout().getDataRootDirectory().resolve("test");
     }
 
-    /** Runs {@code custody} against this cluster: it adds {@code --config} or, for {@code local}, {@code --dir}. */
+    /** Runs {@code custody} against this cluster: it adds {@code --config} or {@code --dir}. */
     public CommandOutput runCustody(String... arguments) {
         var layout = getLocalCluster().getLayout();
         return CommandOutput.runCustody(appendArguments(
                 arguments,
-                arguments[0].equals("local")
-                        ? "--dir=" + layout.directory()
-                        : "--config=" + layout.getClientConfigurationFile()));
+                switch (arguments[0]) {
+                    case "local" -> "--dir=" + layout.directory();
+                    case "credentials" -> "--dir=" + layout.getCredentials().path();
+                    default -> "--config=" + layout.getClientConfigurationFile();
+                }));
     }
 
     /** Runs {@code custody} with {@code --json}, asserts that it succeeds, and returns the document. */

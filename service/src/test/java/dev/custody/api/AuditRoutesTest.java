@@ -1,0 +1,90 @@
+package dev.custody.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.AuditPage;
+import dev.custody.api.model.JobView;
+import dev.custody.model.AuditEvent;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AuditRoutesTest {
+    private static final String RELEASE =
+            "{'request_id': 'r1', 'action': 'release', 'groups': {'all': true}, 'client_user': 'root', 'dry_run': %s}";
+
+    @AutoClose
+    private final ApiFixture api = new ApiFixture();
+
+    @Test
+    void recordsChangesUnderTheTokensNameButNoDryRun() {
+        api.applyGroups("?dry_run=true", ApiFixture.formatGroup("orders", "north", "1GiB"));
+        api.createGroups("orders");
+        api.post("/v1/jobs", RELEASE.formatted(true), JobView.class);
+        JobView job = api.post("/v1/jobs", RELEASE.formatted(false), JobView.class);
+        api.expectError("POST", "/v1/jobs/r2/cancel", "", ApiError.Code.UNKNOWN_JOB);
+
+        assertThat(job.operator()).isEqualTo("alice");
+        assertThat(api.auditTrail.events)
+                .extracting(AuditEvent::actor, AuditEvent::action, AuditEvent::outcome)
+                .containsExactly(
+                        tuple("alice", "apply_groups", "done"),
+                        tuple("alice", "submit_job", "done"),
+                        tuple("alice", "cancel_job", "unknown_job"));
+        assertThat(api.auditTrail.events).extracting(AuditEvent::requestId).endsWith("r1", "r2");
+        assertThat(api.auditTrail.events.get(1).detail()).contains("\"client_user\":\"root\"");
+    }
+
+    @Test
+    void changesNothingIfTheRequestCannotBeRecorded() {
+        api.createGroups("orders");
+        api.auditTrail.available = false;
+
+        api.expectError("POST", "/v1/jobs", RELEASE.formatted(false), ApiError.Code.UNAVAILABLE);
+
+        assertThat(api.jobStore.findJob("r1")).isNull();
+    }
+
+    @Test
+    void boundsTheDetailAndOmitsServerParameters() {
+        String group = ApiFixture.formatGroup("g%d", "north", "1GiB")
+                .replace("'disks'", "'parameters': {'password': 'hunter2'}, 'disks'")
+                .replace("'labels': {'id': 'g%d'}, ", "");
+
+        api.applyGroups("", IntStream.range(0, 100).mapToObj(group::formatted).toArray(String[]::new));
+
+        assertThat(api.auditTrail.events.getFirst().detail())
+                .contains("g0")
+                .doesNotContain("hunter2")
+                .hasSizeLessThan(1010);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'', cba",
+        "group=orders, ba",
+        "actor=bob, cb",
+        "action=release, a",
+        "request_id=r2, cb",
+        "since_millis=20, cb",
+        "until_millis=20, a",
+        "group=orders&actor=bob, b",
+        "limit=1, c"
+    })
+    void filtersEvents(String query, String expectedIds) {
+        api.auditTrail.events.addAll(List.of(
+                new AuditEvent("a", 10, "alice", "release", "r1", "orders", "done", ""),
+                new AuditEvent("b", 20, "bob", "takeover", "r2", "orders", "done", ""),
+                new AuditEvent("c", 30, "bob", "submit_job", "r2", null, "done", "")));
+
+        assertThat(api.get("/v1/audit?" + query, AuditPage.class).events().stream()
+                        .map(AuditEvent::id)
+                        .reduce("", String::concat))
+                .isEqualTo(expectedIds);
+    }
+}

@@ -1,0 +1,118 @@
+package dev.custody.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.custody.model.AuditEvent;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.curator.framework.CuratorFramework;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ZooKeeperAuditTrailTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final long RETAINED_BYTES = 150 << 10;
+
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final Worker worker = new Worker("audit", failures::add);
+    private TestRegion region;
+    private CuratorFramework curator;
+    private AuditTrail trail;
+
+    @BeforeEach
+    void startTrail(@TempDir Path directory) throws IOException, InterruptedException {
+        region = new TestRegion(directory);
+        curator = region.startNode("n1").getCurator();
+        trail = ZooKeeperAuditTrail.start(curator, worker, RETAINED_BYTES);
+    }
+
+    @AfterEach
+    void stopRegion() throws IOException {
+        worker.close();
+        region.close();
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void storesALargeJobInFewWritesAndPagesThroughIt() {
+        List<AuditEvent> events = createEvents(10_800);
+        var durableCount = new AtomicInteger();
+        // Holding the worker makes all submissions part of one flush.
+        var submitted = new CompletableFuture<Void>();
+        worker.execute(submitted::join);
+        events.forEach(event -> trail.submitEvents(List.of(event), durableCount::incrementAndGet));
+        submitted.complete(null);
+        await().atMost(TIMEOUT).until(() -> durableCount.get() == events.size());
+
+        assertThat(new AuditSegments(curator).listNewestFirst()).hasSizeBetween(11, 12);
+        assertThat(listAllEvents(_ -> true, 777)).isEqualTo(events.reversed());
+        assertThat(listAllEvents(events.getFirst()::equals, 1)).containsExactly(events.getFirst());
+    }
+
+    @Test
+    void keepsSubmittedEventsThroughAnOutage() throws IOException {
+        List<AuditEvent> events = createEvents(1);
+        var durable = new CompletableFuture<Void>();
+        region.stopStore();
+        trail.submitEvents(events, () -> durable.complete(null));
+        await().during(Duration.ofSeconds(1)).until(() -> !durable.isDone());
+
+        region.startStore();
+
+        await().atMost(TIMEOUT).until(durable::isDone);
+        assertThat(listAllEvents(_ -> true, 10)).isEqualTo(events);
+    }
+
+    @Test
+    void listsARepeatedEventOnceWithItsLatestOutcome() {
+        AuditEvent event = createEvents(1).getFirst().withOutcome(AuditEvent.STARTED);
+        trail.recordEvent(event);
+        trail.recordEvent(event).accept("refused");
+
+        assertThat(listAllEvents(_ -> true, 10)).containsExactly(event.withOutcome("refused"));
+    }
+
+    @Test
+    void deletesOnlyTheOldestEventsBeyondItsSize() {
+        List<AuditEvent> events = createEvents(193);
+        events.forEach(trail::recordEvent);
+
+        await().atMost(TIMEOUT)
+                .until(() -> new AuditSegments(curator)
+                                .listNewestFirst().stream()
+                                        .mapToLong(AuditSegments.Segment::costBytes)
+                                        .sum()
+                        <= RETAINED_BYTES);
+        List<AuditEvent> retained = listAllEvents(_ -> true, 1000);
+        assertThat(retained).hasSizeGreaterThan(100).isEqualTo(events.reversed().subList(0, retained.size()));
+    }
+
+    private List<AuditEvent> listAllEvents(Predicate<AuditEvent> filter, int pageSize) {
+        List<AuditEvent> events = new ArrayList<>();
+        for (Long cursor = Long.MAX_VALUE; cursor != null; ) {
+            AuditTrail.Page page = trail.listEvents(filter, cursor, pageSize);
+            assertThat(page.events()).hasSizeLessThanOrEqualTo(pageSize);
+            events.addAll(page.events());
+            cursor = page.nextCursor();
+        }
+        return events;
+    }
+
+    private static List<AuditEvent> createEvents(int eventCount) {
+        return IntStream.range(0, eventCount)
+                .mapToObj(index ->
+                        new AuditEvent("e" + index, 1000, "alice", "stand_down", "r1", "g" + index, "done", ""))
+                .toList();
+    }
+}
