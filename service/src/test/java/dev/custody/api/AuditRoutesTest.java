@@ -24,8 +24,8 @@ class AuditRoutesTest {
     @Test
     void recordsChangesUnderTheTokensNameButNoDryRun() {
         api.applyGroups("?dry_run=true", ApiFixture.formatGroup("orders", "north", "1GiB"));
+        api.expectError("POST", "/v1/jobs", RELEASE.formatted(true), ApiError.Code.EMPTY_SELECTION);
         api.createGroups("orders");
-        api.post("/v1/jobs", RELEASE.formatted(true), JobView.class);
         JobView job = api.post("/v1/jobs", RELEASE.formatted(false), JobView.class);
         api.expectError("POST", "/v1/jobs/r2/cancel", "", ApiError.Code.UNKNOWN_JOB);
 

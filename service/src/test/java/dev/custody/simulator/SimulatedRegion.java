@@ -5,6 +5,7 @@ import dev.custody.control.jobs.JobStore;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
 import dev.custody.group.ShardContext;
+import dev.custody.model.AuditEvent;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.RegionPair;
@@ -15,13 +16,18 @@ import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A region's nodes, its network, and stand-ins for the parts that ZooKeeper provides. */
 final class SimulatedRegion {
+    private static final Duration AUDIT_DELAY = Duration.ofMillis(500);
+
+    private final Set<AuditEvent> auditEvents = new LinkedHashSet<>();
     private static final int NODE_COUNT = 3;
 
     private final Scheduler scheduler;
@@ -88,7 +94,17 @@ final class SimulatedRegion {
                 new SimulatedServers(loop),
                 UnaryOperator.identity(),
                 () -> pair,
-                (_, onDurable) -> loop.schedule(Duration.ofMillis(500), onDurable));
+                (events, onDurable) -> loop.schedule(AUDIT_DELAY, () -> {
+                    auditEvents.addAll(events);
+                    onDurable.run();
+                }));
+    }
+
+    /** Returns the group's distinct events. A submission is lost if its node crashes within {@link #AUDIT_DELAY}. */
+    List<AuditEvent> listAuditEvents(String groupName) {
+        return auditEvents.stream()
+                .filter(event -> groupName.equals(event.group()))
+                .toList();
     }
 
     /** Returns whether every group has all its replicas in sync, each as the process that now runs. */

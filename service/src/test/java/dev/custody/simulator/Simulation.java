@@ -205,6 +205,7 @@ final class Simulation implements SeededRun {
             CustodyChecks.checkHistories(north.awaitDetail(groupName), south.awaitDetail(groupName));
             for (Site site : sites) {
                 site.checkBackups(group);
+                site.checkAuditTrail(groupName);
                 site.operator().checkResults(site.awaitDetail(groupName));
             }
             deployment.record(groupName + " ends at " + survivors.get(groupName));

@@ -17,9 +17,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** A region with its operator, its fault injector and one client per group. The methods that wait advance the time. */
 record Site(
@@ -45,6 +47,23 @@ record Site(
                 new Operator(scheduler, region, trace),
                 new FaultInjector(scheduler, region, trace),
                 clients);
+    }
+
+    /** The trail must come to hold each of the operator's changes in the group's history, and no other. */
+    void checkAuditTrail(String groupName) {
+        Set<String> expected = awaitDetail(groupName).history().stream()
+                .filter(event -> !event.requestId().isEmpty())
+                .map(event -> event.action() + " " + event.requestId())
+                .collect(Collectors.toSet());
+        scheduler.runUntil(
+                "the audit trail of %s in %s holds %s".formatted(groupName, region.getName(), expected),
+                () -> region.listAuditEvents(groupName).stream()
+                        .filter(event ->
+                                List.of("takeover", "release", "stand_down").contains(event.action()))
+                        .map(event -> event.action() + " " + event.requestId())
+                        .collect(Collectors.toSet())
+                        .equals(expected),
+                RECOVERY_TIMEOUT);
     }
 
     /** Calls the group through one node after another until it answers. */

@@ -59,7 +59,8 @@ class TlsClientsIT {
         assertThat(CLUSTER.runProgram("nbdinfo", "nbd://" + server.getAuthority() + "/web-1/data")
                         .assertExitCode(1)
                         .stderr())
-                .contains("TLS");
+                .as("how libnbd reports NBD_REP_ERR_TLS_REQD")
+                .contains("Operation not supported");
     }
 
     @Test
