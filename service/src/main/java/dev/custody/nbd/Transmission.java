@@ -25,7 +25,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
     private final MemoryBudget budget;
     private final DiskHandle disk;
     private final CommandExecutor executor;
-    private final CoalescedTask flushTask;
+    private final ReplyWriter replyWriter;
     private final CoalescedTask retryTask;
 
     /** The write whose payload is arriving. */
@@ -47,8 +47,8 @@ final class Transmission implements Phase, MemoryBudget.Client {
         channel = connection.getChannel();
         loop = shard.loop();
         budget = shard.budget();
-        executor = new CommandExecutor(disk, features, channel.alloc());
-        flushTask = new CoalescedTask(loop, channel::flush);
+        executor = new CommandExecutor(disk, features);
+        replyWriter = new ReplyWriter(loop, channel);
         retryTask = new CoalescedTask(loop, connection::processInput);
     }
 
@@ -153,15 +153,14 @@ final class Transmission implements Phase, MemoryBudget.Client {
         loop.runGuarded(() -> executor.executeCommand(request, data, reply -> sendReply(request, reply)));
     }
 
-    private void sendReply(Request request, ByteBuf reply) {
+    private void sendReply(Request request, Reply reply) {
         madeProgress |= unsentReplyCount == 0;
         unsentReplyCount++;
-        channel.write(reply).addListener(_ -> {
+        replyWriter.sendReply(reply, () -> {
             unsentReplyCount--;
             madeProgress = true;
             finishRequest(request);
         });
-        flushTask.scheduleRun();
     }
 
     private void finishRequest(Request request) {
