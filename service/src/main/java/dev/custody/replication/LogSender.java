@@ -162,7 +162,11 @@ final class LogSender {
                 sentCommitIndex,
                 sentConfirmationRound,
                 ackRequested);
-        context.outbox().send(followerNode, append);
+        if (ackRequested) {
+            context.outbox().send(followerNode, append);
+        } else {
+            context.outbox().piggybackMessage(followerNode, append);
+        }
         nextIndex += entries.size();
     }
 }

@@ -9,6 +9,7 @@ import dev.custody.runtime.EventLoop;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,6 +26,7 @@ final class Outbox {
     private static final int MAX_BATCH_BYTES = 2 << 20;
     private static final int MAX_BATCH_MESSAGE_COUNT = 2000;
     private static final int ENTRY_OVERHEAD_BYTES = 64;
+    private static final Duration MAX_PIGGYBACK_DELAY = Duration.ofMillis(10);
 
     private final EventLoop loop;
     private final Network network;
@@ -51,8 +53,17 @@ final class Outbox {
                     destination.name(),
                     new ReplicationBatch(destination.bootId(), 0, 0, store.getAvailableBytes(), List.of(message)));
         } else {
-            getChannel(destination).addMessage(message);
+            Channel channel = getChannel(destination);
+            channel.addMessage(message);
+            channel.flushTask.scheduleRun();
         }
+    }
+
+    /** Sends a message that nobody waits for with the next batch, or alone after {@link #MAX_PIGGYBACK_DELAY}. */
+    void piggybackMessage(NodeId destination, ReplicaMessage message) {
+        Channel channel = getChannel(destination);
+        channel.addMessage(message);
+        channel.scheduleDelayedFlush();
     }
 
     /**
@@ -99,18 +110,19 @@ final class Outbox {
     private final class Channel {
         final Queue<Runnable> commitSenders = new ArrayDeque<>();
         final Queue<Runnable> catchUpSenders = new ArrayDeque<>();
+        final CoalescedTask flushTask = new CoalescedTask(loop, this::flushBatch);
         long creditedByteCount;
 
         /** Unlimited until the first report, which precedes the first acknowledgement. */
         long availableBytes = Long.MAX_VALUE;
 
         private final NodeId destination;
-        private final CoalescedTask flushTask = new CoalescedTask(loop, this::flushBatch);
         private List<ReplicaMessage> messages = new ArrayList<>();
         private long batchByteCount;
         private long sentByteCount;
         private long returnedByteCount;
         private boolean creditNeeded;
+        private boolean delayedFlushScheduled;
         private boolean catchUpHasTurn;
         private boolean runningSenders;
 
@@ -129,7 +141,18 @@ final class Outbox {
                     creditNeeded = true;
                 }
             }
-            flushTask.scheduleRun();
+        }
+
+        void scheduleDelayedFlush() {
+            if (!delayedFlushScheduled) {
+                delayedFlushScheduled = true;
+                loop.schedule(MAX_PIGGYBACK_DELAY, () -> {
+                    delayedFlushScheduled = false;
+                    if (!messages.isEmpty()) {
+                        flushTask.scheduleRun();
+                    }
+                });
+            }
         }
 
         long countUncreditedBytes() {
