@@ -18,13 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class WriteEncoder {
     private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
 
-    private final List<Extent> extents = new ArrayList<>();
-    private final byte[] blockData;
-    private int dataLength;
+    private record DataBlock(byte[] source, int offset) {}
 
-    private WriteEncoder(int maxBlockCount) {
-        this.blockData = new byte[maxBlockCount * BLOCK_BYTES];
-    }
+    private final List<Extent> extents = new ArrayList<>();
+    private final List<DataBlock> dataBlocks = new ArrayList<>();
+
+    private WriteEncoder() {}
 
     /**
      * @param data the bytes to write, or null for zeroes
@@ -32,8 +31,7 @@ final class WriteEncoder {
      */
     static BlockBatch encodeWrite(
             int diskNumber, long offset, long length, byte @Nullable [] data, LongFunction<byte[]> readBlock) {
-        WriteEncoder encoder =
-                new WriteEncoder(data == null ? 2 : (int) Math.ceilDiv(offset % BLOCK_BYTES + length, BLOCK_BYTES));
+        WriteEncoder encoder = new WriteEncoder();
         long endOffset = offset + length;
         for (long position = offset; position < endOffset; ) {
             long address = Blocks.toAddress(diskNumber, position);
@@ -57,17 +55,27 @@ final class WriteEncoder {
             }
             position += byteCount;
         }
-        byte[] blockData = encoder.blockData;
-        return BlockBatch.create(
-                encoder.extents,
-                encoder.dataLength == blockData.length ? blockData : Arrays.copyOf(blockData, encoder.dataLength));
+        return encoder.buildBatch();
+    }
+
+    private BlockBatch buildBatch() {
+        int[] checksums = new int[dataBlocks.size()];
+        for (int index = 0; index < checksums.length; index++) {
+            DataBlock block = dataBlocks.get(index);
+            checksums[index] = BlockBatch.computeChecksum(block.source(), block.offset());
+        }
+        BlockBatch batch = BlockBatch.allocate(extents, checksums);
+        for (int index = 0; index < checksums.length; index++) {
+            DataBlock block = dataBlocks.get(index);
+            System.arraycopy(block.source(), block.offset(), batch.getBytes(), batch.getDataOffset(index), BLOCK_BYTES);
+        }
+        return batch;
     }
 
     private void addBlock(long address, byte[] source, int sourceOffset) {
         boolean zero = Arrays.equals(source, sourceOffset, sourceOffset + BLOCK_BYTES, ZERO_BLOCK, 0, BLOCK_BYTES);
         if (!zero) {
-            System.arraycopy(source, sourceOffset, blockData, dataLength, BLOCK_BYTES);
-            dataLength += BLOCK_BYTES;
+            dataBlocks.add(new DataBlock(source, sourceOffset));
         }
         addExtent(address, address + 1, zero);
     }

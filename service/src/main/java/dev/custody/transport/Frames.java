@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -36,18 +37,28 @@ final class Frames {
     /** Covering the length keeps a run of zero bytes from passing as empty frames. */
     private static int computeChecksum(ByteBuf buffer, int frameIndex, int bodyBytes) {
         var checksum = new CRC32C();
-        checksum.update(buffer.nioBuffer(frameIndex + HEADER_BYTES, bodyBytes));
+        for (ByteBuffer part : buffer.nioBuffers(frameIndex + HEADER_BYTES, bodyBytes)) {
+            checksum.update(part);
+        }
         checksum.update(buffer.nioBuffer(frameIndex, Integer.BYTES));
         return (int) checksum.getValue();
     }
 
     /** Emits each verified body as a slice of its input. Its memory follows the bytes received, not the claimed length. */
     static final class Decoder extends ByteToMessageDecoder {
+        private static final int MIN_RETAINED_READ_BYTES = 64 << 10;
+
         private int maxBodyBytes;
         private boolean failed;
 
         Decoder(int maxBodyBytes) {
             this.maxBodyBytes = maxBodyBytes;
+            // Small reads are merged, because each would otherwise retain a whole receive buffer.
+            setCumulator((allocator, pending, read) -> (read.readableBytes() < MIN_RETAINED_READ_BYTES
+                            ? MERGE_CUMULATOR
+                            : COMPOSITE_CUMULATOR)
+                    .cumulate(allocator, pending, read));
+            setDiscardAfterReads(1);
         }
 
         void setMaxBodyBytes(int maxBodyBytes) {
