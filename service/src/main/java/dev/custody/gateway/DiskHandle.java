@@ -8,6 +8,7 @@ import dev.custody.model.Blocks;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,10 @@ public final class DiskHandle {
         this.group = group;
         this.attachment = attachment;
         this.writer = writer;
+    }
+
+    public UUID getGroupId() {
+        return group.groupId();
     }
 
     public long getSizeBytes() {

@@ -7,6 +7,7 @@ import dev.custody.runtime.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,6 +86,11 @@ final class Transmission implements Phase, MemoryBudget.Client {
     @Override
     public void handleClose() {
         startDraining();
+    }
+
+    @Override
+    public UUID getGroupId() {
+        return disk.getGroupId();
     }
 
     @Override

@@ -1,17 +1,19 @@
 package dev.custody.nbd;
 
 import static dev.custody.gateway.InMemoryGroup.EXPORT_NAME;
-import static dev.custody.nbd.MemoryBudget.CLIENT_LIMIT_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.Blocks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class MemoryBudgetTest {
+    private static final long MIB = 1 << 20;
+
     private final MemoryBudget budget = new MemoryBudget();
     private final List<RecordingClient> clients =
             Stream.generate(RecordingClient::new).limit(5).toList();
@@ -19,6 +21,12 @@ final class MemoryBudgetTest {
     private static final class RecordingClient implements MemoryBudget.Client {
         int retryCount;
         int stallCheckCount;
+        UUID groupId = UUID.randomUUID();
+
+        @Override
+        public UUID getGroupId() {
+            return groupId;
+        }
 
         @Override
         public void scheduleRetry() {
@@ -32,23 +40,50 @@ final class MemoryBudgetTest {
     }
 
     @Test
-    void reservesHalfOfTheBudgetForClientsThatHoldNothing() {
-        budget.tryReserve(clients.get(0), CLIENT_LIMIT_BYTES);
-        budget.tryReserve(clients.get(1), CLIENT_LIMIT_BYTES);
+    void reservesPartOfTheBudgetForClientsThatHoldNothing() {
+        budget.tryReserve(clients.get(0), 32 * MIB);
+        budget.tryReserve(clients.get(1), 32 * MIB);
+        budget.tryReserve(clients.get(3), 32 * MIB);
 
         assertThat(budget.tryReserve(clients.get(2), 1)).isTrue();
         assertThat(budget.tryReserve(clients.get(2), 1)).isFalse();
     }
 
     @Test
+    void leavesADeepQueueToOthersBesideSeveralStalledGroups() {
+        assertThat(clients).map(this::fillQueue).containsExactly(32, 21, 14, 9, 6);
+    }
+
+    @Test
+    void limitsTheConnectionsOfOneStalledGroupTogether() {
+        UUID stalledGroupId = UUID.randomUUID();
+        List<RecordingClient> stalledClients =
+                Stream.generate(RecordingClient::new).limit(200).toList();
+        stalledClients.forEach(client -> client.groupId = stalledGroupId);
+
+        assertThat(stalledClients.stream().mapToInt(this::fillQueue).sum()).isEqualTo(48);
+        assertThat(fillQueue(clients.getFirst())).isEqualTo(16);
+
+        budget.evictStalledClients();
+        budget.releaseBytes(clients.getFirst(), MIB);
+        assertThat(clients.getFirst().stallCheckCount)
+                .as("another group's paused client is kept")
+                .isZero();
+        assertThat(stalledClients.getLast().retryCount).isZero();
+
+        budget.releaseBytes(stalledClients.getFirst(), MIB);
+        assertThat(stalledClients.getLast().retryCount).isOne();
+    }
+
+    @Test
     void checksForStallsOnlyWhileAClientIsStarvedAndWakesItOnRelease() {
-        clients.subList(0, 4).forEach(client -> budget.tryReserve(client, CLIENT_LIMIT_BYTES));
+        clients.subList(0, 4).forEach(client -> budget.tryReserve(client, 32 * MIB));
         budget.evictStalledClients();
         assertThat(clients).allMatch(client -> client.stallCheckCount == 0);
 
         assertThat(budget.tryReserve(clients.get(4), 1)).isFalse();
         budget.evictStalledClients();
-        budget.releaseBytes(clients.get(0), CLIENT_LIMIT_BYTES);
+        budget.releaseBytes(clients.get(0), 32 * MIB);
 
         assertThat(clients).map(client -> client.stallCheckCount).containsExactly(1, 1, 1, 1, 0);
         assertThat(clients.get(4).retryCount).isEqualTo(1);
@@ -68,5 +103,14 @@ final class MemoryBudgetTest {
 
             assertThat(data.length).isEqualTo(Blocks.MAX_REQUEST_BYTES);
         }
+    }
+
+    /** Returns how many requests of 1 MiB the client may start. */
+    private int fillQueue(RecordingClient client) {
+        int requestCount = 0;
+        while (budget.tryReserve(client, MIB)) {
+            requestCount++;
+        }
+        return requestCount;
     }
 }
