@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.CallerView;
 import dev.custody.api.model.Json;
-import dev.custody.api.model.Readiness;
 import dev.custody.control.AuditTrail;
 import dev.custody.control.Maintenance;
 import dev.custody.control.Region;
@@ -24,7 +23,6 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,11 +41,10 @@ public final class ApiServer implements AutoCloseable {
             @Nullable SSLContext tls) {}
 
     private final Settings settings;
-    private final BooleanSupplier readiness;
+    private final NodeMonitor monitor;
     private final List<Route> routes = new ArrayList<>();
     private final RequestAuditor auditor;
     private final Javalin javalin;
-    private volatile boolean started;
 
     private ApiServer(
             Settings settings,
@@ -56,13 +53,13 @@ public final class ApiServer implements AutoCloseable {
             GroupClient groupClient,
             JobStore jobStore,
             AuditTrail auditTrail,
-            BooleanSupplier readiness) {
+            NodeMonitor monitor) {
         this.settings = settings;
-        this.readiness = readiness;
+        this.monitor = monitor;
         auditor = new RequestAuditor(auditTrail);
         GroupCalls calls = new GroupCalls(groupClient);
         GroupFinder finder = new GroupFinder(region, calls);
-        routes.add(Route.createPublic("/v1/ready", this::serveReadiness));
+        routes.addAll(new MonitoringRoutes(monitor).listRoutes());
         routes.add(Route.createRawGet("/v1/openapi.yaml", Role.VIEWER, ApiServer::serveOpenApi));
         routes.add(Route.createGet("/v1/caller", ApiServer::describeCaller).allowWhileStarting());
         routes.addAll(new RegionRoutes(settings.nodeName(), settings.tls() != null, region, finder).listRoutes());
@@ -75,7 +72,7 @@ public final class ApiServer implements AutoCloseable {
         javalin = Javalin.create(this::configureJavalin);
     }
 
-    /** Until {@code readiness} has been true once, the region's caches may be incomplete and requests get status 503. */
+    /** Until the node has started, the region's caches may be incomplete and requests get status 503. */
     public static ApiServer start(
             Settings settings,
             Region region,
@@ -83,8 +80,8 @@ public final class ApiServer implements AutoCloseable {
             GroupClient groupClient,
             JobStore jobStore,
             AuditTrail auditTrail,
-            BooleanSupplier readiness) {
-        ApiServer server = new ApiServer(settings, region, maintenance, groupClient, jobStore, auditTrail, readiness);
+            NodeMonitor monitor) {
+        ApiServer server = new ApiServer(settings, region, maintenance, groupClient, jobStore, auditTrail, monitor);
         server.javalin.start(settings.bindHost(), settings.port());
         return server;
     }
@@ -154,24 +151,13 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private void checkStarted() {
-        if (!started && !readiness.getAsBoolean()) {
+        if (!monitor.hasStarted()) {
             throw new ApiException(ApiError.Code.UNAVAILABLE, "node %s is starting".formatted(settings.nodeName()));
         }
-        started = true;
     }
 
     private static CallerView describeCaller(ApiCall call) {
         return new CallerView(call.getCaller().name(), call.getCaller().role());
-    }
-
-    private void serveReadiness(Context context) {
-        boolean ready = readiness.getAsBoolean();
-        if (ready) {
-            started = true;
-        } else {
-            context.status(ApiError.Code.UNAVAILABLE.getHttpStatus());
-        }
-        context.json(new Readiness(ready));
     }
 
     private static void serveOpenApi(Context context) {

@@ -14,6 +14,7 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Shards;
 import dev.custody.model.Units;
 import dev.custody.nbd.NbdServer;
+import dev.custody.node.monitoring.ShardInstruments;
 import dev.custody.replication.Catalog;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.ShardLoops;
@@ -49,6 +50,8 @@ final class DataPlane implements GroupClient {
     private final Transport linkTransport;
     private final List<CompletableFuture<ShardStore>> stores;
     private final ProcessDriver serverDriver;
+    private final ShardInstruments instruments = new ShardInstruments();
+    private final GracefulShutdown shutdown = new GracefulShutdown();
     private final CompletableFuture<GroupClient> groupClient = new CompletableFuture<>();
 
     /** Binds the node and link ports, and starts to recover the stores in the background. */
@@ -116,6 +119,15 @@ final class DataPlane implements GroupClient {
                 .start(getBindAddress(configuration.nbdPort()));
     }
 
+    ShardInstruments getInstruments() {
+        return instruments;
+    }
+
+    /** Blocks until the process may exit. */
+    void handOverGroups() {
+        shutdown.handOverGroups();
+    }
+
     /** Returns a loop for work that belongs to no shard. */
     EventLoop createLoop(String threadName) {
         return loops.createLoop(threadName);
@@ -140,10 +152,13 @@ final class DataPlane implements GroupClient {
                 loop, regionNetwork, linkNetwork, catalog, supervisor, _ -> this, region::findRegionPair, audit);
         Shard shard = new Shard(context, store);
         shard.start();
+        instruments.probeLoop(loop);
+        shutdown.addShard(loop, shard.getReplicaManager());
         if (shardIndex == 0) {
             region.startPeerDirectory(loop, linkNetwork);
         }
-        return new StartedShard(shard.getClient(), new Gateway(loop, shard.getClient(), catalog));
+        return new StartedShard(
+                shard.getClient(), new Gateway(loop, instruments.meterDiskRequests(shard.getClient()), catalog));
     }
 
     private Map<String, ProcessDefinition> createProcessDefinitions() {

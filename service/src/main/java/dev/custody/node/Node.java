@@ -1,6 +1,7 @@
 package dev.custody.node;
 
 import dev.custody.api.ApiServer;
+import dev.custody.config.ProductVersion;
 import dev.custody.control.AuditTrail;
 import dev.custody.control.NodeRegistration;
 import dev.custody.control.Worker;
@@ -15,15 +16,17 @@ import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.ZooKeeperJobStore;
 import dev.custody.model.NodeId;
 import dev.custody.model.Units;
+import dev.custody.node.monitoring.LocalNodeMonitor;
+import dev.custody.node.monitoring.MonitoredNode;
+import dev.custody.security.FileReloader;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Assembles one node process. The design is crash-only: there is no shutdown procedure, and every start is a recovery.
+ * Assembles one node process. The design is crash-only: a shutdown saves nothing, and every start is a recovery.
  */
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -41,7 +44,12 @@ public final class Node {
                 DataDirectory.open(configuration.dataDirectory(), configuration.name(), configuration.region());
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         NodeId nodeId = new NodeId(configuration.name(), new SecureRandom().nextLong(1, Long.MAX_VALUE));
-        LOG.info("starting node={} region={} boot_id={}", nodeId.name(), configuration.region(), nodeId.bootId());
+        LOG.info(
+                "starting node={} region={} version={} boot_id={}",
+                nodeId.name(),
+                configuration.region(),
+                ProductVersion.readVersion(),
+                nodeId.bootId());
         maintainReserveFile(directory);
 
         // ZooKeeper's election takes longest, so everything else starts while it runs.
@@ -61,7 +69,14 @@ public final class Node {
                 Node::haltProcess);
         JobStore jobStore = new ZooKeeperJobStore(region.getCurator());
         AuditTrail auditTrail = ZooKeeperAuditTrail.start(region.getCurator(), new Worker("audit", Node::haltProcess));
-        AtomicBoolean started = new AtomicBoolean();
+        var monitor = new LocalNodeMonitor(new MonitoredNode(
+                nodeId,
+                directory.getPath(),
+                region,
+                ensembleAccess,
+                dataPlane,
+                dataPlane.getInstruments(),
+                security.tls()));
         var apiSettings = new ApiServer.Settings(
                 nodeId.name(), configuration.bindHost(), configuration.apiPort(), security.tokens(), socketContext);
         ApiServer.start(
@@ -71,7 +86,7 @@ public final class Node {
                 dataPlane,
                 jobStore,
                 auditTrail,
-                () -> started.get() && region.isConnected());
+                monitor);
 
         ensembleAccess.awaitQuorum();
         region.connect();
@@ -83,12 +98,22 @@ public final class Node {
         region.addControllerListener(jobPruner);
         new Worker("job-pruner", Node::haltProcess).scheduleRepeatedly(JobPruner.ROUND_INTERVAL, jobPruner::runRound);
         region.startElection(Units.parseDuration(configuration.repairDelay()));
-        started.set(true);
+        Runtime.getRuntime()
+                .addShutdownHook(Thread.ofPlatform().name("shutdown").unstarted(() -> {
+                    monitor.markStopping();
+                    dataPlane.handOverGroups();
+                }));
+        monitor.markStarted();
         LOG.info(
                 "node={} is ready with {} groups",
                 nodeId.name(),
                 region.listPlacements().size());
         Thread.currentThread().join();
+    }
+
+    /** Reads the credentials that {@code configuration} names, and throws if a node could not start with them. */
+    public static void checkCredentials(NodeConfiguration configuration) {
+        NodeSecurity.readFiles(configuration, new FileReloader());
     }
 
     /** Blocks while the file system is too full for the node to run. */

@@ -16,12 +16,16 @@ record NodeSecurity(AccessTokens tokens, @Nullable NodeTls tls) {
     /** Reads the credential files, and keeps reloading them. */
     static NodeSecurity load(NodeConfiguration configuration, Consumer<Throwable> fatalHandler) {
         var reloader = new FileReloader();
-        Path tlsDirectory = configuration.tlsDirectory();
-        var security = new NodeSecurity(
-                AccessTokens.load(configuration.tokensFile(), reloader),
-                tlsDirectory == null ? null : new NodeTls(tlsDirectory, configuration.region(), reloader));
+        NodeSecurity security = readFiles(configuration, reloader);
         new Worker("credentials", fatalHandler).scheduleRepeatedly(FileReloader.INTERVAL, reloader::reloadFiles);
         return security;
+    }
+
+    static NodeSecurity readFiles(NodeConfiguration configuration, FileReloader reloader) {
+        Path tlsDirectory = configuration.tlsDirectory();
+        return new NodeSecurity(
+                AccessTokens.load(configuration.tokensFile(), reloader),
+                tlsDirectory == null ? null : new NodeTls(tlsDirectory, configuration.region(), reloader));
     }
 
     @Nullable

@@ -23,6 +23,41 @@ paths:
         '503':
           description: Not ready
           content: {application/json: {schema: {$ref: '#/components/schemas/Readiness'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ready/restart:
+    get:
+      operationId: getRestartReadiness
+      summary: Whether this node's groups and ZooKeeper ensemble have all their members
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RestartReadiness'}}}
+        '503':
+          description: The probe has failed
+          content: {application/json: {schema: {$ref: '#/components/schemas/RestartReadiness'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/health:
+    get:
+      operationId: getHealth
+      summary: Whether the node's event loops run
+      security: []
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
+        '503':
+          description: The probe has failed
+          content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: The node's metrics, in Prometheus's text format
+      responses:
+        '200':
+          description: OK
+          content: {text/plain: {}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/openapi.yaml:
     get:
       operationId: getOpenApi
@@ -850,6 +885,15 @@ components:
           type: integer
           format: int64
         data_bytes: {type: integer, format: int64}
+    Health:
+      type: object
+      properties:
+        healthy: {type: boolean}
+    RestartReadiness:
+      type: object
+      properties:
+        ready: {type: boolean}
+        blockers: {type: array, items: {type: string}}
     Readiness:
       type: object
       properties:

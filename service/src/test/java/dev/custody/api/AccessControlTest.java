@@ -22,7 +22,7 @@ class AccessControlTest {
         assertThat(api.server.listRoutes())
                 .filteredOn(route -> route.role() == null)
                 .extracting(Route::path)
-                .containsExactlyInAnyOrder("/v1/ready");
+                .containsExactlyInAnyOrder("/v1/health", "/v1/ready");
     }
 
     /** A route that changes anything must not be added here: create it with {@link Route#createChange}. */

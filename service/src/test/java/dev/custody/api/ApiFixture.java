@@ -17,10 +17,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
-/** A real {@link ApiServer} on loopback, in front of a {@link FakeRegion}. JSON bodies are written with single quotes. */
+/** A real {@link ApiServer} on loopback, in front of a {@link FakeRegion}. JSON bodies are written with single quotes. Every response is checked against the OpenAPI document. */
 final class ApiFixture implements AutoCloseable {
     private static final String TOKEN = "test-token";
     static final String VIEWER_TOKEN = "viewer-token";
@@ -33,7 +32,7 @@ final class ApiFixture implements AutoCloseable {
     final FakeRegion region = new FakeRegion();
     final InMemoryJobStore jobStore = new InMemoryJobStore();
     final InMemoryAuditTrail auditTrail = new InMemoryAuditTrail();
-    final AtomicBoolean ready = new AtomicBoolean(true);
+    final FakeMonitor monitor = new FakeMonitor();
     final ApiServer server = ApiServer.start(
             new ApiServer.Settings("north-1", "127.0.0.1", 0, new AccessTokens(() -> TOKENS), null),
             region,
@@ -41,7 +40,7 @@ final class ApiFixture implements AutoCloseable {
             region,
             jobStore,
             auditTrail,
-            ready::get);
+            monitor);
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     String authorization = "Bearer " + TOKEN;
@@ -86,8 +85,10 @@ final class ApiFixture implements AutoCloseable {
         if (authorization != null) {
             request.header("Authorization", authorization);
         }
-        return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+        HttpResponse<byte[]> response = client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
                 .join();
+        OpenApiContract.checkResponse(response);
+        return response;
     }
 
     @Override

@@ -24,13 +24,13 @@ class ApiServerTest {
 
     @Test
     void refusesRequestsOnlyUntilFirstReady() {
-        api.ready.set(false);
+        api.monitor.started = false;
         assertThat(api.sendRequest("GET", "/v1/ready", "").statusCode()).isEqualTo(503);
         api.expectError("GET", "/v1/groups", "", ApiError.Code.UNAVAILABLE);
 
-        api.ready.set(true);
+        api.monitor.started = true;
         api.get("/v1/ready", Readiness.class);
-        api.ready.set(false);
+        api.monitor.ready = false;
         assertThat(api.get("/v1/groups", GroupList.class).groups()).isEmpty();
     }
 

@@ -29,7 +29,7 @@ class MaintenanceRoutesTest {
 
     @Test
     void regionRecoveryNeedsTokenButNotReadiness() {
-        api.ready.set(false);
+        api.monitor.started = false;
         api.expectError("POST", "/v1/region/recover", "{}", ApiError.Code.INVALID_REQUEST);
         api.expectError("POST", "/v1/groups/recover", "{}", ApiError.Code.UNAVAILABLE);
 

@@ -63,6 +63,17 @@ class ReleaseArchiveIT {
         assertThat(unit.lines()).contains("KillMode=process");
     }
 
+    @Test
+    void alertRulesPassTheirUnitTests() throws Exception {
+        Files.copy(archive.root().resolve("share/prometheus/alerts.yaml"), workingDirectory.resolve("alerts.yaml"));
+        Files.copy(
+                Path.of(getClass().getResource("alerts-test.yaml").toURI()),
+                workingDirectory.resolve("alerts-test.yaml"));
+
+        runProgram("promtool", "check", "rules", "--lint-fatal", "alerts.yaml");
+        runProgram("promtool", "test", "rules", "alerts-test.yaml");
+    }
+
     private CommandOutput runProgram(String... command) throws IOException, InterruptedException {
         return CommandOutput.runProgram(workingDirectory, command).assertSuccess();
     }

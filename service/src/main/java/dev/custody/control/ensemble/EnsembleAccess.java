@@ -4,6 +4,8 @@ import dev.custody.control.ensemble.MemberReport.Phase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +43,16 @@ public record EnsembleAccess(Ensemble ensemble, @Nullable EmbeddedMember localMe
         return RecoveryPlan.planRecovery(ensemble, RecoveryPort.fetchReports(ensemble));
     }
 
+    /** Asks all members, and returns the names of those that do not answer or do not serve. */
+    public List<String> listMembersOutsideQuorum() {
+        List<String> names = new ArrayList<>(ensemble.listNames());
+        RecoveryPort.fetchReports(ensemble).stream()
+                .filter(report -> report.phase() == Phase.SERVING)
+                .forEach(report -> names.remove(report.name()));
+        return names;
+    }
+
     private boolean hasServingMember() {
-        return RecoveryPort.fetchReports(ensemble).stream().anyMatch(report -> report.phase() == Phase.SERVING);
+        return listMembersOutsideQuorum().size() < ensemble.listNames().size();
     }
 }

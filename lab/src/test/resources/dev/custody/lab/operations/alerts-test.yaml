@@ -1,0 +1,154 @@
+# Input for `promtool test rules`. Each rule has a case that fires and one that does not.
+rule_files: [alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - name: a lasting RPO breach is summed over the region
+    interval: 1m
+    input_series:
+      - series: 'custody_rpo_breached_groups{region="north", node="north-1"}'
+        values: 0 1 0 2 2
+      - series: 'custody_rpo_breached_groups{region="north", node="north-2"}'
+        values: 0 0 0 3 3
+    alert_rule_test:
+      - {alertname: CustodyRpoBreached, eval_time: 1m, exp_alerts: []}
+      - alertname: CustodyRpoBreached
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations: {summary: "5 groups in north have unmirrored writes older than their RPO"}
+
+  - name: split-brain risk fires at once
+    interval: 1m
+    input_series:
+      - series: 'custody_split_brain_risk_groups{region="north", node="north-1"}'
+        values: 0 600
+    alert_rule_test:
+      - {alertname: CustodySplitBrainRisk, eval_time: 0m, exp_alerts: []}
+      - alertname: CustodySplitBrainRisk
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations: {summary: "600 groups in north may be active in both regions"}
+
+  - name: a node's groups may queue while another node's progress
+    interval: 1m
+    input_series:
+      - series: 'custody_sending_groups{region="north", node="north-1", protection="resyncing"}'
+        values: 1x60
+      - series: 'custody_sending_groups{region="north", node="north-2", protection="resyncing"}'
+        values: 1x60
+      - series: 'custody_resync_remaining_bytes{region="north", node="north-1"}'
+        values: 900x60
+      - series: 'custody_resync_remaining_bytes{region="north", node="north-2"}'
+        values: 900-10x30 600x29
+    alert_rule_test:
+      - {alertname: CustodyResyncStalled, eval_time: 30m, exp_alerts: []}
+      - alertname: CustodyResyncStalled
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations: {summary: "The resync of 2 groups in north makes no progress"}
+
+  - name: a cut link
+    interval: 1m
+    input_series:
+      - series: 'custody_sending_groups{region="north", node="north-1", protection="peer_unreachable"}'
+        values: 0 4x70
+      - series: 'custody_sending_groups{region="north", node="north-1", protection="protected"}'
+        values: 9 5x70
+    alert_rule_test:
+      - {alertname: CustodyPeerUnreachable, eval_time: 1m, exp_alerts: []}
+      - alertname: CustodyPeerUnreachable
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, region: north}
+            exp_annotations: {summary: "4 groups in north cannot reach the peer region"}
+      - {alertname: CustodyGroupsUnprotected, eval_time: 59m, exp_alerts: []}
+      - alertname: CustodyGroupsUnprotected
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, region: north}
+            exp_annotations: {summary: "4 groups in north are not protected"}
+
+  - name: missing replicas are counted by ready nodes only
+    interval: 1m
+    input_series:
+      - series: 'custody_region_missing_replica_groups{region="north", node="north-1"}'
+        values: 0x15 7x15
+      - series: 'custody_ready{region="north", node="north-1"}'
+        values: 1x31
+      - series: 'custody_region_missing_replica_groups{region="north", node="north-2"}'
+        values: 99x31
+      - series: 'custody_ready{region="north", node="north-2"}'
+        values: 0x31
+    alert_rule_test:
+      - {alertname: CustodyReplicaMissing, eval_time: 15m, exp_alerts: []}
+      - alertname: CustodyReplicaMissing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, region: north}
+            exp_annotations: {summary: "7 groups in north are missing a replica"}
+
+  - name: groups without a primary
+    interval: 1m
+    input_series:
+      - series: 'custody_region_groups{region="north", node="north-1"}'
+        values: 10x10
+      - series: 'custody_groups{region="north", node="north-1", state="active"}'
+        values: 6x10
+      - series: 'custody_groups{region="north", node="north-2", state="standby"}'
+        values: 4x4 1x5
+    alert_rule_test:
+      - {alertname: CustodyGroupsUnavailable, eval_time: 4m, exp_alerts: []}
+      - alertname: CustodyGroupsUnavailable
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations: {summary: "No primary reports on 3 groups in north"}
+
+  - name: a volume fills up
+    interval: 1m
+    input_series:
+      - series: 'custody_storage_capacity_bytes{region="north", node="north-1"}'
+        values: 100x40
+      - series: 'custody_storage_available_bytes{region="north", node="north-1"}'
+        values: 20x15 19x15 4x8
+    alert_rule_test:
+      - {alertname: CustodySpaceLow, eval_time: 15m, exp_alerts: []}
+      - alertname: CustodySpaceLow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, region: north, node: north-1}
+            exp_annotations: {summary: "north-1 has 19% of its space left"}
+      - {alertname: CustodySpaceCritical, eval_time: 30m, exp_alerts: []}
+      - alertname: CustodySpaceCritical
+        eval_time: 33m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north, node: north-1}
+            exp_annotations: {summary: "north-1 has 4% of its space left"}
+
+  - name: a restart is not an outage
+    interval: 1m
+    input_series:
+      - series: 'up{job="custody", instance="a:7100"}'
+        values: 1 0 0 1 0x10
+    alert_rule_test:
+      - {alertname: CustodyNodeDown, eval_time: 2m, exp_alerts: []}
+      - alertname: CustodyNodeDown
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: custody, instance: "a:7100"}
+            exp_annotations: {summary: "a:7100 does not answer or is not ready"}
+
+  - name: a certificate enters its last 30 days
+    interval: 1m
+    input_series:
+      - series: 'custody_certificate_expiry_timestamp_seconds{region="north", node="north-1"}'
+        values: 2592300x10
+    alert_rule_test:
+      - {alertname: CustodyCertificateExpiring, eval_time: 4m, exp_alerts: []}
+      - alertname: CustodyCertificateExpiring
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, region: north, node: north-1}
+            exp_annotations: {summary: "The certificate of north-1 expires in 30 days"}

@@ -1,0 +1,81 @@
+# Alert rules for the metrics of both regions' nodes. docs/monitoring.md says what to do about each.
+groups:
+  - name: custody
+    rules:
+      - alert: CustodyRpoBreached
+        expr: sum by (region) (custody_rpo_breached_groups) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups in {{ $labels.region }} have unmirrored writes older than their RPO"
+
+      - alert: CustodySplitBrainRisk
+        expr: sum by (region) (custody_split_brain_risk_groups) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups in {{ $labels.region }} may be active in both regions"
+
+      # Groups queue for the link, so only the region's total must fall. For a gauge, resets() counts the decreases.
+      - alert: CustodyResyncStalled
+        expr: >
+          sum by (region) (custody_sending_groups{protection="resyncing"}) > 0
+          and sum by (region) (resets(custody_resync_remaining_bytes[5m])) == 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The resync of {{ $value }} groups in {{ $labels.region }} makes no progress"
+
+      - alert: CustodyPeerUnreachable
+        expr: sum by (region) (custody_sending_groups{protection="peer_unreachable"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups in {{ $labels.region }} cannot reach the peer region"
+
+      - alert: CustodyGroupsUnprotected
+        expr: sum by (region) (custody_sending_groups{protection!="protected"}) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups in {{ $labels.region }} are not protected"
+
+      # A node that is not ready may have an outdated view of the region.
+      - alert: CustodyReplicaMissing
+        expr: max by (region) (custody_region_missing_replica_groups and custody_ready == 1) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups in {{ $labels.region }} are missing a replica"
+
+      - alert: CustodyGroupsUnavailable
+        expr: max by (region) (custody_region_groups) - sum by (region) (custody_groups) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No primary reports on {{ $value }} groups in {{ $labels.region }}"
+
+      - alert: CustodySpaceLow
+        expr: custody_storage_available_bytes / custody_storage_capacity_bytes < 0.2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has {{ $value | humanizePercentage }} of its space left"
+
+      - alert: CustodySpaceCritical
+        expr: custody_storage_available_bytes / custody_storage_capacity_bytes < 0.05
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has {{ $value | humanizePercentage }} of its space left"
+
+      - alert: CustodyNodeDown
+        expr: up{job="custody"} == 0 or custody_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer or is not ready"
+
+      - alert: CustodyCertificateExpiring
+        expr: (custody_certificate_expiry_timestamp_seconds - time()) / 86400 < 30
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.node }} expires in {{ printf \"%.0f\" $value }} days"

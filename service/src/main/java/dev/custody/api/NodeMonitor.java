@@ -1,0 +1,21 @@
+package dev.custody.api;
+
+import java.util.List;
+
+/** The state of the node that serves the API. Every method may be called from any thread, also while the node starts. */
+public interface NodeMonitor {
+    /** Until this is true, the region's caches may be incomplete. It never returns to false. */
+    boolean hasStarted();
+
+    /** Returns false if the process is stuck, and only a restart can help. */
+    boolean isHealthy();
+
+    /** Returns whether the node has started, reaches a ZooKeeper quorum, and is not shutting down. */
+    boolean isReady();
+
+    /** Returns the reasons why a planned restart of this or a next node should wait. It may block. */
+    List<String> listRestartBlockers();
+
+    /** Returns the metrics in Prometheus's text format. It may block. */
+    String formatMetrics();
+}

@@ -1,0 +1,83 @@
+package dev.custody.node.monitoring;
+
+import dev.custody.api.NodeMonitor;
+import dev.custody.model.Placement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the API's probes and scrapes. */
+public final class LocalNodeMonitor implements NodeMonitor {
+    /** Far above any pause that overload causes, because a failed health check gets the node killed. */
+    private static final Duration MAX_LOOP_DELAY = Duration.ofSeconds(60);
+
+    private final MonitoredNode node;
+    private volatile boolean started;
+    private volatile boolean stopping;
+
+    /** Created by the first scrape, so that it never delays the node's start. */
+    private @Nullable NodeMetrics metrics;
+
+    public LocalNodeMonitor(MonitoredNode node) {
+        this.node = node;
+    }
+
+    public void markStarted() {
+        started = true;
+    }
+
+    public void markStopping() {
+        stopping = true;
+    }
+
+    @Override
+    public boolean hasStarted() {
+        return started;
+    }
+
+    @Override
+    public boolean isHealthy() {
+        return node.instruments().findMaxLoopDelay().compareTo(MAX_LOOP_DELAY) < 0;
+    }
+
+    @Override
+    public boolean isReady() {
+        return started && !stopping && node.region().isConnected();
+    }
+
+    @Override
+    public List<String> listRestartBlockers() {
+        if (!isReady()) {
+            return List.of("node %s is not ready".formatted(node.id().name()));
+        }
+        List<String> blockers = new ArrayList<>();
+        var redundancy = Redundancy.fromNodes(node.id(), node.region().listNodes());
+        List<Placement> degraded = node.region().listPlacements().stream()
+                .filter(redundancy::involvesLocalNode)
+                .filter(redundancy::isMissingReplica)
+                .toList();
+        if (!degraded.isEmpty()) {
+            blockers.add("%d of this node's groups are missing a replica, such as %s"
+                    .formatted(degraded.size(), degraded.getFirst().groupName()));
+        }
+        if (node.ensembleAccess().localMember() != null) {
+            node.ensembleAccess()
+                    .listMembersOutsideQuorum()
+                    .forEach(name -> blockers.add("ZooKeeper member %s is not in the quorum".formatted(name)));
+        }
+        return blockers;
+    }
+
+    /** A node that is cut off from ZooKeeper still reports the groups that it leads, which keep working. */
+    @Override
+    public synchronized String formatMetrics() {
+        if (metrics == null) {
+            metrics = new NodeMetrics(node, this::isReady);
+        }
+        return metrics.formatMetrics(
+                started
+                        ? NodeSample.collectSample(node.id(), node.region(), node.groupClient())
+                        : NodeSample.createEmpty(node.id()));
+    }
+}

@@ -1,0 +1,22 @@
+package dev.custody.node.monitoring;
+
+import dev.custody.group.GroupClient;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Counts the reads and writes that a gateway sends to primaries. */
+record MeteredGroupClient(GroupClient delegate, RequestCounters reads, RequestCounters writes) implements GroupClient {
+    @Override
+    public <R extends GroupReply> CompletableFuture<R> call(UUID groupId, GroupRequest<R> request, Duration timeout) {
+        CompletableFuture<R> future = delegate.call(groupId, request, timeout);
+        if (request instanceof GroupRequest.Write write) {
+            writes.countOnReply(future, write.data() == null ? 0 : write.length());
+        } else if (request instanceof GroupRequest.Read read) {
+            reads.countOnReply(future, read.length());
+        }
+        return future;
+    }
+}

@@ -1,0 +1,19 @@
+package dev.custody.node.monitoring;
+
+import dev.custody.control.ZooKeeperRegion;
+import dev.custody.control.ensemble.EnsembleAccess;
+import dev.custody.group.GroupClient;
+import dev.custody.model.NodeId;
+import dev.custody.security.NodeTls;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a node that monitoring reads. {@code tls} is null for a node without certificates. */
+public record MonitoredNode(
+        NodeId id,
+        Path dataDirectory,
+        ZooKeeperRegion region,
+        EnsembleAccess ensembleAccess,
+        GroupClient groupClient,
+        ShardInstruments instruments,
+        @Nullable NodeTls tls) {}

@@ -1,0 +1,68 @@
+package dev.custody.node.monitoring;
+
+import dev.custody.config.ProductVersion;
+import dev.custody.security.NodeTls;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.File;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The node's meter registry; docs/monitoring.md lists its content. Not thread-safe. */
+final class NodeMetrics {
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private NodeSample sample;
+
+    NodeMetrics(MonitoredNode node, BooleanSupplier readiness) {
+        sample = NodeSample.createEmpty(node.id());
+        registry.config()
+                .commonTags("region", node.region().getName(), "node", node.id().name());
+        var sampleGauges = new SampleGauges(registry, () -> sample);
+        sampleGauges.registerGroupGauges();
+        sampleGauges.registerRegionGauges();
+        node.instruments().registerMeters(registry);
+        registerNodeGauges(node, readiness);
+        new JvmMemoryMetrics().bindTo(registry);
+        new JvmGcMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+        new FileDescriptorMetrics().bindTo(registry);
+        new UptimeMetrics().bindTo(registry);
+    }
+
+    String formatMetrics(NodeSample newSample) {
+        sample = newSample;
+        return registry.scrape();
+    }
+
+    private void registerNodeGauges(MonitoredNode node, BooleanSupplier readiness) {
+        File dataDirectory = node.dataDirectory().toFile();
+        registerGauge("build.info", "The node's release", () -> 1, "version", ProductVersion.readVersion());
+        registerGauge("ready", "1 if /v1/ready answers 200", () -> readiness.getAsBoolean() ? 1 : 0);
+        registerGauge(
+                "storage.capacity.bytes", "The size of the data directory's file system", dataDirectory::getTotalSpace);
+        registerGauge(
+                "storage.available.bytes",
+                "The free space of the data directory's file system",
+                dataDirectory::getUsableSpace);
+        NodeTls tls = node.tls();
+        if (tls != null) {
+            registerGauge(
+                    "certificate.expiry.timestamp.seconds",
+                    "When the node's certificate chain expires",
+                    () -> tls.getExpiry().getEpochSecond());
+        }
+    }
+
+    private void registerGauge(String name, String description, Supplier<Number> value, String... tags) {
+        Gauge.builder("custody." + name, value)
+                .description(description)
+                .tags(tags)
+                .register(registry);
+    }
+}

@@ -1,0 +1,102 @@
+package dev.custody.node.monitoring;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.custody.group.GroupReply.Status;
+import dev.custody.model.CustodyState;
+import dev.custody.model.Protection;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+
+/** The gauges over groups and nodes. Every label value is a constant, so the series do not grow with the region. */
+record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) {
+    private static final double MILLIS_PER_SECOND = 1000;
+
+    /** Each group is reported by its primary alone, so sum these over a region. */
+    void registerGroupGauges() {
+        for (CustodyState state : CustodyState.values()) {
+            registerGauge(
+                    "groups",
+                    "Groups that this node leads, by custody state",
+                    sample -> sample.countGroups(group -> group.state() == state),
+                    "state",
+                    formatLabel(state));
+        }
+        for (Protection protection : Protection.values()) {
+            registerGauge(
+                    "sending.groups",
+                    "Active or released groups that this node leads, by protection",
+                    sample -> sample.countGroups(
+                            group -> group.state() != CustodyState.STANDBY && group.protection() == protection),
+                    "protection",
+                    formatLabel(protection));
+        }
+        registerGauge(
+                "split.brain.risk.groups",
+                "Groups that this node leads with split_brain_risk set",
+                sample -> sample.countGroups(Status::splitBrainRisk));
+        registerGauge(
+                "rpo.breached.groups",
+                "Groups that this node leads whose oldest unmirrored write is older than their RPO",
+                sample -> sample.countGroups(SampleGauges::breachesRpo));
+        registerGauge(
+                "max.age.seconds",
+                "The age of the oldest unmirrored write in the groups that this node leads",
+                sample -> sample.findMaxOverGroups(group -> requireNonNullElse(group.ageSeconds(), 0.0)));
+        registerGauge(
+                "max.lag.seconds",
+                "The largest lag among the groups that this node leads",
+                sample -> sample.findMaxOverGroups(group -> requireNonNullElse(group.lagSeconds(), 0.0)));
+        registerGauge(
+                "unmirrored.bytes",
+                "An upper bound of the changed data that the peer region lacks",
+                sample -> sample.sumOverGroups(Status::divergedBytes));
+        registerGauge(
+                "resync.remaining.bytes",
+                "Data that the current deltas of resyncing groups have yet to send",
+                sample -> sample.sumOverGroups(
+                        group -> group.protection() == Protection.RESYNCING ? group.remainingBytes() : 0));
+        registerGauge(
+                "backups",
+                "Backups of the groups that this node leads",
+                sample -> sample.sumOverGroups(Status::backupCount));
+    }
+
+    /** Every ready node reports these for the whole region, so take their maximum. */
+    void registerRegionGauges() {
+        registerGauge(
+                "region.groups",
+                "Groups in the region",
+                sample -> sample.placements().size());
+        registerGauge(
+                "region.missing.replica.groups",
+                "Groups in the region with fewer live in-sync copies than replicas",
+                NodeSample::countGroupsMissingReplica);
+        registerGauge(
+                "region.shared.rack.groups",
+                "Groups in the region with two replicas in one rack",
+                NodeSample::countGroupsSharingRack);
+        registerGauge("region.nodes", "Nodes in the region", sample -> sample.countNodes(true), "state", "up");
+        registerGauge("region.nodes", "Nodes in the region", sample -> sample.countNodes(false), "state", "down");
+    }
+
+    private void registerGauge(String name, String description, ToDoubleFunction<NodeSample> value, String... tags) {
+        Gauge.builder("custody." + name, () -> value.applyAsDouble(currentSample.get()))
+                .description(description)
+                .tags(tags)
+                .register(registry);
+    }
+
+    private static boolean breachesRpo(Status group) {
+        return group.ageSeconds() != null
+                && group.rpoMillis() != null
+                && group.ageSeconds() * MILLIS_PER_SECOND > group.rpoMillis();
+    }
+
+    private static String formatLabel(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

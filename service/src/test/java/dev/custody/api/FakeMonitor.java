@@ -1,0 +1,38 @@
+package dev.custody.api;
+
+import java.util.List;
+
+/** A monitor whose answers a test sets. */
+final class FakeMonitor implements NodeMonitor {
+    static final String METRICS = "custody_ready 1.0\n";
+
+    volatile boolean started = true;
+    volatile boolean healthy = true;
+    volatile boolean ready = true;
+    volatile List<String> restartBlockers = List.of();
+
+    @Override
+    public boolean hasStarted() {
+        return started;
+    }
+
+    @Override
+    public boolean isHealthy() {
+        return healthy;
+    }
+
+    @Override
+    public boolean isReady() {
+        return started && ready;
+    }
+
+    @Override
+    public List<String> listRestartBlockers() {
+        return restartBlockers;
+    }
+
+    @Override
+    public String formatMetrics() {
+        return METRICS;
+    }
+}
