@@ -3,6 +3,7 @@ package dev.custody.config;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -47,6 +48,11 @@ public final class YamlFiles {
         Document document = new Document(file.toString(), TextFiles.readBytes(file, MAX_FILE_BYTES));
         return new InvalidFileException(
                 ParseErrors.describeValue(document, JsonPointer.compile(pointer), problem), null);
+    }
+
+    /** Returns the keys and values that {@link #write} would store. */
+    public static JsonNode convertToTree(Object value) {
+        return Mappers.selectMapper(".json").valueToTree(value);
     }
 
     /** Replaces the file atomically and durably, accessible only to its owner. Null components are omitted. */

@@ -4,6 +4,12 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "node",
-        description = "Run, list, drain and remove nodes.",
-        subcommands = {NodeRunCommand.class, NodeListCommand.class, NodeDrainCommand.class, NodeRemoveCommand.class})
+        description = "Run, check, list, drain and remove nodes.",
+        subcommands = {
+            NodeRunCommand.class,
+            NodeCheckCommand.class,
+            NodeListCommand.class,
+            NodeDrainCommand.class,
+            NodeRemoveCommand.class
+        })
 final class NodeCommands {}

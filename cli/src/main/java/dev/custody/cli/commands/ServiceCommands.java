@@ -12,6 +12,7 @@ public final class ServiceCommands implements CommandProvider {
                 BackupCommands.class,
                 CompletionCommand.class,
                 CredentialCommands.class,
+                DeploymentCommands.class,
                 DrillCommands.class,
                 GroupCommands.class,
                 JobCommands.class,

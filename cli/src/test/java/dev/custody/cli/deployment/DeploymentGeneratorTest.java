@@ -1,0 +1,101 @@
+package dev.custody.cli.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.custody.cli.client.ClientConfiguration;
+import dev.custody.config.YamlFiles;
+import dev.custody.node.Node;
+import dev.custody.node.NodeConfiguration;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DeploymentGeneratorTest {
+    private static final Path EXAMPLES = Path.of("../examples");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void writesSelfContainedDirectoryForEachNodeOfTheExample() throws IOException {
+        List<Path> nodeDirectories = generateFiles("link_rate: 10gbit", "link_rate: 2gbit");
+
+        assertThat(nodeDirectories).hasSize(6);
+        Path installed = Files.move(nodeDirectories.getLast(), directory.resolve("etc"));
+        NodeConfiguration configuration = NodeConfiguration.load(installed.resolve("node.yaml"));
+        Node.checkCredentials(configuration);
+        assertThat(configuration)
+                .extracting(
+                        NodeConfiguration::name,
+                        NodeConfiguration::rack,
+                        NodeConfiguration::bindHost,
+                        NodeConfiguration::linkRate)
+                .containsExactly("south-3", "c", "10.2.0.3", "2gbit");
+        ClientConfiguration.Region south = YamlFiles.read(
+                        directory.resolve("output/client.yaml"), ClientConfiguration.class)
+                .regions()
+                .get("south");
+        assertThat(south.endpoints()).hasSize(3).last().hasToString("https://10.2.0.3:7100");
+        assertThat(south.caFile()).isEqualTo(Path.of("ca/ca-cert.pem"));
+    }
+
+    @Test
+    void exampleNodeConfigurationWorksWithGeneratedCredentials() throws IOException {
+        Path file = Files.copy(
+                EXAMPLES.resolve("node.yaml"), generateFiles("", "").getFirst().resolve("example.yaml"));
+
+        Node.checkCredentials(NodeConfiguration.load(file));
+    }
+
+    @Test
+    void keepsKeysAndTokensWhenNodeIsAdded() throws IOException {
+        generateFiles("", "");
+        List<String> secrets = readSecrets();
+
+        assertThat(generateFiles("# - {name: north-hv1", "- {name: north-hv1")).hasSize(7);
+
+        assertThat(readSecrets()).isEqualTo(secrets);
+        assertThat(NodeConfiguration.load(directory.resolve("output/nodes/north/north-hv1/node.yaml"))
+                        .storage())
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            link_rate: 10gbit  | link_rte: 10gbit | :12: regions.north.nodes[0]: link_rte: unknown key
+            link_rate: 10gbit  | region: south    | :12: regions.north.nodes[0]: settings must not set name or region
+            host: 10.2.0.3     | host: 10.1.0.1   | :22: regions.south.nodes[2].host: 10.1.0.1:7100 is also the address of north-1
+            name: south-3      | name: south-2    | :17: regions.south: node south-2 is listed twice
+            south-2, south-3]  | south-2, s3]     | :17: regions.south: zookeeper_members names s3, which is not in nodes
+            south-2, south-3]  | south-2]         | :20: regions.south.nodes[0]: zookeeper_members: expected 3 or 5 members
+            """)
+    void namesInvalidKeyAndWritesNothing(String original, String replacement, String expectedMessage) {
+        assertThatThrownBy(() -> generateFiles(original, replacement))
+                .hasMessageContaining("deployment.yaml" + expectedMessage);
+
+        assertThat(directory.resolve("output")).doesNotExist();
+    }
+
+    private List<Path> generateFiles(String original, String replacement) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("deployment.yaml"),
+                Files.readString(EXAMPLES.resolve("deployment.yaml")).replace(original, replacement));
+        return new DeploymentGenerator(file, directory.resolve("output"))
+                .generateFiles(Instant.now().plus(Duration.ofDays(1)));
+    }
+
+    private List<String> readSecrets() throws IOException {
+        return List.of(
+                Files.readString(directory.resolve("output/ca/ca-cert.pem")),
+                Files.readString(directory.resolve("output/tokens/admin.token")),
+                Files.readString(directory.resolve("output/nodes/north/north-1/server-key.pem")));
+    }
+}
