@@ -1,6 +1,7 @@
 package dev.custody.group;
 
 import dev.custody.custody.RegionCustody;
+import dev.custody.mirror.ChunkSequencer;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
@@ -10,43 +11,64 @@ import dev.custody.mirror.PeerChannel;
 final class DeltaReceiver {
     private final PrimaryContext context;
     private final PeerChannel channel;
+    private final ChunkSequencer sequencer;
 
     DeltaReceiver(PrimaryContext context, PeerChannel channel) {
         this.context = context;
         this.channel = channel;
+        this.sequencer = new ChunkSequencer(context.getLoop());
     }
 
     boolean hasSpace() {
         return context.getLog().getAvailableBytes() > 0;
     }
 
-    void receiveChunk(String peerNode, DeltaChunk chunk) {
+    void handleChunk(String peerNode, DeltaChunk chunk) {
+        sequencer.decompressChunk(chunk, decompressed -> receiveChunk(peerNode, decompressed));
+    }
+
+    void advance(long nowMillis) {
+        sequencer.advanceTime(nowMillis);
+    }
+
+    private void receiveChunk(String peerNode, DeltaChunk chunk) {
         context.runWhenAdmitted(() -> {
-            if (!isAcceptable(chunk.delta())) {
+            Delta delta = chunk.delta();
+            if (!isAcceptable(delta)) {
                 context.publish(() -> channel.sendAnswer(peerNode, 0));
                 return;
             }
-            long stagedAddress = context.getProposed().getChain().getStagedAddress(chunk.delta());
-            if (chunk.startAddress() == stagedAddress && chunk.endAddress() > stagedAddress) {
-                context.propose(
-                        new GroupCommand.StageChunk(chunk.delta(), chunk.endAddress(), chunk.completed()),
-                        chunk.blocks());
-                if (chunk.completed() != null) {
-                    context.getLog().runAfterCommit(() -> channel.sendAnswer(peerNode, 0));
-                    return;
-                }
-                stagedAddress = chunk.endAddress();
+            boolean gap = !sequencer.offerChunk(chunk, getStagedAddress(delta));
+            if (stageChunks(delta)) {
+                context.getLog().runAfterCommit(() -> channel.sendAnswer(peerNode, 0));
+                return;
             }
-            ChunkAcknowledgement acknowledgement = new ChunkAcknowledgement(
-                    chunk.groupId(),
-                    chunk.delta().targetId(),
-                    chunk.round(),
-                    stagedAddress,
-                    chunk.startAddress() > stagedAddress);
+            var acknowledgement = new ChunkAcknowledgement(
+                    chunk.groupId(), delta.targetId(), chunk.round(), getStagedAddress(delta), gap);
             context.getLog()
                     .runAfterCommit(
                             () -> context.getShard().context().linkNetwork().send(peerNode, acknowledgement));
         });
+    }
+
+    /** Logs the chunks that continue the staged address, and returns whether they complete the delta. */
+    private boolean stageChunks(Delta delta) {
+        while (true) {
+            DeltaChunk chunk = sequencer.pollChunk(getStagedAddress(delta));
+            if (chunk == null) {
+                return false;
+            }
+            context.propose(
+                    new GroupCommand.StageChunk(delta, chunk.endAddress(), chunk.completed()),
+                    chunk.payload().blocks());
+            if (chunk.completed() != null) {
+                return true;
+            }
+        }
+    }
+
+    private long getStagedAddress(Delta delta) {
+        return context.getProposed().getChain().getStagedAddress(delta);
     }
 
     /** A region that holds custody never takes a delta, so a split is never silently overwritten. */

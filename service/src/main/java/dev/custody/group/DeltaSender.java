@@ -4,6 +4,7 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.PeerRecord;
+import dev.custody.mirror.Delta;
 import dev.custody.mirror.DeltaTransfer;
 import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
 import dev.custody.mirror.PeerChannel;
@@ -12,9 +13,11 @@ import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.WriteThrottle;
+import dev.custody.mirror.link.Precedence;
 import dev.custody.model.GroupSpec;
 import dev.custody.storage.CorruptDataException;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when to take a snapshot and which delta to send. Seeding, catch-up and reverse resync are all this path. */
@@ -29,11 +32,9 @@ final class DeltaSender {
 
     private static final double MIN_SHRINK_RATIO = 0.8;
 
-    /** Added to a resync's priority, so that groups that never split go first. */
-    private static final int RESYNC_RANK = 1 << 20;
-
     private final PrimaryContext context;
     private final PeerChannel channel;
+    private final LongSupplier ageMillis;
     private @Nullable DeltaTransfer transfer;
 
     /** The snapshot taken for the next transfer. */
@@ -48,9 +49,10 @@ final class DeltaSender {
     private long previousTransferBytes;
     private long completedBytes;
 
-    DeltaSender(PrimaryContext context, PeerChannel channel) {
+    DeltaSender(PrimaryContext context, PeerChannel channel, LongSupplier ageMillis) {
         this.context = context;
         this.channel = channel;
+        this.ageMillis = ageMillis;
     }
 
     long getRemainingBytes() {
@@ -121,15 +123,18 @@ final class DeltaSender {
         Retained staged = context.getCommitted().getChain().findSnapshot(report.stagedTargetId());
         if (transfer != null) {
             // The standby refuses a delta older than the one it is staging, which an earlier primary may have begun.
-            boolean isOvertaken = staged != null
-                    && staged.layerId() > transfer.getPlan().target().layerId();
+            boolean isOvertaken =
+                    staged != null && staged.layerId() > transfer.getPlan().targetLayerId();
             if (isOvertaken || !transfer.getPlan().peerNode().equals(peerNode)) {
                 closeTransfer();
             }
         }
         if (transfer == null) {
             startNextTransfer(report, staged, peerNode);
-        } else if (transfer.probeIfStalled(nowMillis)) {
+            return;
+        }
+        transfer.setPrecedence(computePrecedence(report));
+        if (transfer.probeIfStalled(nowMillis)) {
             channel.verifyContact();
         }
     }
@@ -141,15 +146,18 @@ final class DeltaSender {
         }
         GroupState state = context.getCommitted();
         DeltaTransfer.Plan plan = transfer.getPlan();
-        if (plan.target().equals(findBase())) {
+        Retained base = findBase();
+        if (base != null && base.layerId() == plan.targetLayerId()) {
             previousTransferMillis = context.getLoop().getMonotonicMillis() - transferStartMillis + 1;
             previousTransferBytes = transferBytes;
-            completedBytes += getRemainingBytes();
-            closeTransfer();
+            completedBytes += transferBytes;
+            transfer.complete();
+            transfer = null;
         } else if (!holdsCustody(state)
-                || plan.epoch() != state.getCustody().current().epoch()
-                || !plan.base().equals(findBase())
-                || state.getChain().findSnapshot(plan.target().snapshot().id()) == null) {
+                || plan.delta().epoch() != state.getCustody().current().epoch()
+                || base == null
+                || base.layerId() != plan.baseLayerId()
+                || state.getChain().findSnapshot(plan.target().id()) == null) {
             closeTransfer();
         }
     }
@@ -214,10 +222,11 @@ final class DeltaSender {
     /** Returns an upper bound on the data written since the snapshot that is being sent or was sent last. */
     private long estimateUnsentBytes() {
         SnapshotChain chain = context.getCommitted().getChain();
-        Retained sent =
-                transfer == null ? chain.getOldest() : transfer.getPlan().target();
+        long sentLayerId = transfer == null
+                ? chain.getOldest().layerId()
+                : transfer.getPlan().targetLayerId();
         return context.getLayers()
-                        .estimateChanges(sent.layerId(), chain.getHeadLayerId())
+                        .estimateChanges(sentLayerId, chain.getHeadLayerId())
                         .dataBlockCount()
                 * BLOCK_BYTES;
     }
@@ -229,17 +238,16 @@ final class DeltaSender {
 
     private void startTransfer(Retained target, long startAddress, PeerReport report, String peerNode) {
         preparedSnapshotId = null;
-        GroupState state = context.getCommitted();
+        Retained base = requireNonNull(findBase());
+        long epoch = context.getCommitted().getCustody().current().epoch();
+        Delta delta = new Delta(
+                epoch, target.layerId(), base.snapshot().id(), target.snapshot().id());
         DeltaTransfer.Plan plan = new DeltaTransfer.Plan(
-                context.getGroupId(),
-                state.getCustody().current().epoch(),
-                requireNonNull(findBase()),
-                target,
-                peerNode,
-                computeRank(report));
+                context.getGroupId(), delta, base.layerId(), target.layerId(), target.snapshot(), peerNode);
         transfer = context.getShard()
                 .transfers()
-                .startTransfer(plan, startAddress, context.getLayers(), this::reportCorruption);
+                .startTransfer(
+                        plan, startAddress, computePrecedence(report), context.getLayers(), this::reportCorruption);
         transferStartMillis = context.getLoop().getMonotonicMillis();
         transferBytes = getRemainingBytes();
     }
@@ -249,11 +257,19 @@ final class DeltaSender {
         return context.isRepairExpected();
     }
 
-    private int computeRank(PeerReport report) {
-        if (context.getProposed().isEnforcing()) {
-            return DeltaTransfer.PROTECTED_RANK;
-        }
-        return getSpec().priority() + (report.record().atFork() ? RESYNC_RANK : 0);
+    /** A group that only reports its lag is never in enforcement, so its age tells whether it is protected. */
+    private Precedence computePrecedence(PeerReport report) {
+        GroupSpec spec = getSpec();
+        boolean isResync = report.record().atFork();
+        long slackMillis = spec.rpoMillis() - ageMillis.getAsLong();
+        boolean isProtected = spec.rpoPolicy() == GroupSpec.RpoPolicy.REPORT
+                ? slackMillis >= 0
+                        && !isResync
+                        && !requireNonNull(findBase()).snapshot().isInitial()
+                : context.getProposed().isEnforcing();
+        return isProtected
+                ? Precedence.createProtected(slackMillis)
+                : Precedence.createUnprotected(spec.priority(), isResync);
     }
 
     /** Returns the standby's snapshot, or null if no delta can start from it. */

@@ -56,7 +56,7 @@ final class GroupMirror {
                 link,
                 this::buildReport,
                 this::getPeerLogIndex);
-        this.sender = new DeltaSender(context, channel);
+        this.sender = new DeltaSender(context, channel, this::measureAgeMillis);
         this.receiver = new DeltaReceiver(context, channel);
         this.newestWriteMillis = context.getLoop().getMonotonicMillis();
     }
@@ -71,7 +71,7 @@ final class GroupMirror {
                 observeReport(peerNode, answer.report(), channel.provesRollback(answer));
                 channel.handleAnswer(answer);
             }
-            case DeltaChunk chunk -> receiver.receiveChunk(peerNode, chunk);
+            case DeltaChunk chunk -> receiver.handleChunk(peerNode, chunk);
             case ChunkAcknowledgement acknowledgement -> sender.handleAcknowledgement(acknowledgement);
         }
     }
@@ -99,6 +99,7 @@ final class GroupMirror {
         }
         channel.advanceTime(nowMillis);
         sender.advance(nowMillis, peerReport);
+        receiver.advance(nowMillis);
     }
 
     void stop() {

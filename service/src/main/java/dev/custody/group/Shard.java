@@ -4,6 +4,7 @@ import dev.custody.custody.PeerRecord;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.mirror.TransferScheduler;
+import dev.custody.mirror.link.LinkMessage;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicaManager;
@@ -18,21 +19,19 @@ import java.util.UUID;
 public final class Shard {
     /** The sealed types that the codec of both networks must know. */
     public static final List<Class<?>> MESSAGE_TYPES = List.of(
-            GroupMessage.class, GroupRequest.class, GroupReply.class, MirrorMessage.class, ReplicationMessage.class);
-
-    private static final int DEFAULT_CHUNK_BLOCK_COUNT = 256;
+            GroupMessage.class,
+            GroupRequest.class,
+            GroupReply.class,
+            MirrorMessage.class,
+            LinkMessage.class,
+            ReplicationMessage.class);
 
     private final ShardContext context;
     private final ShardServices services;
     private final RoutingGroupClient client;
     private final ReplicaManager replicaManager;
 
-    public Shard(ShardContext context, ShardStore store) {
-        this(context, store, DEFAULT_CHUNK_BLOCK_COUNT);
-    }
-
-    /** {@code chunkBlockCount} is the most data blocks in one chunk of a delta. */
-    public Shard(ShardContext context, ShardStore store, int chunkBlockCount) {
+    public Shard(ShardContext context, ShardStore store, TransferScheduler transfers) {
         this.context = context;
         Map<UUID, GroupPrimary> primaries = new LinkedHashMap<>();
         this.client = new RoutingGroupClient(context.loop(), context.regionNetwork(), context.catalog());
@@ -40,7 +39,7 @@ public final class Shard {
                 context,
                 store,
                 context.widenClient().apply(client),
-                new TransferScheduler(context.loop(), context.linkNetwork(), chunkBlockCount),
+                transfers,
                 new WriteAdmission(context.loop(), store),
                 new ScanQueue(context.loop()),
                 new SpaceReservations(),

@@ -1,48 +1,52 @@
 package dev.custody.mirror;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.model.Blocks.END_ADDRESS;
 
 import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
-import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.mirror.SendWindow.SentChunk;
+import dev.custody.mirror.link.Flow;
+import dev.custody.mirror.link.FlowScheduler;
+import dev.custody.mirror.link.Precedence;
+import dev.custody.mirror.link.TrafficClass;
 import dev.custody.model.BlockBatch;
-import dev.custody.model.Blocks;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
-import dev.custody.storage.Layers.BlockSlice;
+import dev.custody.storage.Layers.ChangeEstimate;
 import dev.custody.transport.Network;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Sends one delta to one node in address order, rewinding to the standby's checkpoint when a chunk was lost. */
-public final class DeltaTransfer {
-    /** The rank of a transfer that keeps a protected group within its recovery point objective. */
-    public static final int PROTECTED_RANK = -1;
-
+public final class DeltaTransfer implements Flow {
     private static final long PROBE_INTERVAL_MILLIS = 2_000;
 
-    /** What to send. {@code rank} orders transfers, lowest first, before their size does. */
-    public record Plan(UUID groupId, long epoch, Retained base, Retained target, String peerNode, int rank) {}
-
-    private record SentChunk(long endAddress, int byteCount, int dataBlockCount) {}
+    /** What to send: the changes between two retained layers, of which the second holds {@code target}. */
+    public record Plan(
+            UUID groupId, Delta delta, long baseLayerId, long targetLayerId, Snapshot target, String peerNode) {}
 
     private final Plan plan;
-    private final Delta delta;
     private final Layers layers;
-    private final TransferScheduler scheduler;
+    private final Predicate<CorruptDataException> onCorruption;
+    private final TransferScheduler shard;
     private final EventLoop loop;
     private final Network link;
-    private final Predicate<CorruptDataException> onCorruption;
-    private final Deque<SentChunk> sentChunks = new ArrayDeque<>();
+    private final FlowScheduler scheduler;
+    private final PeerPath path;
+    private final SendWindow window;
+    private final Map<Integer, Long> endAddressByStripe = new HashMap<>();
 
-    private long sentAddress;
+    private ChunkSource source;
+    private Precedence precedence;
     private long round;
+    private long roundStartAddress;
     private long remainingBlockCount;
-    private long nextProbeMillis;
+    private long unsentBytes;
+    private long lastProbeMillis;
     private long connectionGeneration;
     private boolean awaitsRepair;
     private boolean isBlockedByDamage;
@@ -50,27 +54,27 @@ public final class DeltaTransfer {
     DeltaTransfer(
             Plan plan,
             long startAddress,
+            Precedence precedence,
             Layers layers,
-            TransferScheduler scheduler,
-            EventLoop loop,
-            Network link,
-            Predicate<CorruptDataException> onCorruption) {
+            Predicate<CorruptDataException> onCorruption,
+            TransferScheduler shard) {
         this.plan = plan;
-        this.delta = new Delta(
-                plan.epoch(),
-                plan.target().layerId(),
-                plan.base().snapshot().id(),
-                plan.target().snapshot().id());
+        this.precedence = precedence;
         this.layers = layers;
-        this.scheduler = scheduler;
-        this.loop = loop;
-        this.link = link;
         this.onCorruption = onCorruption;
-        this.sentAddress = startAddress;
+        this.shard = shard;
+        this.loop = shard.getLoop();
+        this.link = shard.getLink();
+        this.scheduler = shard.getFlowScheduler();
+        this.path = shard.getPath(plan.peerNode());
+        this.window = new SendWindow(loop, scheduler, path);
         this.round = loop.getRandom().nextLong();
-        this.remainingBlockCount = layers.estimateChanges(
-                        plan.base().layerId(), plan.target().layerId())
-                .dataBlockCount();
+        this.roundStartAddress = startAddress;
+        this.source = openSource(startAddress);
+        ChangeEstimate changes = layers.estimateChanges(plan.baseLayerId(), plan.targetLayerId());
+        this.remainingBlockCount = changes.dataBlockCount();
+        this.unsentBytes = BlockBatch.computeByteCount(changes.extentCount(), changes.dataBlockCount());
+        this.lastProbeMillis = loop.getMonotonicMillis();
         this.connectionGeneration = link.getConnectionGeneration(plan.peerNode());
     }
 
@@ -87,81 +91,148 @@ public final class DeltaTransfer {
         return isBlockedByDamage;
     }
 
+    /** Takes effect with the shard's next report. */
+    public void setPrecedence(Precedence newPrecedence) {
+        precedence = newPrecedence;
+    }
+
     public void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
-        if (!acknowledgement.targetId().equals(delta.targetId()) || acknowledgement.round() != round) {
+        if (!acknowledgement.targetId().equals(plan.delta().targetId()) || acknowledgement.round() != round) {
             return;
         }
         long stagedAddress = acknowledgement.stagedAddress();
-        while (!sentChunks.isEmpty() && sentChunks.getFirst().endAddress() <= stagedAddress) {
-            SentChunk chunk = sentChunks.removeFirst();
-            remainingBlockCount = Math.max(0, remainingBlockCount - chunk.dataBlockCount());
-            scheduler.releaseWindow(chunk.byteCount());
-            nextProbeMillis = loop.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
-        }
-        if (acknowledgement.gap() || stagedAddress > sentAddress) {
-            forgetSentChunks();
+        remainingBlockCount = Math.max(0, remainingBlockCount - window.acknowledgeChunks(stagedAddress));
+        if (acknowledgement.gap() || stagedAddress > source.getNextAddress()) {
+            abandonChunks();
             round++;
-            sentAddress = stagedAddress;
-            scheduler.enqueueTransfer(this);
+            roundStartAddress = stagedAddress;
+            source = openSource(stagedAddress);
+            unsentBytes = Math.max(unsentBytes, getRemainingBytes());
         }
     }
 
     /** Rereads a damaged chunk, or probes a standby whose acknowledgements have stopped. Returns whether it probed. */
     public boolean probeIfStalled(long nowMillis) {
-        if (awaitsRepair && nowMillis >= nextProbeMillis) {
+        if (awaitsRepair && nowMillis - lastProbeMillis >= PROBE_INTERVAL_MILLIS) {
             awaitsRepair = false;
-            scheduler.enqueueTransfer(this);
+            scheduler.handleFlowChange();
         }
         long generation = link.getConnectionGeneration(plan.peerNode());
         boolean reconnected = generation != connectionGeneration;
         connectionGeneration = generation;
-        if (sentChunks.isEmpty() || (nowMillis < nextProbeMillis && !reconnected)) {
+        SentChunk oldest = window.findOldestChunk();
+        long silentMillis = nowMillis - Math.max(window.getProgressMillis(), lastProbeMillis);
+        if (oldest == null || (silentMillis < PROBE_INTERVAL_MILLIS && !reconnected)) {
             return false;
         }
-        nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
-        sendChunk(sentAddress, BlockBatch.EMPTY, null);
+        lastProbeMillis = nowMillis;
+        long address = oldest.endAddress();
+        link.send(
+                plan.peerNode(),
+                new DeltaChunk(
+                        plan.groupId(),
+                        plan.delta(),
+                        round,
+                        oldest.stripeIndex(),
+                        address,
+                        address,
+                        address,
+                        ChunkPayload.EMPTY,
+                        null));
         return true;
+    }
+
+    /** Ends a transfer whose last chunk the standby has confirmed. */
+    public void complete() {
+        window.acknowledgeChunks(END_ADDRESS);
+        close();
     }
 
     /** Ends the transfer. The standby keeps what it has staged. */
     public void close() {
-        forgetSentChunks();
-        scheduler.removeTransfer(this);
+        abandonChunks();
+        scheduler.removeFlow(this);
     }
 
-    /** Sends the next chunk, and returns whether more remain. */
-    boolean sendNextChunk(int maxBlockCount) {
-        BlockSlice slice;
-        try {
-            slice = layers.readChanges(
-                    plan.base().layerId(), plan.target().layerId(), sentAddress, Blocks.END_ADDRESS, maxBlockCount);
-        } catch (CorruptDataException exception) {
-            isBlockedByDamage = !onCorruption.test(exception);
-            awaitsRepair = true;
-            nextProbeMillis = loop.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
-            return false;
-        }
+    @Override
+    public Precedence getPrecedence() {
+        return precedence;
+    }
+
+    @Override
+    public long getUnsentBytes() {
+        return source.getNextAddress() == END_ADDRESS
+                ? 0
+                : Math.max(0, unsentBytes + ChunkSource.CHUNK_OVERHEAD_BYTES - source.getReservedBytes());
+    }
+
+    @Override
+    public long getSendableBytes() {
+        return awaitsRepair
+                ? 0
+                : Math.clamp(window.getAvailableBytes() - source.getReservedBytes(), 0, getUnsentBytes());
+    }
+
+    @Override
+    public long getInFlightBytes() {
+        return window.getInFlightBytes() + source.getReservedBytes();
+    }
+
+    @Override
+    public boolean isReady() {
+        return shard.canStartChunk();
+    }
+
+    @Override
+    public int startChunk(TrafficClass trafficClass, int maxBytes) {
+        int estimatedBytes = (int) Math.min(maxBytes, getUnsentBytes());
+        source.requestChunk(trafficClass, maxBytes, estimatedBytes);
+        return estimatedBytes;
+    }
+
+    private ChunkSource openSource(long startAddress) {
+        return new ChunkSource(shard, plan, layers, startAddress, this::sendChunk, this::handleDamage);
+    }
+
+    private void sendChunk(ChunkSource.Chunk chunk) {
         isBlockedByDamage = false;
-        if (sentChunks.isEmpty()) {
-            nextProbeMillis = loop.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
-        }
-        BlockBatch blocks = slice.blocks();
-        sentChunks.addLast(new SentChunk(slice.endAddress(), blocks.getBytes().length, blocks.getDataBlockCount()));
-        scheduler.acquireWindow(blocks.getBytes().length);
-        boolean isLast = slice.endAddress() == Blocks.END_ADDRESS;
-        sendChunk(slice.endAddress(), blocks, isLast ? plan.target().snapshot() : null);
-        return !isLast;
-    }
-
-    private void sendChunk(long endAddress, BlockBatch blocks, @Nullable Snapshot completed) {
+        unsentBytes = Math.max(0, unsentBytes - chunk.byteCount());
+        int stripeIndex = path.chooseStripe();
+        long endAddress = chunk.endAddress();
+        window.addChunk(new SentChunk(
+                endAddress,
+                stripeIndex,
+                chunk.byteCount(),
+                chunk.chargedBytes(),
+                chunk.dataBlockCount(),
+                loop.getMonotonicMillis()));
+        long precedingAddress = endAddressByStripe.getOrDefault(stripeIndex, roundStartAddress);
+        endAddressByStripe.put(stripeIndex, endAddress);
+        Snapshot completed = endAddress == END_ADDRESS ? plan.target() : null;
         link.send(
                 plan.peerNode(),
-                new DeltaChunk(plan.groupId(), delta, round, sentAddress, endAddress, blocks, completed));
-        sentAddress = endAddress;
+                new DeltaChunk(
+                        plan.groupId(),
+                        plan.delta(),
+                        round,
+                        stripeIndex,
+                        precedingAddress,
+                        chunk.startAddress(),
+                        endAddress,
+                        chunk.payload(),
+                        completed));
     }
 
-    private void forgetSentChunks() {
-        sentChunks.forEach(chunk -> scheduler.releaseWindow(chunk.byteCount()));
-        sentChunks.clear();
+    private void handleDamage(CorruptDataException damage) {
+        isBlockedByDamage = !onCorruption.test(damage);
+        awaitsRepair = true;
+        lastProbeMillis = loop.getMonotonicMillis();
+        source = openSource(source.getNextAddress());
+    }
+
+    private void abandonChunks() {
+        source.close();
+        endAddressByStripe.clear();
+        window.abandonChunks();
     }
 }

@@ -1,6 +1,5 @@
 package dev.custody.mirror;
 
-import dev.custody.model.BlockBatch;
 import dev.custody.transport.Message;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -22,27 +21,48 @@ public sealed interface MirrorMessage extends Message {
 
     /**
      * The changed blocks in {@code [startAddress, endAddress)}. An empty range is a probe, which travels behind the
-     * chunks sent before it and so reveals whether any was lost.
+     * chunk that ends at its address and so reveals whether that was lost.
      *
      * @param round rises each time the sender rewinds
+     * @param precedingAddress the end of the previous chunk on this stripe, which has arrived unless it was lost
      * @param completed the target snapshot, in the last chunk only
      */
     record DeltaChunk(
             UUID groupId,
             Delta delta,
             long round,
+            int stripeIndex,
+            long precedingAddress,
             long startAddress,
             long endAddress,
-            BlockBatch blocks,
+            ChunkPayload payload,
             @Nullable Snapshot completed)
             implements MirrorMessage {
         @Override
         public boolean isBulk() {
             return true;
         }
+
+        @Override
+        public int getStripeIndex() {
+            return stripeIndex;
+        }
+
+        DeltaChunk withPayload(ChunkPayload newPayload) {
+            return new DeltaChunk(
+                    groupId,
+                    delta,
+                    round,
+                    stripeIndex,
+                    precedingAddress,
+                    startAddress,
+                    endAddress,
+                    newPayload,
+                    completed);
+        }
     }
 
-    /** The blocks below {@code stagedAddress} are committed. {@code gap} means that the chunk started above it. */
+    /** The blocks below {@code stagedAddress} are committed. {@code gap} means that the sender must continue from there. */
     record ChunkAcknowledgement(UUID groupId, UUID targetId, long round, long stagedAddress, boolean gap)
             implements MirrorMessage {}
 }

@@ -71,6 +71,11 @@ public final class BlockBatch {
         return batch;
     }
 
+    /** Returns the length of the encoded form. */
+    public static long computeByteCount(long extentCount, long dataBlockCount) {
+        return PREFIX_BYTES + extentCount * EXTENT_BYTES + dataBlockCount * (Integer.BYTES + BLOCK_BYTES);
+    }
+
     public static int computeChecksum(byte[] data, int blockOffset) {
         CRC32C crc = new CRC32C();
         crc.update(data, blockOffset, BLOCK_BYTES);
@@ -151,10 +156,7 @@ public final class BlockBatch {
         if (bytes.length < PREFIX_BYTES
                 || getExtentCount() < 0
                 || getDataBlockCount() < 0
-                || bytes.length
-                        != PREFIX_BYTES
-                                + (long) getExtentCount() * EXTENT_BYTES
-                                + (long) getDataBlockCount() * (Integer.BYTES + BLOCK_BYTES)) {
+                || bytes.length != computeByteCount(getExtentCount(), getDataBlockCount())) {
             throw new IllegalArgumentException("block batch of length=" + bytes.length + " contradicts its counts");
         }
         long previousEnd = 0;

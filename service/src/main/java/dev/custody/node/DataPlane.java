@@ -10,6 +10,9 @@ import dev.custody.group.GroupRequest;
 import dev.custody.group.Shard;
 import dev.custody.group.ShardContext;
 import dev.custody.group.ShardedGroupClient;
+import dev.custody.mirror.TransferOptions;
+import dev.custody.mirror.TransferScheduler;
+import dev.custody.mirror.link.LinkCoordinator;
 import dev.custody.model.NodeId;
 import dev.custody.model.Shards;
 import dev.custody.model.Units;
@@ -49,6 +52,7 @@ final class DataPlane implements GroupClient {
     private final Transport regionTransport;
     private final Transport linkTransport;
     private final List<CompletableFuture<ShardStore>> stores;
+    private final LinkCoordinator linkCoordinator;
     private final ProcessDriver serverDriver;
     private final ShardInstruments instruments = new ShardInstruments();
     private final GracefulShutdown shutdown = new GracefulShutdown();
@@ -66,6 +70,8 @@ final class DataPlane implements GroupClient {
         this.security = security;
         this.fatalHandler = fatalHandler;
         loops = new ShardLoops(fatalHandler);
+        linkCoordinator = new LinkCoordinator(
+                loops.createLoop("link"), Units.parseBitsPerSecond(configuration.linkRate()) / Byte.SIZE);
         Duration scrubInterval = Units.parseDuration(configuration.scrubInterval());
         stores = IntStream.range(0, Shards.COUNT)
                 .mapToObj(index -> CompletableFuture.supplyAsync(
@@ -150,7 +156,12 @@ final class DataPlane implements GroupClient {
         supervisor.start();
         var context = new ShardContext(
                 loop, regionNetwork, linkNetwork, catalog, supervisor, _ -> this, region::findRegionPair, audit);
-        Shard shard = new Shard(context, store);
+        var transfers = new TransferScheduler(
+                loop,
+                linkNetwork,
+                linkCoordinator.attachShard(shardIndex, loop, regionNetwork),
+                TransferOptions.DEFAULT);
+        Shard shard = new Shard(context, store, transfers);
         shard.start();
         instruments.probeLoop(loop);
         shutdown.addShard(loop, shard.getReplicaManager());

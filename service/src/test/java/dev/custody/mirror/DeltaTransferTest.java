@@ -1,149 +1,169 @@
 package dev.custody.mirror;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.model.Blocks.END_ADDRESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
-import dev.custody.mirror.SnapshotChain.Retained;
-import dev.custody.model.BlockBatch;
-import dev.custody.model.Extent;
+import dev.custody.mirror.link.FlowScheduler;
+import dev.custody.mirror.link.LinkCoordinator;
+import dev.custody.mirror.link.Precedence;
 import dev.custody.model.NodeId;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import dev.custody.storage.CorruptDataException;
-import dev.custody.storage.Layers;
-import dev.custody.storage.LogEntry;
 import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** One transfer to a {@link ChunkSequencer}, over stripes that reorder. */
 class DeltaTransferTest {
-    private static final int BLOCK_COUNT = 3;
-    private static final Retained BASE = new Retained(Snapshot.INITIAL, Layers.INITIAL_LAYER_ID, SnapshotChain.NEVER);
-    private static final Retained TARGET =
-            new Retained(new Snapshot(new UUID(1, 1), Snapshot.INITIAL.id(), 1, 0, null), 1, 0);
+    private static final int BLOCK_COUNT = 400;
+    private static final UUID GROUP_ID = new UUID(0, 1);
+    private static final Snapshot TARGET = new Snapshot(new UUID(1, 1), Snapshot.INITIAL.id(), 1, 0, null);
 
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
     private final NetworkFabric fabric = new NetworkFabric(scheduler);
-    private final Network link = fabric.attachNode(new NodeId("north-1", 1), loop, List.of("south-1"));
-    private final List<DeltaChunk> chunks = new ArrayList<>();
+    private final Network senderLink = fabric.attachNode(new NodeId("north-1", 1), loop, List.of("south-1"));
+    private final Network receiverLink = fabric.attachNode(new NodeId("south-1", 1), loop, List.of("north-1"));
+    private final ChunkSequencer sequencer = new ChunkSequencer(loop);
+    private final byte[] content = new byte[BLOCK_COUNT * BLOCK_BYTES];
+    private final byte[] stagedContent = new byte[content.length];
+    private final ChangedBlocks layers = new ChangedBlocks(loop, content);
+    private final List<DeltaChunk> sentChunks = new ArrayList<>();
     private final List<CorruptDataException> reportedDamage = new ArrayList<>();
-    private long damagedAddress = -1;
+    private Predicate<DeltaChunk> isLost = _ -> false;
+    private long stagedAddress;
+
+    DeltaTransferTest() {
+        scheduler.getRandom().nextBytes(content);
+        fabric.setDelay(Duration.ofMillis(10), Duration.ofMillis(60));
+        fabric.setDropFilter(
+                message -> message instanceof DeltaChunk chunk && sentChunks.add(chunk) && isLost.test(chunk));
+        receiverLink.registerHandler(
+                DeltaChunk.class, (_, chunk) -> sequencer.decompressChunk(chunk, this::stageChunk));
+    }
 
     @Test
-    void resumesFromStandbysCheckpointAndRewindsAtGap() {
-        DeltaTransfer transfer = startTransfer(1);
-        assertThat(chunks).extracting(DeltaChunk::startAddress).containsExactly(1L, 2L);
-        assertThat(chunks).extracting(DeltaChunk::completed).containsExactly(null, TARGET.snapshot());
+    void sendsEachBlockOnceAlthoughStripesReorder() {
+        startTransfer();
+        awaitCompletion();
 
-        ChunkAcknowledgement gap = new ChunkAcknowledgement(
-                new UUID(0, 1), TARGET.snapshot().id(), chunks.getLast().round(), 1, true);
-        transfer.handleAcknowledgement(gap);
-        scheduler.runFor(Duration.ofMillis(10));
-        transfer.handleAcknowledgement(gap);
-        scheduler.runFor(Duration.ofMillis(10));
+        assertThat(sentChunks.stream().map(DeltaChunk::stripeIndex).distinct()).hasSizeGreaterThan(10);
+        assertThat(countSentBytes()).isBetween((long) content.length, (long) (content.length * 1.01));
+    }
 
-        assertThat(chunks).extracting(DeltaChunk::startAddress).containsExactly(1L, 2L, 1L, 2L);
+    @Test
+    void resumesFromStandbysCheckpoint() {
+        stagedAddress = BLOCK_COUNT - 3;
+        System.arraycopy(content, 0, stagedContent, 0, (int) stagedAddress * BLOCK_BYTES);
+
+        startTransfer();
+        awaitCompletion();
+
+        assertThat(sentChunks).extracting(DeltaChunk::startAddress).containsExactly(BLOCK_COUNT - 3L, BLOCK_COUNT - 1L);
+        assertThat(sentChunks).extracting(DeltaChunk::completed).containsExactly(null, TARGET);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100, BLOCK_COUNT - 2})
+    void rewindsOnceAfterLostChunk(long lostAddress) {
+        isLost = chunk -> chunk.startAddress() == lostAddress
+                && chunk.endAddress() > lostAddress
+                && chunk.round() == sentChunks.getFirst().round();
+
+        startTransfer();
+        awaitCompletion();
+
+        assertThat(sentChunks.stream().map(DeltaChunk::round).distinct()).hasSize(2);
+    }
+
+    @Test
+    void completesUnderLossDuplicationAndReordering() {
+        fabric.setFaultProbabilities(0.02, 0.05, 0.05);
+
+        startTransfer();
+
+        awaitCompletion();
     }
 
     @Test
     void continuesAfterDamagedBlockIsRepaired() {
-        damagedAddress = 0;
-        DeltaTransfer transfer = startTransfer(0);
+        layers.setDamagedAddress(100);
+        startTransfer();
+        scheduler.runFor(Duration.ofSeconds(1));
         assertThat(reportedDamage).hasSize(1);
-        assertThat(chunks).isEmpty();
+        assertThat(stagedAddress).isEqualTo(100);
 
-        damagedAddress = -1;
-        scheduler.runFor(Duration.ofSeconds(2));
-        transfer.probeIfStalled(loop.getMonotonicMillis());
-        scheduler.runFor(Duration.ofMillis(10));
+        layers.setDamagedAddress(-1);
 
-        assertThat(chunks).extracting(DeltaChunk::startAddress).containsExactly(0L, 1L, 2L);
+        awaitCompletion();
     }
 
-    private DeltaTransfer startTransfer(long startAddress) {
-        fabric.setDropFilter(message -> chunks.add((DeltaChunk) message));
-        DeltaTransfer transfer = new TransferScheduler(loop, link, 1)
+    @Test
+    void compressesDataThatFollowsIncompressibleData() {
+        for (int offset = content.length / 2; offset < content.length; offset += BLOCK_BYTES) {
+            Arrays.fill(content, offset, offset + BLOCK_BYTES * 3 / 4, (byte) 'a');
+        }
+
+        startTransfer();
+        awaitCompletion();
+
+        assertThat(sentChunks.subList(0, sentChunks.size() / 2))
+                .noneMatch(chunk -> chunk.payload().isCompressed());
+        assertThat(countSentBytes()).isLessThan((long) (content.length * 0.68));
+    }
+
+    /** The link is slower than compression, so the transfer never skips it for speed. */
+    private void startTransfer() {
+        Network region = new NetworkFabric(scheduler).attachNode(senderLink.getLocalNode(), loop, List.of("north-1"));
+        FlowScheduler flows = new LinkCoordinator(loop, 1_000_000).attachShard(0, loop, region);
+        var delta = new Delta(1, 1, Snapshot.INITIAL.id(), TARGET.id());
+        DeltaTransfer transfer = new TransferScheduler(loop, senderLink, flows, new TransferOptions(2, BLOCK_BYTES))
                 .startTransfer(
-                        new DeltaTransfer.Plan(new UUID(0, 1), 1, BASE, TARGET, "south-1", 0),
-                        startAddress,
-                        new ChangedBlocks(),
+                        new DeltaTransfer.Plan(GROUP_ID, delta, 0, 1, TARGET, "south-1"),
+                        stagedAddress,
+                        Precedence.createUnprotected(5, true),
+                        layers,
                         reportedDamage::add);
-        scheduler.runFor(Duration.ofMillis(10));
-        return transfer;
+        senderLink.registerHandler(
+                ChunkAcknowledgement.class, (_, acknowledgement) -> transfer.handleAcknowledgement(acknowledgement));
+        loop.schedule(
+                Duration.ofSeconds(1),
+                () -> loop.scheduleRepeatedly(
+                        Duration.ofMillis(100), () -> transfer.probeIfStalled(loop.getMonotonicMillis())));
     }
 
-    /** The first blocks of the first disk have changed. */
-    private final class ChangedBlocks implements Layers {
-        @Override
-        public BlockSlice readChanges(
-                long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount) {
-            if (startAddress == damagedAddress) {
-                throw new CorruptDataException("address=" + startAddress);
-            }
-            BlockBatch block = BlockBatch.create(
-                    List.of(new Extent(startAddress, startAddress + 1, false)), new byte[BLOCK_BYTES]);
-            return new BlockSlice(block, startAddress + 1 == BLOCK_COUNT ? endAddress : startAddress + 1);
+    private void stageChunk(DeltaChunk chunk) {
+        boolean gap = !sequencer.offerChunk(chunk, stagedAddress);
+        for (DeltaChunk next = sequencer.pollChunk(stagedAddress);
+                next != null;
+                next = sequencer.pollChunk(stagedAddress)) {
+            next.payload().blocks().copyTo(0, 0, stagedContent);
+            stagedAddress = next.endAddress();
         }
+        receiverLink.send(
+                "north-1", new ChunkAcknowledgement(GROUP_ID, TARGET.id(), chunk.round(), stagedAddress, gap));
+    }
 
-        @Override
-        public ChangeEstimate estimateChanges(long baseLayerId, long layerId) {
-            return new ChangeEstimate(BLOCK_COUNT, BLOCK_COUNT, 1);
-        }
+    private void awaitCompletion() {
+        scheduler.runUntil("the delta is staged", () -> stagedAddress == END_ADDRESS, Duration.ofMinutes(2));
+        assertThat(stagedContent).isEqualTo(content);
+    }
 
-        @Override
-        public ExtentSlice listChanges(
-                long baseLayerId, long layerId, long startAddress, long endAddress, int maxExtentCount) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void listChangesInBackground(
-                Query query, Consumer<ExtentSlice> onSlice, Consumer<CorruptDataException> onDamage) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void readChangesInBackground(
-                Query query,
-                LongConsumer onScanned,
-                Consumer<BlockSlice> onSlice,
-                Consumer<CorruptDataException> onDamage) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void readBlocks(
-                long layerId,
-                long startAddress,
-                int blockCount,
-                Consumer<byte[]> onContent,
-                Consumer<CorruptDataException> onDamage) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void createLayer(long layerId, long parentLayerId) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void writeBlocks(long layerId, LogEntry entry) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void retainLayers(Set<Long> layerIds) {
-            throw new UnsupportedOperationException();
-        }
+    private long countSentBytes() {
+        return sentChunks.stream()
+                .mapToLong(chunk -> chunk.payload().getByteCount())
+                .sum();
     }
 }

@@ -28,7 +28,7 @@ public final class NetworkFabric {
     private static final class Route {
         boolean blocked;
         long lastDeliveryMicros;
-        long lastBulkDeliveryMicros;
+        final Map<Integer, Long> lastBulkDeliveryMicrosByStripe = new HashMap<>();
     }
 
     private record RouteKey(String sender, String receiver) {}
@@ -125,16 +125,15 @@ public final class NetworkFabric {
         return probability > 0 && scheduler.getRandom().nextDouble() < probability;
     }
 
-    private long drawDeliveryMicros(Route route, boolean bulk) {
+    private long drawDeliveryMicros(Route route, Message message) {
         long timeMicros =
                 scheduler.getTimeMicros() + TimeUnit.MICROSECONDS.convert(scheduler.drawDuration(minDelay, maxDelay));
         if (drawFault(reorderingProbability)) {
             return timeMicros
                     + TimeUnit.MICROSECONDS.convert(scheduler.drawDuration(Duration.ZERO, MAX_REORDERING_DELAY));
         }
-        if (bulk) {
-            route.lastBulkDeliveryMicros = Math.max(route.lastBulkDeliveryMicros, timeMicros);
-            return route.lastBulkDeliveryMicros;
+        if (message != null && message.isBulk()) {
+            return route.lastBulkDeliveryMicrosByStripe.merge(message.getStripeIndex(), timeMicros, Math::max);
         }
         route.lastDeliveryMicros = Math.max(route.lastDeliveryMicros, timeMicros);
         return route.lastDeliveryMicros;
@@ -182,6 +181,11 @@ public final class NetworkFabric {
         }
 
         @Override
+        public int openStripes(String nodeName, int stripeCount) {
+            return stripeCount;
+        }
+
+        @Override
         public <T extends Message> void registerHandler(Class<T> protocol, BiConsumer<NodeId, T> handler) {
             if (handlers.put(protocol, (sender, message) -> handler.accept(sender, protocol.cast(message))) != null) {
                 throw new IllegalStateException("protocol=%s already has a handler".formatted(protocol.getName()));
@@ -217,7 +221,7 @@ public final class NetworkFabric {
             if (receiver == null || route.blocked || !addressableNodes.contains(nodeName)) {
                 return;
             }
-            scheduler.scheduleAt(drawDeliveryMicros(route, message != null && message.isBulk()), () -> {
+            scheduler.scheduleAt(drawDeliveryMicros(route, message), () -> {
                 if (!route.blocked) {
                     receiver.loop.execute(() -> receiver.receive(node, message));
                 }

@@ -5,6 +5,10 @@ import dev.custody.gateway.Gateway;
 import dev.custody.group.GroupClient;
 import dev.custody.group.Shard;
 import dev.custody.group.ShardContext;
+import dev.custody.mirror.TransferOptions;
+import dev.custody.mirror.TransferScheduler;
+import dev.custody.mirror.link.FlowScheduler;
+import dev.custody.mirror.link.LinkCoordinator;
 import dev.custody.model.NodeId;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.simulation.Scheduler;
@@ -15,8 +19,7 @@ import java.time.Duration;
 
 /** One node with one shard: the production storage, replication, group, gateway and job code on simulated devices. */
 final class SimulatedNode {
-    /** Small, so that a delta of a few blocks takes several chunks and can be interrupted between them. */
-    private static final int CHUNK_BLOCK_COUNT = 2;
+    private static final long LINK_BYTES_PER_SECOND = 100_000_000;
 
     /** What dies with the process. */
     record NodeProcess(NodeId id, SimulatedEventLoop loop, GroupClient client, Gateway gateway, JobController jobs) {}
@@ -58,7 +61,10 @@ final class SimulatedNode {
         SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
         loop.setMaxBackgroundDelay(Duration.ofMillis(1 + scheduler.getRandom().nextInt(15)));
         ShardContext context = region.connectNode(id, loop);
-        Shard shard = new Shard(context, DiskShardStore.open(loop, volume, StorageOptions.SMALL), CHUNK_BLOCK_COUNT);
+        FlowScheduler flows =
+                new LinkCoordinator(loop, LINK_BYTES_PER_SECOND).attachShard(0, loop, context.regionNetwork());
+        var transfers = new TransferScheduler(loop, context.linkNetwork(), flows, TransferOptions.SMALL);
+        Shard shard = new Shard(context, DiskShardStore.open(loop, volume, StorageOptions.SMALL), transfers);
         loop.execute(shard::start);
         process = new NodeProcess(
                 id,

@@ -1,0 +1,108 @@
+package dev.custody.mirror.link;
+
+import dev.custody.mirror.link.LinkMessage.CreditRequest;
+import dev.custody.mirror.link.LinkMessage.Demand;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's credit in one traffic class, and the order in which its flows spend it. */
+final class ClassQueue {
+    /** A shard holds credit for about this much of its own sending, which covers the wait for the next grant. */
+    private static final long CREDIT_MILLIS = 100;
+
+    private static final long MIN_CREDIT_BYTES = 2 << 20;
+    private static final int MAX_REQUEST_COUNT = 32;
+    private static final Comparator<Flow> FLOW_ORDER =
+            Comparator.<Flow>comparingInt(flow -> flow.getPrecedence().rank()).thenComparingLong(Flow::getUnsentBytes);
+
+    private final TrafficClass trafficClass;
+    private final Collection<Flow> flows;
+    private final FairSelector<Flow> selector = new FairSelector<>();
+    private final SlidingSum recentSends = new SlidingSum(CREDIT_MILLIS);
+    private long sentBytes;
+    private long limitBytes;
+
+    /** {@code flows} is a view of all the shard's flows, whose classes change while they run. */
+    ClassQueue(TrafficClass trafficClass, Collection<Flow> flows) {
+        this.trafficClass = trafficClass;
+        this.flows = flows;
+    }
+
+    TrafficClass getTrafficClass() {
+        return trafficClass;
+    }
+
+    void setLimit(long newLimitBytes) {
+        limitBytes = newLimitBytes;
+    }
+
+    void adjustCharge(long byteCount) {
+        sentBytes += byteCount;
+    }
+
+    void removeFlow(Flow flow) {
+        selector.removeCandidate(flow);
+    }
+
+    boolean canSend() {
+        return sentBytes < limitBytes && flows.stream().anyMatch(this::isReady);
+    }
+
+    /** Starts the next flow's chunk, and returns the bytes charged. */
+    int startChunk(long nowMillis, int maxBytes) {
+        Flow flow = findNextFlow();
+        if (flow == null) {
+            return 0;
+        }
+        int byteCount = flow.startChunk(trafficClass, maxBytes);
+        sentBytes += byteCount;
+        recentSends.addBytes(nowMillis, byteCount);
+        selector.recordService(flow, byteCount, flow.getPrecedence().weight());
+        return byteCount;
+    }
+
+    Demand describeDemand(long nowMillis) {
+        List<Flow> waitingFlows = flows.stream().filter(this::hasDemand).toList();
+        long maxCreditBytes = MIN_CREDIT_BYTES + recentSends.getBytes(nowMillis);
+        double weight = waitingFlows.stream()
+                .mapToDouble(flow -> flow.getPrecedence().weight())
+                .sum();
+        if (trafficClass.isOrdered() || waitingFlows.isEmpty()) {
+            return new Demand(sentBytes, weight, listOrderedRequests(waitingFlows, maxCreditBytes));
+        }
+        long sendableBytes =
+                waitingFlows.stream().mapToLong(Flow::getSendableBytes).sum();
+        return new Demand(sentBytes, weight, List.of(new CreditRequest(0, 0, Math.min(sendableBytes, maxCreditBytes))));
+    }
+
+    private static List<CreditRequest> listOrderedRequests(List<Flow> waitingFlows, long maxCreditBytes) {
+        List<CreditRequest> requests = new ArrayList<>();
+        long remainingBytes = maxCreditBytes;
+        for (Flow flow : waitingFlows.stream().sorted(FLOW_ORDER).toList()) {
+            if (remainingBytes == 0 || requests.size() == MAX_REQUEST_COUNT) {
+                break;
+            }
+            long byteCount = Math.min(flow.getSendableBytes(), remainingBytes);
+            requests.add(new CreditRequest(flow.getPrecedence().rank(), flow.getUnsentBytes(), byteCount));
+            remainingBytes -= byteCount;
+        }
+        return requests;
+    }
+
+    private @Nullable Flow findNextFlow() {
+        return trafficClass.isOrdered()
+                ? flows.stream().filter(this::isReady).min(FLOW_ORDER).orElse(null)
+                : selector.selectNext(flows, this::isReady);
+    }
+
+    private boolean hasDemand(Flow flow) {
+        return trafficClass.includes(flow.getPrecedence()) && flow.getSendableBytes() > 0;
+    }
+
+    private boolean isReady(Flow flow) {
+        return hasDemand(flow) && flow.isReady();
+    }
+}

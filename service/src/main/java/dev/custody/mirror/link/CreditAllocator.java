@@ -1,0 +1,133 @@
+package dev.custody.mirror.link;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.mirror.link.LinkMessage.CreditGrant;
+import dev.custody.mirror.link.LinkMessage.CreditRequest;
+import dev.custody.mirror.link.LinkMessage.DemandReport;
+import dev.custody.model.NodeId;
+import dev.custody.runtime.EventLoop;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the region's sending direction among the shards that report to this node. It grants bytes rather than rates: a
+ * shard that cannot keep up stops asking, and the link goes to the next in order instead of idling.
+ */
+final class CreditAllocator {
+    /** Bounds the coordinator's work however many shards report. */
+    private static final long ROUND_INTERVAL_MILLIS = 4;
+
+    private static final long SATURATION_MILLIS = 500;
+
+    record ShardId(NodeId node, int shardIndex) {}
+
+    private final EventLoop loop;
+    private final LinkCapacity capacity;
+    private final Map<ShardId, ShardAccounts> shards = new LinkedHashMap<>();
+    private final FairSelector<TrafficClass> classSelector = new FairSelector<>();
+    private final Map<TrafficClass, FairSelector<ShardAccounts>> shardSelectors = new EnumMap<>(TrafficClass.class);
+    private long nextRoundMillis;
+    private long saturatedUntilMillis;
+    private boolean isRoundScheduled;
+
+    CreditAllocator(EventLoop loop) {
+        this.loop = loop;
+        this.nextRoundMillis = loop.getMonotonicMillis();
+        this.saturatedUntilMillis = nextRoundMillis;
+        this.capacity = new LinkCapacity(nextRoundMillis);
+    }
+
+    void handleReport(
+            ShardId shardId, DemandReport report, long ceilingBytesPerSecond, Consumer<CreditGrant> grantSender) {
+        capacity.setCeiling(ceilingBytesPerSecond);
+        shards.computeIfAbsent(shardId, _ -> new ShardAccounts(report, grantSender))
+                .applyReport(report, loop.getMonotonicMillis(), capacity);
+        scheduleRound();
+    }
+
+    private void scheduleRound() {
+        if (!isRoundScheduled) {
+            isRoundScheduled = true;
+            loop.schedule(Duration.ofMillis(Math.max(0, nextRoundMillis - loop.getMonotonicMillis())), this::runRound);
+        }
+    }
+
+    private void runRound() {
+        long nowMillis = loop.getMonotonicMillis();
+        isRoundScheduled = false;
+        nextRoundMillis = nowMillis + ROUND_INTERVAL_MILLIS;
+        removeExpiredShards(nowMillis);
+        capacity.advanceTime(nowMillis);
+        if (!grantRequests()) {
+            saturatedUntilMillis = nowMillis + SATURATION_MILLIS;
+            scheduleRound();
+        }
+        LinkStatus status = capacity.describeLink(nowMillis < saturatedUntilMillis);
+        shards.values().forEach(shard -> shard.sendGrantIfDue(capacity.getChunkBytes(), status));
+    }
+
+    private void removeExpiredShards(long nowMillis) {
+        shards.values().removeIf(shard -> {
+            boolean hasExpired = shard.hasExpired(nowMillis);
+            if (hasExpired) {
+                shardSelectors.values().forEach(selector -> selector.removeCandidate(shard));
+            }
+            return hasExpired;
+        });
+    }
+
+    /** Grants one chunk at a time while the link has room. Returns whether every request was granted. */
+    private boolean grantRequests() {
+        long outstandingBytes = shards.values().stream()
+                .mapToLong(ShardAccounts::getOutstandingBytes)
+                .sum();
+        while (true) {
+            TrafficClass trafficClass = classSelector.selectNext(TrafficClass.ALL, this::hasRequest);
+            if (trafficClass == null || !capacity.hasRoom(outstandingBytes)) {
+                return trafficClass == null;
+            }
+            outstandingBytes += grantChunk(trafficClass);
+        }
+    }
+
+    private long grantChunk(TrafficClass trafficClass) {
+        FairSelector<ShardAccounts> selector = shardSelectors.computeIfAbsent(trafficClass, _ -> new FairSelector<>());
+        ShardAccounts shard = requireNonNull(
+                trafficClass.isOrdered()
+                        ? findFirstInOrder(trafficClass)
+                        : selector.selectNext(shards.values(), candidate -> hasRequest(candidate, trafficClass)));
+        CreditAccount account = shard.getAccount(trafficClass);
+        long byteCount = Math.min(requireNonNull(account.findNextRequest()).byteCount(), capacity.getChunkBytes());
+        shard.addCredit(trafficClass, byteCount);
+        capacity.chargeTokens(byteCount);
+        selector.recordService(shard, byteCount, account.getWeight());
+        classSelector.recordService(trafficClass, byteCount, trafficClass.getWeight());
+        return byteCount;
+    }
+
+    private @Nullable ShardAccounts findFirstInOrder(TrafficClass trafficClass) {
+        ShardAccounts firstShard = null;
+        CreditRequest firstRequest = null;
+        for (ShardAccounts shard : shards.values()) {
+            CreditRequest request = shard.getAccount(trafficClass).findNextRequest();
+            if (request != null && (firstRequest == null || CreditRequest.ORDER.compare(request, firstRequest) < 0)) {
+                firstShard = shard;
+                firstRequest = request;
+            }
+        }
+        return firstShard;
+    }
+
+    private boolean hasRequest(TrafficClass trafficClass) {
+        return shards.values().stream().anyMatch(shard -> hasRequest(shard, trafficClass));
+    }
+
+    private static boolean hasRequest(ShardAccounts shard, TrafficClass trafficClass) {
+        return shard.getAccount(trafficClass).findNextRequest() != null;
+    }
+}

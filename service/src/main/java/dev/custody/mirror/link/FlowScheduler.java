@@ -1,0 +1,122 @@
+package dev.custody.mirror.link;
+
+import dev.custody.mirror.link.LinkMessage.CreditGrant;
+import dev.custody.mirror.link.LinkMessage.DemandReport;
+import dev.custody.runtime.CoalescedTask;
+import dev.custody.runtime.EventLoop;
+import dev.custody.transport.Network;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Reports one shard's demand to the link coordinator, and spends the credit that it grants. Idle without flows. */
+public final class FlowScheduler {
+    private static final long MIN_REPORT_INTERVAL_MILLIS = 10;
+
+    /** Repairs a lost message, and reveals a lost coordinator. */
+    private static final Duration MAX_REPORT_INTERVAL = Duration.ofMillis(250);
+
+    private final EventLoop loop;
+    private final Network regionNetwork;
+    private final CoordinatorChoice coordinator;
+    private final Set<Flow> flows = new LinkedHashSet<>();
+    private final List<ClassQueue> queues;
+    private final FairSelector<ClassQueue> queueSelector = new FairSelector<>();
+    private final CoalescedTask sendTask;
+    private LinkStatus status;
+    private int chunkBytes = LinkCapacity.MIN_CHUNK_BYTES;
+    private long deliveredBytes;
+    private long reportSequence;
+    private long nextReportMillis;
+    private boolean isReportScheduled;
+    private boolean isRefreshScheduled;
+
+    FlowScheduler(EventLoop loop, Network regionNetwork, long ceilingBytesPerSecond) {
+        this.loop = loop;
+        this.regionNetwork = regionNetwork;
+        this.coordinator = new CoordinatorChoice(regionNetwork);
+        this.queues = TrafficClass.ALL.stream()
+                .map(trafficClass -> new ClassQueue(trafficClass, flows))
+                .toList();
+        this.sendTask = new CoalescedTask(loop, this::startChunk);
+        this.status = new LinkStatus(ceilingBytesPerSecond, 0, false);
+        this.nextReportMillis = loop.getMonotonicMillis();
+    }
+
+    /** Returns what the coordinator said last, which is current while this shard has flows. */
+    public LinkStatus getLinkStatus() {
+        return status;
+    }
+
+    public void addFlow(Flow flow) {
+        flows.add(flow);
+        handleFlowChange();
+    }
+
+    public void removeFlow(Flow flow) {
+        flows.remove(flow);
+        queues.forEach(queue -> queue.removeFlow(flow));
+        handleFlowChange();
+    }
+
+    /** Adds {@code byteCount}, which may be negative, to what {@link Flow#startChunk} returned. */
+    public void adjustCharge(TrafficClass trafficClass, long byteCount) {
+        queues.get(trafficClass.getIndex()).adjustCharge(byteCount);
+        handleFlowChange();
+    }
+
+    public void recordDelivery(long byteCount) {
+        deliveredBytes += byteCount;
+        handleFlowChange();
+    }
+
+    public void handleFlowChange() {
+        sendTask.scheduleRun();
+        if (!isReportScheduled) {
+            isReportScheduled = true;
+            loop.schedule(
+                    Duration.ofMillis(Math.max(0, nextReportMillis - loop.getMonotonicMillis())), this::sendReport);
+        }
+    }
+
+    void handleGrant(String senderName, CreditGrant grant) {
+        if (coordinator.acceptAnswer(senderName)) {
+            queues.forEach(queue -> queue.setLimit(
+                    grant.limitBytes().get(queue.getTrafficClass().getIndex())));
+            chunkBytes = grant.chunkBytes();
+            status = grant.status();
+            sendTask.scheduleRun();
+        }
+    }
+
+    /** Starts one chunk per task, so that disk requests on this loop wait for one chunk at most. */
+    private void startChunk() {
+        ClassQueue queue = queueSelector.selectNext(queues, ClassQueue::canSend);
+        if (queue != null) {
+            int byteCount = queue.startChunk(loop.getMonotonicMillis(), chunkBytes);
+            queueSelector.recordService(
+                    queue, byteCount, queue.getTrafficClass().getWeight());
+            handleFlowChange();
+        }
+    }
+
+    private void sendReport() {
+        long nowMillis = loop.getMonotonicMillis();
+        isReportScheduled = false;
+        nextReportMillis = nowMillis + MIN_REPORT_INTERVAL_MILLIS;
+        DemandReport report = new DemandReport(
+                ++reportSequence,
+                flows.stream().mapToLong(Flow::getInFlightBytes).sum(),
+                deliveredBytes,
+                queues.stream().map(queue -> queue.describeDemand(nowMillis)).toList());
+        regionNetwork.send(coordinator.chooseCoordinator(nowMillis), report);
+        if (!flows.isEmpty() && !isRefreshScheduled) {
+            isRefreshScheduled = true;
+            loop.schedule(MAX_REPORT_INTERVAL, () -> {
+                isRefreshScheduled = false;
+                handleFlowChange();
+            });
+        }
+    }
+}

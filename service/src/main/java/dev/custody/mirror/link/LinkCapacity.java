@@ -1,0 +1,72 @@
+package dev.custody.mirror.link;
+
+/**
+ * The two limits on a region's sending. A token bucket holds the configured rate. A window follows a link, or a standby,
+ * that delivers less: it needs no loss signal, and it keeps the queue shorter than {@link #WINDOW_MILLIS} at any rate.
+ */
+final class LinkCapacity {
+    static final int MIN_CHUNK_BYTES = 64 << 10;
+    private static final int MAX_CHUNK_BYTES = 1 << 20;
+    private static final int CHUNKS_PER_WINDOW = 32;
+
+    /** The window is what was delivered in this time, so it doubles every round trip until a queue forms. */
+    private static final long WINDOW_MILLIS = 400;
+
+    private static final long MIN_WINDOW_BYTES = 2 << 20;
+
+    /** The window shrinks gradually, so that a short pause of the standby is not followed by a slow start. */
+    private static final double WINDOW_HALF_LIFE_MILLIS = 500;
+
+    private static final long BURST_MILLIS = 50;
+
+    private final SlidingSum windowDeliveries = new SlidingSum(WINDOW_MILLIS);
+    private final SlidingSum recentDeliveries = new SlidingSum(1000);
+    private long ceilingBytesPerSecond;
+    private long updateMillis;
+    private double windowBytes = MIN_WINDOW_BYTES;
+
+    /** Negative after a grant or an overdraft larger than the balance. */
+    private double tokenBytes;
+
+    LinkCapacity(long nowMillis) {
+        this.updateMillis = nowMillis;
+    }
+
+    void setCeiling(long bytesPerSecond) {
+        ceilingBytesPerSecond = bytesPerSecond;
+    }
+
+    void recordDelivery(long nowMillis, long byteCount) {
+        windowDeliveries.addBytes(nowMillis, byteCount);
+        recentDeliveries.addBytes(nowMillis, byteCount);
+    }
+
+    /** A negative {@code byteCount} is a refund. */
+    void chargeTokens(long byteCount) {
+        tokenBytes -= byteCount;
+    }
+
+    void advanceTime(long nowMillis) {
+        long elapsedMillis = nowMillis - updateMillis;
+        updateMillis = nowMillis;
+        double bytesPerMillisecond = ceilingBytesPerSecond / 1000.0;
+        tokenBytes = Math.min(tokenBytes + bytesPerMillisecond * elapsedMillis, bytesPerMillisecond * BURST_MILLIS);
+        windowBytes = Math.max(
+                (double) (MIN_WINDOW_BYTES + windowDeliveries.getBytes(nowMillis)),
+                windowBytes * StrictMath.pow(0.5, elapsedMillis / WINDOW_HALF_LIFE_MILLIS));
+    }
+
+    /** {@code outstandingBytes} is all the credit that is unspent or in flight. */
+    boolean hasRoom(long outstandingBytes) {
+        return tokenBytes > 0 && outstandingBytes < windowBytes;
+    }
+
+    /** A chunk occupies the link for about 15 ms, so that an urgent one never waits long behind another. */
+    int getChunkBytes() {
+        return Math.clamp((long) windowBytes / CHUNKS_PER_WINDOW, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    }
+
+    LinkStatus describeLink(boolean isSaturated) {
+        return new LinkStatus(ceilingBytesPerSecond, recentDeliveries.getBytesPerSecond(updateMillis), isSaturated);
+    }
+}

@@ -1,0 +1,52 @@
+package dev.custody.mirror.link;
+
+import dev.custody.transport.Message;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Messages between a shard and its region's link coordinator. Each holds the sender's whole state in cumulative
+ * counters, so the next one repairs a loss, and a new coordinator needs nothing from the previous one.
+ */
+public sealed interface LinkMessage extends Message {
+    /** A shard's state, with one {@link Demand} for each {@link TrafficClass}. A grant answers it. */
+    record DemandReport(long sequence, long inFlightBytes, long deliveredBytes, List<Demand> demands)
+            implements LinkMessage {
+        public DemandReport {
+            demands = copyPerClass(demands);
+        }
+    }
+
+    /** The shard may start chunks of {@code chunkBytes} in a class while it has sent less than the class's limit. */
+    record CreditGrant(List<Long> limitBytes, int chunkBytes, LinkStatus status) implements LinkMessage {
+        public CreditGrant {
+            limitBytes = copyPerClass(limitBytes);
+        }
+    }
+
+    /**
+     * A shard's demand in one class.
+     *
+     * @param weight the sum over the flows that can send
+     * @param requests the credit that the shard could use next, in its own send order
+     */
+    record Demand(long sentBytes, double weight, List<CreditRequest> requests) {
+        public Demand {
+            requests = List.copyOf(requests);
+        }
+    }
+
+    /** Asks for {@code byteCount} on behalf of a flow that has {@code unsentBytes} left. */
+    record CreditRequest(int rank, long unsentBytes, long byteCount) {
+        static final Comparator<CreditRequest> ORDER =
+                Comparator.comparingInt(CreditRequest::rank).thenComparingLong(CreditRequest::unsentBytes);
+    }
+
+    private static <T> List<T> copyPerClass(List<T> values) {
+        if (values.size() != TrafficClass.ALL.size()) {
+            throw new IllegalArgumentException(
+                    "a list has size=%d, expected %d".formatted(values.size(), TrafficClass.ALL.size()));
+        }
+        return List.copyOf(values);
+    }
+}

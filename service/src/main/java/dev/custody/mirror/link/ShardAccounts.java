@@ -1,0 +1,68 @@
+package dev.custody.mirror.link;
+
+import dev.custody.mirror.link.LinkMessage.CreditGrant;
+import dev.custody.mirror.link.LinkMessage.DemandReport;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The coordinator's record of one shard: its last report, and its credit in each traffic class. */
+final class ShardAccounts {
+    /** Several report intervals. The credit of a shard that has died or is paused returns to the others after it. */
+    private static final long TIMEOUT_MILLIS = 1_000;
+
+    private final Consumer<CreditGrant> grantSender;
+    private final List<CreditAccount> accounts;
+    private DemandReport report;
+    private long reportMillis;
+    private boolean isGrantDue;
+
+    ShardAccounts(DemandReport firstReport, Consumer<CreditGrant> grantSender) {
+        this.grantSender = grantSender;
+        this.accounts = firstReport.demands().stream().map(CreditAccount::new).toList();
+        this.report = firstReport;
+    }
+
+    CreditAccount getAccount(TrafficClass trafficClass) {
+        return accounts.get(trafficClass.getIndex());
+    }
+
+    boolean hasExpired(long nowMillis) {
+        return nowMillis - reportMillis > TIMEOUT_MILLIS;
+    }
+
+    long getOutstandingBytes() {
+        long outstandingBytes = report.inFlightBytes();
+        for (CreditAccount account : accounts) {
+            outstandingBytes += account.getUnspentBytes();
+        }
+        return outstandingBytes;
+    }
+
+    /** Tells {@code capacity} what the shard has sent and delivered since its last report. Ignores a delayed report. */
+    void applyReport(DemandReport newReport, long nowMillis, LinkCapacity capacity) {
+        if (newReport.sequence() < report.sequence()) {
+            return;
+        }
+        capacity.recordDelivery(nowMillis, newReport.deliveredBytes() - report.deliveredBytes());
+        for (int classIndex = 0; classIndex < accounts.size(); classIndex++) {
+            capacity.chargeTokens(
+                    accounts.get(classIndex).updateDemand(newReport.demands().get(classIndex)));
+        }
+        report = newReport;
+        reportMillis = nowMillis;
+        isGrantDue = true;
+    }
+
+    void addCredit(TrafficClass trafficClass, long byteCount) {
+        getAccount(trafficClass).addCredit(byteCount);
+        isGrantDue = true;
+    }
+
+    void sendGrantIfDue(int chunkBytes, LinkStatus status) {
+        if (isGrantDue) {
+            isGrantDue = false;
+            grantSender.accept(new CreditGrant(
+                    accounts.stream().map(CreditAccount::getLimitBytes).toList(), chunkBytes, status));
+        }
+    }
+}
