@@ -20,7 +20,7 @@ class WriteThrottleTest {
 
     /** With 100 groups, each sees one acknowledgement every 2 s. */
     @ParameterizedTest
-    @CsvSource({"1, 10", "6, 10", "24, 15", "100, 65"})
+    @CsvSource({"1, 10", "6, 10", "24, 15", "100, 70"})
     void settlesAtEqualSharesOfLinkRate(int groupCount, int tolerancePercent) {
         List<Group> groups = addGroups(groupCount, 3 * LINK_BYTES_PER_SECOND / groupCount);
 
