@@ -30,7 +30,7 @@ final class OverloadLoad implements Closeable {
     private final List<SequentialWriter> writers;
     private final Duration timeout;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
-    private @Nullable Future<Void> writerTask;
+    private @Nullable Future<?> writerTask;
 
     OverloadLoad(LocalCluster cluster, List<Workload> workloads, Duration timeout) {
         this.cluster = cluster;
@@ -55,16 +55,11 @@ final class OverloadLoad implements Closeable {
     }
 
     void startWriters() {
-        FutureTask<Void> task = new FutureTask<>(() -> {
-            ParallelTasks.runForEach(writers, writers.size(), writer -> {
-                try (NbdClient disk = connectDisk(NORTH, writer)) {
-                    writer.writeUntilStopped(disk, stopSignal);
-                }
-            });
-            return null;
-        });
-        writerTask = task;
-        Thread.startVirtualThread(task);
+        writerTask = ParallelTasks.startTask(() -> ParallelTasks.runForEach(writers, writers.size(), writer -> {
+            try (NbdClient disk = connectDisk(NORTH, writer)) {
+                writer.writeUntilStopped(disk, stopSignal);
+            }
+        }));
     }
 
     /** Waits for the outstanding writes, and throws if any write failed. The methods below require it. */

@@ -20,6 +20,7 @@ record OverloadParameters(
         long rpoMillis,
         long durationMillis,
         LinkSettings link) {
+    private static final int LINK_DROP_DIVISOR = 3;
     private static final int MAX_GROUP_COUNT = 1000;
     private static final int MAX_LOAD_FACTOR = 100;
     private static final long MIN_MILLIS = 3_000;
@@ -51,6 +52,14 @@ record OverloadParameters(
         }
         checkDuration("--rpo", rpoMillis);
         checkDuration("--duration", durationMillis);
+        if (scenario == Scenario.LINK_DROP) {
+            var _ = dropLinkRate(link);
+        }
+    }
+
+    /** Throws if the emulator does not support the reduced rate. */
+    static LinkSettings dropLinkRate(LinkSettings link) {
+        return new LinkSettings(link.rttMillis(), link.rateBitsPerSecond() / LINK_DROP_DIVISOR);
     }
 
     Duration getRpo() {

@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of {@code custody bench overload}, through the API and NBD only. */
 final class OverloadRun {
-    private static final int LINK_DROP_DIVISOR = 3;
-
     /** The time for the first delta to start. The light writers run alone for as long. */
     private static final int START_TIMES_PER_RPO = 6;
 
@@ -108,8 +106,7 @@ final class OverloadRun {
         heavyLoad.startWriters();
         sampler.sampleFor(parameters.getRpo().dividedBy(FULL_RATE_TIMES_PER_RPO));
         progressListener.accept("dropping the link to a third");
-        LinkSettings initial = parameters.link();
-        link.updateSettings(new LinkSettings(initial.rttMillis(), initial.rateBitsPerSecond() / LINK_DROP_DIVISOR));
+        link.updateSettings(OverloadParameters.dropLinkRate(parameters.link()));
     }
 
     /** North takes over last, so it survives and every delta of the run crosses the link in one direction. */
