@@ -48,9 +48,12 @@ final class GroupAudit {
 
     void takeOverStandby() throws IOException {
         for (String region : context.client.listRegionNames()) {
-            while (RecordingContext.retryStep(() -> getStatus(region)).state() == CustodyState.STANDBY) {
+            GroupView.Status status = RecordingContext.retryStep(() -> getStatus(region));
+            while (status.state() == CustodyState.STANDBY) {
                 jobs.runRequest(region, JobAction.TAKEOVER, true);
+                status = RecordingContext.retryStep(() -> getStatus(region));
             }
+            context.awaitSession(group, status.epoch());
         }
     }
 

@@ -77,7 +77,7 @@ final class GroupWriter {
     }
 
     private void runSession(Session session, DiskConnections disks) throws IOException {
-        context.history.appendEvent(session);
+        context.recordSession(session);
         List<SessionReader> readers = context.listGateways(region).stream()
                 .map(gateway -> new SessionReader(context, session, gateway, () -> latestWrite))
                 .toList();

@@ -7,6 +7,7 @@ import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
+import dev.custody.lab.check.history.Event.Session;
 import dev.custody.lab.check.history.Event.StatusSample;
 import dev.custody.lab.check.history.HistoryFile;
 import dev.custody.lab.check.history.Interval;
@@ -40,6 +41,7 @@ final class RecordingContext {
     final HistoryFile history;
     private final Map<String, List<Gateway>> gatewaysByRegion = new HashMap<>();
     private final Map<GroupInRegion, GroupView.Status> latestStatuses = new ConcurrentHashMap<>();
+    private final Map<String, Long> highestSessionEpochs = new ConcurrentHashMap<>();
     private volatile boolean workloadStopped;
 
     RecordingContext(ClusterClient client, HistoryFile history) {
@@ -94,6 +96,18 @@ final class RecordingContext {
 
     GroupView.@Nullable Status findLatestStatus(String group, String region) {
         return latestStatuses.get(new GroupInRegion(group, region));
+    }
+
+    void recordSession(Session session) {
+        history.appendEvent(session);
+        highestSessionEpochs.merge(session.group(), session.epoch(), Math::max);
+    }
+
+    /** Waits until a writer has recorded the group's disks at {@code epoch} or later. */
+    void awaitSession(String group, long epoch) throws IOException {
+        if (!Polling.waitUntil(STALL_TIMEOUT, () -> highestSessionEpochs.getOrDefault(group, 0L) >= epoch)) {
+            throw new IOException("timeout: no writer attached to group=%s at epoch=%d".formatted(group, epoch));
+        }
     }
 
     /** Records the status of those of {@code groups} that answer, and returns it by group. */

@@ -17,7 +17,7 @@ public final class TakeoverDrill {
         ParallelTasks.runForEach(audits, audits.size(), GroupAudit::awaitProtection);
     }
 
-    /** Each new active region's writer then records the recovered disks. */
+    /** Returns once each new active region's writer has recorded the recovered disks. */
     public void takeOverStandbys() throws IOException {
         ParallelTasks.runForEach(audits, audits.size(), GroupAudit::takeOverStandby);
     }
