@@ -35,6 +35,7 @@ final class DeltaSender {
     private final PrimaryContext context;
     private final PeerChannel channel;
     private final LongSupplier ageMillis;
+    private final SourceDamage damage;
     private @Nullable DeltaTransfer transfer;
 
     /** The snapshot taken for the next transfer. */
@@ -52,6 +53,7 @@ final class DeltaSender {
     DeltaSender(PrimaryContext context, PeerChannel channel, LongSupplier ageMillis) {
         this.context = context;
         this.channel = channel;
+        this.damage = new SourceDamage(context);
         this.ageMillis = ageMillis;
     }
 
@@ -125,7 +127,7 @@ final class DeltaSender {
             // The standby refuses a delta older than the one it is staging, which an earlier primary may have begun.
             boolean isOvertaken =
                     staged != null && staged.layerId() > transfer.getPlan().targetLayerId();
-            if (isOvertaken || !transfer.getPlan().peerNode().equals(peerNode)) {
+            if (isOvertaken || damage.isAbandoned(transfer.getPlan().targetLayerId()) || !transfer.getPlan().peerNode().equals(peerNode)) {
                 closeTransfer();
             }
         }
@@ -183,7 +185,7 @@ final class DeltaSender {
         if (!proposedPeer.snapshotIds().getLast().equals(base.snapshot().id())) {
             return;
         }
-        if (staged != null && !staged.equals(base)) {
+        if (staged != null && !staged.equals(base) && !damage.isAbandoned(staged.layerId())) {
             startTransfer(staged, report.stagedAddress(), report, peerNode);
         } else if (isSnapshotDue()) {
             preparedSnapshotId = context.generateId();
@@ -247,14 +249,9 @@ final class DeltaSender {
         transfer = context.getShard()
                 .transfers()
                 .startTransfer(
-                        plan, startAddress, computePrecedence(report), context.getLayers(), this::reportCorruption);
+                        plan, startAddress, computePrecedence(report), context.getLayers(), exception -> damage.reportDamage(target.layerId(), exception));
         transferStartMillis = context.getLoop().getMonotonicMillis();
         transferBytes = getRemainingBytes();
-    }
-
-    private boolean reportCorruption(CorruptDataException exception) {
-        context.reportCorruption(exception);
-        return context.isRepairExpected();
     }
 
     /** A group that only reports its lag is never in enforcement, so its age tells whether it is protected. */

@@ -25,6 +25,8 @@ final class LagControl {
     /** Covers the time from the decision until the client has the reply. */
     private static final int ACKNOWLEDGEMENT_MARGINS_PER_RPO = 30;
 
+    private static final double QUEUED_LINK_SHARE = 0.02;
+
     private final PrimaryContext context;
     private final GroupMirror mirror;
     private final WriteThrottle throttle;
@@ -81,7 +83,21 @@ final class LagControl {
         WriteThrottle.Sample sample = spec == null ? null : sender.sampleProgress(nowMillis, spec.rpoMillis());
         boolean isCatchingUp = !isEnforcing && sample != null && sample.transferMillis() > 0;
         isPacingCatchUp = isCatchingUp && (isPacingCatchUp || sender.isFallingBehind());
-        throttle.advance(nowMillis, sample, isEnforcing || isPacingCatchUp);
+        long minBytesPerSecond = isEnforcing ? 0 : WriteThrottle.UNLIMITED;
+        if (isPacingCatchUp && sample != null) {
+            minBytesPerSecond = computeQueuedBytesPerSecond(sample.rpoMillis());
+        }
+        throttle.advance(nowMillis, sample, minBytesPerSecond);
+    }
+
+    /**
+     * Unprotected groups are served one after another, so a queued one has almost no delivery rate. Its writers keep a
+     * small part of the link, which falls with the age so that any number of such groups still catch up.
+     */
+    private long computeQueuedBytesPerSecond(long rpoMillis) {
+        long linkBytesPerSecond = context.getShard().transfers().getLinkStatus().deliveredBytesPerSecond();
+        double ageInRpos = Math.max(1, (double) mirror.measureAgeMillis() / rpoMillis);
+        return Math.round(linkBytesPerSecond * QUEUED_LINK_SHARE / ageInRpos);
     }
 
     /** Returns the spec if the region is active and the group's policy is to enforce. */

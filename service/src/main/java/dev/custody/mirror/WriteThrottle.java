@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * waits. journal/lag-enforcement.md derives the constants.
  */
 public final class WriteThrottle {
+    public static final long UNLIMITED = Long.MAX_VALUE;
+
     /** The oldest write then waits for two deltas, a quarter of the RPO, which leaves room for the link to slow down. */
     private static final int TARGET_TIMES_PER_RPO = 8;
 
@@ -77,8 +79,12 @@ public final class WriteThrottle {
         return backlogMillis;
     }
 
-    /** Measures the link and, if {@code mayLimit}, updates the allowed rate. A null {@code sample} lifts the limit. */
-    public void advance(long nowMillis, @Nullable Sample sample, boolean mayLimit) {
+    /**
+     * Measures the link, and updates the allowed rate. A null {@code sample} lifts the limit.
+     *
+     * @param minBytesPerSecond a rate that writers always get, or {@link #UNLIMITED}
+     */
+    public void advance(long nowMillis, @Nullable Sample sample, long minBytesPerSecond) {
         long elapsedMillis = nowMillis - sampleMillis;
         sampleMillis = nowMillis;
         boolean wasLimiting = isLimiting;
@@ -96,9 +102,13 @@ public final class WriteThrottle {
             double bytesPerMillisecond = deliveryRate.getBytesPerMillisecond();
             backlogMillis = computeBacklogMillis(sample, bytesPerMillisecond);
             int thresholdTimesPerRpo = wasLimiting ? STOP_BACKLOG_TIMES_PER_RPO : START_BACKLOG_TIMES_PER_RPO;
-            isLimiting = mayLimit && backlogMillis * thresholdTimesPerRpo > sample.rpoMillis();
+            isLimiting = minBytesPerSecond != UNLIMITED && backlogMillis * thresholdTimesPerRpo > sample.rpoMillis();
             if (isLimiting) {
-                updateBalance(elapsedMillis, sample.rpoMillis(), bytesPerMillisecond, wasLimiting);
+                double targetMillis = (double) sample.rpoMillis() / TARGET_TIMES_PER_RPO;
+                double targetRate = Math.max(
+                        minBytesPerSecond / 1000.0,
+                        bytesPerMillisecond * Math.max(MIN_RATE_FACTOR, targetMillis / backlogMillis));
+                updateBalance(elapsedMillis, sample.rpoMillis(), targetRate, wasLimiting);
             }
         }
         runAllowedWrites();
@@ -112,9 +122,7 @@ public final class WriteThrottle {
         return sample.transferMillis() * congestionTimesPerRpo < sample.rpoMillis() ? 0 : drainMillis;
     }
 
-    private void updateBalance(long elapsedMillis, long rpoMillis, double bytesPerMillisecond, boolean wasLimiting) {
-        double targetMillis = (double) rpoMillis / TARGET_TIMES_PER_RPO;
-        double targetRate = bytesPerMillisecond * Math.max(MIN_RATE_FACTOR, targetMillis / backlogMillis);
+    private void updateBalance(long elapsedMillis, long rpoMillis, double targetRate, boolean wasLimiting) {
         // Each acknowledged chunk is a step in both the delivery rate and the backlog, which writers should not feel.
         double decay = wasLimiting ? Math.exp(-(double) elapsedMillis * SMOOTHING_TIMES_PER_RPO / rpoMillis) : 0;
         allowedBytesPerMillisecond = targetRate + (allowedBytesPerMillisecond - targetRate) * decay;

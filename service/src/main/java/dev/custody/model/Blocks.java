@@ -32,4 +32,8 @@ public final class Blocks {
     public static long toOffset(int diskNumber, long address) {
         return (address - toAddress(diskNumber, 0)) * BLOCK_BYTES;
     }
+
+    public static int toDiskNumber(long address) {
+        return (int) (address >>> BLOCK_INDEX_BITS);
+    }
 }

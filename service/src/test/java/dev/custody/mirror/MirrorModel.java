@@ -67,7 +67,7 @@ final class MirrorModel {
         long maxAgeMillis;
         long waitingCount;
         long delayedTickCount;
-        boolean mayLimit = true;
+        long minBytesPerSecond;
 
         private long headBytes;
         private long headStartMillis = NEVER;
@@ -95,7 +95,7 @@ final class MirrorModel {
             throttle.advance(
                     nowMillis,
                     new WriteThrottle.Sample(RPO_MILLIS, getBacklogBytes(), deliveredBytes, transferMillis),
-                    mayLimit);
+                    minBytesPerSecond);
             long demandCount = offeredBytesPerSecond / TICKS_PER_SECOND / WRITE_BYTES;
             for (long count = demandCount - waitingCount; count > 0; count--) {
                 waitingCount++;

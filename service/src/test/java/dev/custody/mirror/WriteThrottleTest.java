@@ -94,15 +94,26 @@ class WriteThrottleTest {
     @Test
     void drainsBacklogOfManyObjectivesAtHalfLinkRate() {
         Group group = model.addGroup(3 * LINK_BYTES_PER_SECOND);
-        group.mayLimit = false;
+        group.minBytesPerSecond = WriteThrottle.UNLIMITED;
         model.runSeconds(150);
         assertThat(group.delayedTickCount).isZero();
 
-        group.mayLimit = true;
+        group.minBytesPerSecond = 0;
         model.runSeconds(700);
 
         assertThat(group.bytesBySecond).allMatch(byteCount -> byteCount > LINK_BYTES_PER_SECOND * 4 / 10);
         assertThat(group.getBacklogBytes()).isLessThan(10 * LINK_BYTES_PER_SECOND);
+    }
+
+    @Test
+    void keepsMinimumRateWhileNothingIsDelivered() {
+        Group group = model.addGroup(LINK_BYTES_PER_SECOND);
+        group.minBytesPerSecond = 1_000_000;
+        model.setLinkRate(0);
+
+        model.runSeconds(60);
+
+        assertThat(group.bytesBySecond.subList(30, 60)).allMatch(byteCount -> Math.abs(byteCount - 1_000_000) < 10_000);
     }
 
     @Test
@@ -111,7 +122,7 @@ class WriteThrottleTest {
         model.runSeconds(60);
         assertThat(group.waitingCount).isPositive();
 
-        group.throttle.advance(60_000, null, true);
+        group.throttle.advance(60_000, null, 0);
 
         assertThat(group.waitingCount).isZero();
     }

@@ -53,6 +53,17 @@ class DamagedSourceTest {
         assertThat(pair.north.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.SOURCE_DAMAGED);
     }
 
+    @Test
+    void resumesOnceLostBlockIsOverwritten() {
+        flipBlock(pair.north.region().listNodes());
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.north, status -> status.protection() == Protection.SOURCE_DAMAGED);
+
+        pair.awaitWrite(pair.startWrite(pair.north, FILLER_BYTES, block));
+
+        pair.awaitMirrored();
+    }
+
     private void flipBlock(List<SimulatedNode> nodes) {
         for (SimulatedNode node : nodes) {
             InMemoryVolume volume = node.getVolume();

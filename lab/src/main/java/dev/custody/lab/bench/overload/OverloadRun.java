@@ -7,7 +7,6 @@ import dev.custody.api.model.GroupSelection;
 import dev.custody.cli.client.GroupCondition;
 import dev.custody.lab.bench.GroupOperations;
 import dev.custody.lab.link.LinkControl;
-import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.link.LinkStatus;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.Polling;

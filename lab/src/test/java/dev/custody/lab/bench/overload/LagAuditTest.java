@@ -23,7 +23,8 @@ class LagAuditTest {
             19, 19, 61, exceeds the RPO
             50, 51, 30, understated the age
             """)
-    void measuresLagUpToCut(int mirroredCount, long claimedSeconds, double expectedLagSeconds, String expectedViolation) {
+    void measuresLagUpToCut(
+            int mirroredCount, long claimedSeconds, double expectedLagSeconds, String expectedViolation) {
         var audit = new LagAudit(SECONDS.toNanos(80) + 1, Duration.ofSeconds(60));
 
         audit.addGroup("orders", WRITE_TIMES, mirroredCount, SECONDS.toNanos(claimedSeconds));

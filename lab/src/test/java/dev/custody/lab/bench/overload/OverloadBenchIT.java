@@ -29,7 +29,9 @@ class OverloadBenchIT {
                 .parseJson();
 
         assertThat(report.required("verified").asBoolean()).isTrue();
-        assertThat(report.required("measured_lag_seconds").asDouble()).isPositive().isLessThanOrEqualTo(12);
+        assertThat(report.required("measured_lag_seconds").asDouble())
+                .isPositive()
+                .isLessThanOrEqualTo(12);
         assertThat(report.requiredAt("/reported/max_lag_seconds").asDouble()).isLessThanOrEqualTo(12);
         assertThat(report.requiredAt("/reported/sample_counts").fieldNames())
                 .toIterable()
