@@ -15,7 +15,6 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.WriteThrottle;
 import dev.custody.mirror.link.Precedence;
 import dev.custody.model.GroupSpec;
-import dev.custody.storage.CorruptDataException;
 import java.util.UUID;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +126,9 @@ final class DeltaSender {
             // The standby refuses a delta older than the one it is staging, which an earlier primary may have begun.
             boolean isOvertaken =
                     staged != null && staged.layerId() > transfer.getPlan().targetLayerId();
-            if (isOvertaken || damage.isAbandoned(transfer.getPlan().targetLayerId()) || !transfer.getPlan().peerNode().equals(peerNode)) {
+            if (isOvertaken
+                    || damage.isAbandoned(transfer.getPlan().targetLayerId())
+                    || !transfer.getPlan().peerNode().equals(peerNode)) {
                 closeTransfer();
             }
         }
@@ -249,7 +250,11 @@ final class DeltaSender {
         transfer = context.getShard()
                 .transfers()
                 .startTransfer(
-                        plan, startAddress, computePrecedence(report), context.getLayers(), exception -> damage.reportDamage(target.layerId(), exception));
+                        plan,
+                        startAddress,
+                        computePrecedence(report),
+                        context.getLayers(),
+                        exception -> damage.reportDamage(target.layerId(), exception));
         transferStartMillis = context.getLoop().getMonotonicMillis();
         transferBytes = getRemainingBytes();
     }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class WriteThrottle {
     public static final long UNLIMITED = Long.MAX_VALUE;
 
-    /** The oldest write then waits for two deltas, a quarter of the RPO, which leaves room for the link to slow down. */
-    private static final int TARGET_TIMES_PER_RPO = 8;
+    /** The oldest write then waits for two deltas, a fifth of the RPO, which leaves room for the link to slow down. */
+    private static final int TARGET_TIMES_PER_RPO = 10;
 
     /** At the default RPO this is one snapshot interval, which a writer below the link's rate does not exceed. */
     private static final int START_BACKLOG_TIMES_PER_RPO = 12;

@@ -9,7 +9,11 @@ final class MirrorModel {
 
     private static final int TICK_MILLIS = 100;
     private static final int TICKS_PER_SECOND = 1000 / TICK_MILLIS;
-    private static final int CHUNK_BYTES = 1 << 20;
+
+    /** The scheduler's chunks occupy the link for about this long. */
+    private static final int CHUNK_MILLIS = 15;
+
+    private static final int MIN_CHUNK_BYTES = 64 << 10;
     private static final int WRITE_BYTES = 4096;
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -47,7 +51,8 @@ final class MirrorModel {
         linkBalanceBytes += linkBytesPerSecond / TICKS_PER_SECOND;
         for (int idleCount = 0; idleCount < groups.size(); turnIndex = (turnIndex + 1) % groups.size()) {
             Group group = groups.get(turnIndex);
-            long chunkBytes = Math.min(CHUNK_BYTES, group.remainingBytes);
+            long chunkBytes =
+                    Math.min(Math.max(MIN_CHUNK_BYTES, linkBytesPerSecond * CHUNK_MILLIS / 1000), group.remainingBytes);
             if (chunkBytes > linkBalanceBytes) {
                 return;
             }

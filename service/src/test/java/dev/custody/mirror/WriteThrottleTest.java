@@ -18,9 +18,9 @@ class WriteThrottleTest {
 
     private final MirrorModel model = new MirrorModel(LINK_BYTES_PER_SECOND);
 
-    /** With 100 groups, each sees one acknowledgement every 2 s. */
+    /** With 100 groups, each sees one acknowledgement every 1.5 s. */
     @ParameterizedTest
-    @CsvSource({"1, 10", "6, 10", "24, 15", "100, 70"})
+    @CsvSource({"1, 10", "6, 10", "24, 15", "100, 45"})
     void settlesAtEqualSharesOfLinkRate(int groupCount, int tolerancePercent) {
         List<Group> groups = addGroups(groupCount, 3 * LINK_BYTES_PER_SECOND / groupCount);
 

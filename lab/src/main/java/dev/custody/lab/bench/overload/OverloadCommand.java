@@ -36,8 +36,8 @@ public final class OverloadCommand implements Callable<Integer> {
     @Option(
             names = "--light",
             paramLabel = "COUNT",
-            defaultValue = "30",
-            description = "Groups with a light writer. Together they write a twentieth of the link rate.")
+            defaultValue = "20",
+            description = "Groups with a light writer. As many more, which are never slowed, serve as controls.")
     private int lightCount;
 
     @Option(

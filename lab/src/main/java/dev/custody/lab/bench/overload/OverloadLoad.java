@@ -40,17 +40,16 @@ final class OverloadLoad implements Closeable {
     List<GroupFile.Group> defineGroups(Duration rpo) {
         var disk = new GroupFile.Disk(DISK_NAME, DISK_SIZE);
         List<GroupFile.Server> servers = List.of(new GroupFile.Server("server", null, null, null, null, List.of(disk)));
-        return listGroupNames().stream()
-                .map(name -> new GroupFile.Group(name, NORTH, null, rpo.toMillis() + "ms", null, null, servers))
+        return writers.stream()
+                .map(SequentialWriter::getWorkload)
+                .map(workload -> new GroupFile.Group(
+                        workload.groupName(), NORTH, null, rpo.toMillis() + "ms", workload.rpoPolicy(), null, servers))
                 .toList();
     }
 
-    List<String> listGroupNames() {
-        return writers.stream().map(writer -> writer.getWorkload().groupName()).toList();
-    }
-
     GroupSelection selectGroups() {
-        return GroupSelection.selectNames(listGroupNames());
+        return GroupSelection.selectNames(
+                writers.stream().map(writer -> writer.getWorkload().groupName()).toList());
     }
 
     void startWriters() {

@@ -3,6 +3,7 @@ package dev.custody.lab.bench.overload;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.lab.link.LinkSettings;
+import dev.custody.model.GroupSpec.RpoPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,7 +42,7 @@ record OverloadParameters(
     }
 
     /** One group and its only writer. */
-    record Workload(String groupName, int writeBytes, double offeredBytesPerSecond) {}
+    record Workload(String groupName, RpoPolicy rpoPolicy, int writeBytes, double offeredBytesPerSecond) {}
 
     OverloadParameters {
         checkRange("--heavy", heavyCount, 1, MAX_GROUP_COUNT);
@@ -74,15 +75,18 @@ record OverloadParameters(
         return IntStream.range(0, heavyCount)
                 .mapToObj(index -> new Workload(
                         "heavy-" + index,
+                        RpoPolicy.ENFORCE,
                         HEAVY_WRITE_BYTES.get(index % sizeCount),
                         loadFactor * computeLinkBytesPerSecond() * (1 + index % sizeCount) / totalWeight))
                 .toList();
     }
 
-    List<Workload> listLightWorkloads() {
+    /** Half of the light writers are controls, whose groups have {@code rpo_policy: report} and are never slowed. */
+    List<Workload> listLightWorkloads(RpoPolicy policy) {
+        String prefix = policy == RpoPolicy.ENFORCE ? "light-" : "control-";
+        double bytesPerSecond = LIGHT_SHARE * computeLinkBytesPerSecond() / (2 * lightCount);
         return IntStream.range(0, lightCount)
-                .mapToObj(index -> new Workload(
-                        "light-" + index, BLOCK_BYTES, LIGHT_SHARE * computeLinkBytesPerSecond() / lightCount))
+                .mapToObj(index -> new Workload(prefix + index, policy, BLOCK_BYTES, bytesPerSecond))
                 .toList();
     }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The result of {@code custody bench overload}, and its JSON document. docs/performance.md defines the figures.
  *
  * @param resyncSeconds null except in the resync scenario
- * @param lightLatencySeconds like {@code unloadedLightLatencySeconds}, null if no light write fell into the period
+ * @param lightLatencySeconds like {@code controlLatencySeconds}, null if no light write fell into the period
  */
 record OverloadReport(
         OverloadParameters parameters,
@@ -24,7 +24,7 @@ record OverloadReport(
         double linkUtilization,
         List<HeavyWriter> heavyWriters,
         @Nullable Distribution lightLatencySeconds,
-        @Nullable Distribution unloadedLightLatencySeconds) {
+        @Nullable Distribution controlLatencySeconds) {
     /** {@code settledBytesPerSecond} is over the last third of {@code bytesBySecond}. */
     record HeavyWriter(
             Workload workload,
@@ -59,7 +59,7 @@ record OverloadReport(
                 .addRow("Status samples", reported.sampleCounts().toString().toLowerCase(Locale.ROOT))
                 .addRow("Link utilization", Math.round(linkUtilization * 100) + "%")
                 .addRow("Light writers", formatLatency(lightLatencySeconds))
-                .addRow("Light writers alone", formatLatency(unloadedLightLatencySeconds));
+                .addRow("Control writers", formatLatency(controlLatencySeconds));
         if (resyncSeconds != null) {
             summary.addRow("Resync", formatSeconds(resyncSeconds));
         }

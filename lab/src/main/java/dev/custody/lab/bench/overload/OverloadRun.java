@@ -10,6 +10,7 @@ import dev.custody.lab.link.LinkControl;
 import dev.custody.lab.link.LinkStatus;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.Polling;
+import dev.custody.model.GroupSpec.RpoPolicy;
 import dev.custody.model.JobAction;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of {@code custody bench overload}, through the API and NBD only. */
 final class OverloadRun {
-    /** The time for the first delta to start. The light writers run alone for as long. */
+    private static final Duration WARM_UP_TIME = Duration.ofSeconds(3);
+
+    /** The time for the first delta to start. */
     private static final int START_TIMES_PER_RPO = 6;
 
     private static final int FULL_RATE_TIMES_PER_RPO = 2;
@@ -32,6 +35,7 @@ final class OverloadRun {
     private final LinkControl link;
     private final OverloadLoad heavyLoad;
     private final OverloadLoad lightLoad;
+    private final OverloadLoad controlLoad;
     private final StatusSampler sampler;
     private @Nullable Double resyncSeconds;
 
@@ -44,21 +48,23 @@ final class OverloadRun {
         this.operations = new GroupOperations(cluster.createClient(), timeout, progressListener);
         this.link = cluster.connectLink();
         this.heavyLoad = new OverloadLoad(cluster, parameters.listHeavyWorkloads(), timeout);
-        this.lightLoad = new OverloadLoad(cluster, parameters.listLightWorkloads(), timeout);
+        this.lightLoad = new OverloadLoad(cluster, parameters.listLightWorkloads(RpoPolicy.ENFORCE), timeout);
+        this.controlLoad = new OverloadLoad(cluster, parameters.listLightWorkloads(RpoPolicy.REPORT), timeout);
         this.sampler = new StatusSampler(
-                operations.client().getRegion(NORTH), parameters.heavyCount() + parameters.lightCount());
+                operations.client().getRegion(NORTH), parameters.heavyCount() + 2 * parameters.lightCount());
     }
 
     OverloadReport runScenario() throws IOException {
-        operations.applyGroups(heavyLoad.defineGroups(parameters.getRpo()));
-        operations.applyGroups(lightLoad.defineGroups(parameters.getRpo()));
+        for (OverloadLoad load : listLoads()) {
+            operations.applyGroups(load.defineGroups(parameters.getRpo()));
+        }
         operations.awaitGroups(GroupSelection.ALL, GroupCondition.MIRRORED);
-        TimeWindow unloadedWindow;
         TimeWindow window;
         double linkUtilization;
         try (lightLoad;
+                controlLoad;
                 heavyLoad) {
-            unloadedWindow = runLightWritersAlone();
+            startLightWriters();
             long startNanos = startOverload();
             linkUtilization = measureLinkUtilization(startNanos);
             link.cutLink();
@@ -76,18 +82,15 @@ final class OverloadRun {
                 linkUtilization,
                 heavyLoad.summarizeWriters(window),
                 lightLoad.summarizeLatency(window),
-                lightLoad.summarizeLatency(unloadedWindow));
+                controlLoad.summarizeLatency(window));
     }
 
-    /** Returns the second half of the period, because the first writes wait for class loading and compilation. */
-    private TimeWindow runLightWritersAlone() throws IOException {
+    /** The first writes wait for class loading and compilation, so the light writers start early. */
+    private void startLightWriters() throws IOException {
         progressListener.accept("starting the light writers");
-        Duration halfDuration = parameters.getRpo().dividedBy(2L * START_TIMES_PER_RPO);
         lightLoad.startWriters();
-        Polling.sleepFor(halfDuration);
-        long startNanos = System.nanoTime();
-        Polling.sleepFor(halfDuration);
-        return TimeWindow.endNow(startNanos);
+        controlLoad.startWriters();
+        Polling.sleepFor(WARM_UP_TIME);
     }
 
     /** Returns the start of the measured period. */
@@ -142,8 +145,13 @@ final class OverloadRun {
         progressListener.accept("the link is cut; taking over in south and reading its disks");
         operations.runJob(JobAction.TAKEOVER, SOUTH, GroupSelection.ALL, true);
         var audit = new LagAudit(cutNanos, parameters.getRpo());
-        heavyLoad.auditStandbys(audit, sampler);
-        lightLoad.auditStandbys(audit, sampler);
+        for (OverloadLoad load : listLoads()) {
+            load.auditStandbys(audit, sampler);
+        }
         return audit;
+    }
+
+    private List<OverloadLoad> listLoads() {
+        return List.of(heavyLoad, lightLoad, controlLoad);
     }
 }
