@@ -28,14 +28,22 @@ final class PairFixture {
     private static final int DISK_BYTES = 1 << 20;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-    final Scheduler scheduler = new Scheduler(1);
-    final NetworkFabric link = new NetworkFabric(scheduler);
-    final Site north = Site.create(scheduler, new RegionPair("north", "south", true), link, List.of(), _ -> {});
-    final Site south = Site.create(scheduler, new RegionPair("south", "north", false), link, List.of(), _ -> {});
+    final Scheduler scheduler;
+    final NetworkFabric link;
+    final Site north;
+    final Site south;
 
     PairFixture() {
+        this(1, DISK_BYTES);
+    }
+
+    PairFixture(long seed, int diskBytes) {
+        scheduler = new Scheduler(seed);
+        link = new NetworkFabric(scheduler);
+        north = Site.create(scheduler, new RegionPair("north", "south", true), link, List.of(), _ -> {});
+        south = Site.create(scheduler, new RegionPair("south", "north", false), link, List.of(), _ -> {});
         List<DiskSpec> disks = GroupOracle.DISK_NAMES.stream()
-                .map(name -> new DiskSpec(name, DISK_BYTES))
+                .map(name -> new DiskSpec(name, diskBytes))
                 .toList();
         ServerSpec server = new ServerSpec("db", 1, null, Map.of(), Map.of(), disks);
         GroupSpec spec = new GroupSpec(GROUP_NAME, 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server));
@@ -107,13 +115,21 @@ final class PairFixture {
 
     /** Waits until north is protected and south holds all its writes. */
     void awaitMirrored() {
-        awaitStatus(north, status -> status.protection() == Protection.PROTECTED && status.lagSeconds() == 0);
+        awaitMirrored(north, GROUP_NAME);
+    }
+
+    void awaitMirrored(Site site, String groupName) {
+        awaitStatus(site, groupName, status -> status.protection() == Protection.PROTECTED && status.lagSeconds() == 0);
     }
 
     Status awaitStatus(Site site, Predicate<Status> condition) {
+        return awaitStatus(site, GROUP_NAME, condition);
+    }
+
+    private Status awaitStatus(Site site, String groupName, Predicate<Status> condition) {
         long deadlineMillis = scheduler.getTimeMillis() + Site.RECOVERY_TIMEOUT.toMillis();
         while (true) {
-            Status status = site.awaitStatus(GROUP_NAME);
+            Status status = site.awaitStatus(groupName);
             if (condition.test(status)) {
                 return status;
             }

@@ -1,0 +1,115 @@
+package dev.custody.simulator;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.gateway.AttachResult;
+import dev.custody.gateway.DiskHandle;
+import dev.custody.gateway.ExportName;
+import dev.custody.group.DiskError;
+import dev.custody.group.GroupReply;
+import dev.custody.simulation.Scheduler;
+import dev.custody.simulation.SimulatedEventLoop;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** One disk, attached through one node, with the content that its acknowledged writes imply. */
+final class ModelDisk {
+    private final Scheduler scheduler;
+    private final SimulatedEventLoop loop;
+    private final DiskHandle handle;
+    private final byte[] expected;
+
+    /** Attaches the group's last disk through the region's first node. */
+    ModelDisk(Site site, String groupName, String backupId, byte[] initialContent) {
+        scheduler = site.scheduler();
+        expected = initialContent.clone();
+        SimulatedNode.NodeProcess process = site.region().listNodes().getFirst().getProcess();
+        loop = process.loop();
+        ExportName export = new ExportName(groupName, GroupOracle.DISK_NAMES.getLast(), null, backupId);
+        AttachResult result = awaitCallback(callback -> process.gateway().attachDisk(export, callback));
+        assertThat(result).isInstanceOf(AttachResult.Attached.class);
+        handle = ((AttachResult.Attached) result).handle();
+    }
+
+    byte[] copyContent() {
+        return expected.clone();
+    }
+
+    /** Sends overlapping writes and zeroes of any alignment at once. A session applies them in order. */
+    void writeRandomRanges(int writeCount) {
+        RandomGenerator random = scheduler.getRandom();
+        List<CompletableFuture<DiskError>> results = new ArrayList<>();
+        for (int index = 0; index < writeCount; index++) {
+            int alignment = random.nextBoolean() ? 1 : BLOCK_BYTES;
+            int offset = random.nextInt(expected.length) / alignment * alignment;
+            int length = Math.min(expected.length - offset, Math.ceilDiv(drawLength(), alignment) * alignment);
+            byte[] data = new byte[length];
+            if (random.nextInt(4) == 0) {
+                results.add(startCall(callback -> handle.writeZeroes(offset, length, callback)));
+            } else {
+                random.nextBytes(data);
+                results.add(startCall(callback -> handle.writeData(offset, data.clone(), callback)));
+            }
+            System.arraycopy(data, 0, expected, offset, length);
+        }
+        results.forEach(result -> assertThat(awaitResult(result)).isNull());
+    }
+
+    DiskError tryWrite() {
+        return awaitCallback(callback -> handle.writeData(0, new byte[] {1}, callback));
+    }
+
+    void checkRandomRange() {
+        int offset = scheduler.getRandom().nextInt(expected.length);
+        checkRange(offset, Math.min(expected.length - offset, drawLength()));
+    }
+
+    void checkAll() {
+        checkRange(0, expected.length);
+    }
+
+    private void checkRange(int offset, int length) {
+        GroupReply.Allocation allocation = awaitCallback(callback -> handle.listAllocation(offset, length, callback));
+        assertThat(allocation.error()).isNull();
+        assertThat(allocation.endOffset()).isBetween(offset + 1L, (long) offset + length);
+        byte[] holes = Arrays.copyOfRange(expected, offset, (int) allocation.endOffset());
+        allocation
+                .dataRanges()
+                .forEach(range -> Arrays.fill(
+                        holes, (int) range.offset() - offset, (int) (range.offset() + range.length()) - offset, (byte)
+                                0));
+        assertThat(Arrays.mismatch(holes, new byte[holes.length]))
+                .as("first data in a hole after offset=%d", offset)
+                .isEqualTo(-1);
+
+        GroupReply.Data reply = awaitCallback(callback -> handle.readData(offset, length, callback));
+        assertThat(reply.error()).isNull();
+        assertThat(Arrays.mismatch(reply.data(), Arrays.copyOfRange(expected, offset, offset + length)))
+                .as("first wrong byte after offset=%d", offset)
+                .isEqualTo(-1);
+    }
+
+    private int drawLength() {
+        return 1 + scheduler.getRandom().nextInt(1 << scheduler.getRandom().nextInt(10, 20));
+    }
+
+    private <T> T awaitCallback(Consumer<Consumer<T>> call) {
+        return awaitResult(startCall(call));
+    }
+
+    private <T> CompletableFuture<T> startCall(Consumer<Consumer<T>> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.execute(() -> call.accept(result::complete));
+        return result;
+    }
+
+    private <T> T awaitResult(CompletableFuture<T> result) {
+        scheduler.runUntil("a disk request is answered", result::isDone, Site.RECOVERY_TIMEOUT);
+        return result.join();
+    }
+}
