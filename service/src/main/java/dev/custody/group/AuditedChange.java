@@ -21,6 +21,8 @@ record AuditedChange(String action, long timeMillis, String actor, String reques
             case GroupCommand.CreateClone create -> describeResult(create.request());
             case GroupCommand.DeleteGroup deletion -> describeResult(deletion.request());
             case GroupCommand.DeleteBackup deletion -> describeResult(deletion.request());
+            case GroupCommand.EndOutgoingCopy(RequestTable.Entry request) ->
+                request.hasActed() ? describeResult(request) : null;
             case GroupCommand.SetHold hold -> describeResult(hold.request());
             case GroupCommand.SetPaused pause -> describeResult(pause.request());
             case GroupCommand.ObservePeer observation ->
@@ -43,6 +45,11 @@ record AuditedChange(String action, long timeMillis, String actor, String reques
                     GroupCommand.PinSnapshot _,
                     GroupCommand.UnpinSnapshot _,
                     GroupCommand.RecordComparison _,
+                    GroupCommand.BeginOutgoingCopy _,
+                    GroupCommand.RebaseOutgoingCopy _,
+                    GroupCommand.BeginIncomingCopy _,
+                    GroupCommand.StageCopyChunk _,
+                    GroupCommand.DiscardIncomingCopy _,
                     GroupCommand.BeginClone _,
                     GroupCommand.EndClone _,
                     GroupCommand.FillGap _,

@@ -118,6 +118,20 @@ record ChangeRules(PrimaryContext context) {
     }
 
     @Nullable
+    Refusal checkBackupCopy(boolean isPeerReachable) {
+        if (!isPeerReachable) {
+            return refuse(
+                    RefusalReason.PEER_UNREACHABLE,
+                    "{peer} does not answer. Next: restore the link and repeat this command");
+        }
+        return context.getProposed().findLikelyFork() != null
+                ? null
+                : refuse(
+                        RefusalReason.NO_COMMON_SNAPSHOT,
+                        "{local} and {peer} retain no common snapshot. Next: custody group show {group}");
+    }
+
+    @Nullable
     Refusal checkBackupDeletion(StoredBackup backup) {
         String backupId = backup.label().id();
         if (backup.label().held()) {

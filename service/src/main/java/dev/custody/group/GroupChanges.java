@@ -47,6 +47,7 @@ final class GroupChanges {
             case HOLD_BACKUP -> setHold(run, getBackup(target), true);
             case UNHOLD_BACKUP -> setHold(run, getBackup(target), false);
             case DELETE_BACKUP -> deleteBackup(run, getBackup(target));
+            case COPY_BACKUP -> mirror.getCopySender().copyBackup(run, requireNonNull(backupId));
             case RESTORE_IN_PLACE -> restoreInPlace(run, getBackup(target));
             case RESTORE_AS_GROUP -> {
                 if (isAllowed(run, () -> rules.checkBackupHasDisks(getBackup(target)))) {
@@ -76,6 +77,9 @@ final class GroupChanges {
     private void deleteBackup(AttemptRun run, StoredBackup backup) {
         String backupId = backup.label().id();
         if (isAllowed(run, () -> rules.checkBackupDeletion(backup))) {
+            if (!run.attempt().dryRun()) {
+                mirror.getCopySender().cancelCopies(backupId);
+            }
             run.finish(
                     createDone("backup %s is deleted".formatted(backupId)),
                     entry -> new GroupCommand.DeleteBackup(entry, backupId));

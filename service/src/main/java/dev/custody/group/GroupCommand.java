@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.custody.custody.Demotion;
 import dev.custody.custody.PeerRecord;
 import dev.custody.mirror.Delta;
+import dev.custody.mirror.Layout;
 import dev.custody.mirror.Snapshot;
+import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,20 @@ sealed interface GroupCommand {
     /** The request's result has the new epoch, and the ID of the backup that keeps the replaced state. */
     record RestoreInPlace(RequestTable.Entry request, String backupId, UUID takeoverId, String region)
             implements GroupCommand {}
+
+    record BeginOutgoingCopy(RequestTable.Entry request, BackupCopies.Outgoing copy) implements GroupCommand {}
+
+    record RebaseOutgoingCopy(BackupCopies.Outgoing copy) implements GroupCommand {}
+
+    record EndOutgoingCopy(RequestTable.Entry request) implements GroupCommand {}
+
+    /** Replaces any other incoming copy. */
+    record BeginIncomingCopy(UUID copyId, long baseLayerId, Backup label, Layout layout, long timeMillis)
+            implements GroupCommand {}
+
+    record StageCopyChunk(long endAddress, long timeMillis) implements GroupCommand {}
+
+    record DiscardIncomingCopy() implements GroupCommand {}
 
     record SetPaused(RequestTable.Entry request, boolean paused) implements GroupCommand {}
 

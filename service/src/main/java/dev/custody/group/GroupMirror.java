@@ -38,6 +38,8 @@ final class GroupMirror {
     private final PeerChannel channel;
     private final DeltaSender sender;
     private final DeltaReceiver receiver;
+    private final BackupCopySender copySender;
+    private final BackupCopyReceiver copyReceiver;
     private @Nullable PeerReport peerReport;
     private @Nullable Announcement announcement;
     private int unansweredQueryCount;
@@ -58,6 +60,8 @@ final class GroupMirror {
                 this::getPeerLogIndex);
         this.sender = new DeltaSender(context, channel, this::measureAgeMillis);
         this.receiver = new DeltaReceiver(context, channel);
+        this.copySender = new BackupCopySender(context, channel);
+        this.copyReceiver = new BackupCopyReceiver(context);
         this.newestWriteMillis = context.getLoop().getMonotonicMillis();
     }
 
@@ -71,9 +75,19 @@ final class GroupMirror {
                 observeReport(peerNode, answer.report(), channel.provesRollback(answer));
                 channel.handleAnswer(answer);
             }
+            case DeltaChunk chunk when chunk.delta().isBackupCopy() -> copyReceiver.handleChunk(peerNode, chunk);
             case DeltaChunk chunk -> receiver.handleChunk(peerNode, chunk);
-            case ChunkAcknowledgement acknowledgement -> sender.handleAcknowledgement(acknowledgement);
+            case ChunkAcknowledgement acknowledgement -> {
+                sender.handleAcknowledgement(acknowledgement);
+                copySender.handleAcknowledgement(acknowledgement);
+            }
+            case MirrorMessage.CopyOffer offer -> copyReceiver.handleOffer(peerNode, offer);
+            case MirrorMessage.CopyAnswer answer -> copySender.handleAnswer(peerNode, answer);
         }
+    }
+
+    BackupCopySender getCopySender() {
+        return copySender;
     }
 
     DeltaSender getSender() {
@@ -100,10 +114,13 @@ final class GroupMirror {
         channel.advanceTime(nowMillis);
         sender.advance(nowMillis, peerReport);
         receiver.advance(nowMillis);
+        copySender.advance(nowMillis);
+        copyReceiver.advance(nowMillis);
     }
 
     void stop() {
         sender.closeTransfer();
+        copySender.closeTransfer();
     }
 
     void readFreshReport(Duration timeout, Consumer<@Nullable PeerReport> callback) {

@@ -55,6 +55,7 @@ final class GroupState {
     private final RequestTable requests = new RequestTable();
     private final Map<Integer, Writer> writers = new TreeMap<>();
     private final BackupTable backups = new BackupTable();
+    private final BackupCopies copies = new BackupCopies();
     private final Map<UUID, Retained> pinnedSnapshots = new LinkedHashMap<>();
     private final NavigableMap<Long, AuditedChange> unconfirmedChanges = new TreeMap<>();
 
@@ -115,6 +116,10 @@ final class GroupState {
 
     Writer getWriter(int diskNumber) {
         return writers.getOrDefault(diskNumber, Writer.NONE);
+    }
+
+    BackupCopies getCopies() {
+        return copies;
     }
 
     BackupTable getBackups() {
@@ -181,6 +186,7 @@ final class GroupState {
         Set<Long> layerIds = new TreeSet<>();
         chain.collectLayerIds(layerIds);
         backups.collectLayerIds(layerIds);
+        copies.collectLayerIds(layerIds);
         pinnedSnapshots.values().forEach(pinned -> layerIds.add(pinned.layerId()));
         layerIds.remove(Layers.EMPTY);
         return layerIds;
@@ -228,6 +234,18 @@ final class GroupState {
             case GroupCommand.EndClone(String requestId) -> backups.removeClone(requestId);
             case GroupCommand.DeleteGroup deletion -> applyDeletion(deletion, editor);
             case GroupCommand.RestoreInPlace restore -> applyRestore(restore, editor);
+            case GroupCommand.BeginOutgoingCopy(RequestTable.Entry request, BackupCopies.Outgoing copy) -> {
+                requests.putEntry(request);
+                copies.putOutgoing(copy);
+            }
+            case GroupCommand.RebaseOutgoingCopy(BackupCopies.Outgoing copy) -> copies.putOutgoing(copy);
+            case GroupCommand.EndOutgoingCopy(RequestTable.Entry request) -> {
+                requests.putEntry(request);
+                copies.removeOutgoing(request.requestId());
+            }
+            case GroupCommand.BeginIncomingCopy begin -> copies.beginIncoming(index, begin, editor);
+            case GroupCommand.StageCopyChunk chunk -> copies.stageChunk(chunk, backups, editor);
+            case GroupCommand.DiscardIncomingCopy _ -> copies.discardIncoming();
             case GroupCommand.SetPaused(RequestTable.Entry request, boolean isPaused) -> {
                 requests.putEntry(request);
                 paused = isPaused;

@@ -31,6 +31,7 @@ final class RequestTable {
         HOLD_BACKUP,
         UNHOLD_BACKUP,
         DELETE_BACKUP,
+        COPY_BACKUP,
         RESTORE_IN_PLACE,
         RESTORE_AS_GROUP,
         /** The abort arrived before any attempt, so the request's action is unknown. */

@@ -1,5 +1,6 @@
 package dev.custody.mirror;
 
+import dev.custody.model.Backup;
 import dev.custody.transport.Message;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,22 @@ public sealed interface MirrorMessage extends Message {
                     endAddress,
                     newPayload,
                     completed);
+        }
+    }
+
+    /** Asks the peer to store a backup, which then crosses as a delta from a snapshot that both regions retain. */
+    record CopyOffer(UUID groupId, UUID copyId, UUID baseSnapshotId, Backup label, Layout layout)
+            implements MirrorMessage {}
+
+    record CopyAnswer(UUID groupId, UUID copyId, State state, long stagedAddress) implements MirrorMessage {
+        /** The receiver's committed state. */
+        public enum State {
+            STAGING,
+            COMPLETE,
+            UNKNOWN_BASE,
+            NO_SPACE,
+            /** Answers a chunk: the copy is complete or cannot go on, and an offer tells which. */
+            NOT_STAGING
         }
     }
 

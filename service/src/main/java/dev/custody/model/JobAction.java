@@ -18,13 +18,15 @@ public enum JobAction {
     HOLD_BACKUP,
     UNHOLD_BACKUP,
     DELETE_BACKUP,
+    /** Stores the backup in the peer region too. */
+    COPY_BACKUP,
     /** Replaces an active group's disks and spec with a backup's, and keeps what it replaces as a new backup. */
     RESTORE_IN_PLACE,
     RESTORE_AS_GROUP;
 
     public boolean needsBackup() {
         return switch (this) {
-            case HOLD_BACKUP, UNHOLD_BACKUP, DELETE_BACKUP, RESTORE_IN_PLACE, RESTORE_AS_GROUP -> true;
+            case HOLD_BACKUP, UNHOLD_BACKUP, DELETE_BACKUP, COPY_BACKUP, RESTORE_IN_PLACE, RESTORE_AS_GROUP -> true;
             default -> false;
         };
     }

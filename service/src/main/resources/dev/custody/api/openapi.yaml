@@ -515,7 +515,7 @@ components:
     JobAction:
       type: string
       enum: [takeover, release, resync, reseed, pause_mirror, resume_mirror, delete_group, start_drill, stop_drill,
-             hold_backup, unhold_backup, delete_backup, restore_in_place, restore_as_group]
+             hold_backup, unhold_backup, delete_backup, copy_backup, restore_in_place, restore_as_group]
     JobTarget:
       type: object
       additionalProperties: false

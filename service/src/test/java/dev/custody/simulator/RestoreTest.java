@@ -123,6 +123,26 @@ final class RestoreTest {
         checkStandby(south, GROUP_NAME, restored.copyContent());
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void copiesABackupThroughFaultsAndUndoesTheChoiceOfSurvivor(long seed) {
+        resolveSplit(seed);
+        survivor.writeRandomRanges(10);
+        pair.scheduler.schedule(
+                pair.scheduler.drawDuration(Duration.ZERO, Duration.ofSeconds(6)),
+                () -> scheduleCrash(seed % 2 == 0 ? north : south));
+        scheduleCrash(seed % 2 == 0 ? south : north);
+        JobTarget backup = JobTarget.selectBackup(backupId);
+
+        runJob(north, GROUP_NAME, JobAction.COPY_BACKUP, backup);
+
+        runJob(north, GROUP_NAME, JobAction.DELETE_BACKUP, backup);
+        new ModelDisk(south, GROUP_NAME, backupId, backupContent).checkAll();
+        runJob(south, GROUP_NAME, JobAction.RESTORE_IN_PLACE, backup);
+        pair.awaitMirrored(south, GROUP_NAME);
+        checkStandby(north, GROUP_NAME, backupContent);
+    }
+
     @Test
     void refusesToDeleteAGroupWhoseStandbyMayHaveTakenOver() {
         resolveSplit(0);
@@ -216,6 +236,11 @@ final class RestoreTest {
 
     private CommandResult runJob(Site site, String groupName, JobAction action, JobTarget target) {
         CommandResult result = submitJob(site, groupName, action, target);
+        // The peer's primary does not answer during its failover.
+        for (int retryCount = 0; result.reason() == RefusalReason.PEER_UNREACHABLE && retryCount < 10; retryCount++) {
+            pair.scheduler.runFor(Duration.ofSeconds(1));
+            result = submitJob(site, groupName, action, target);
+        }
         assertThat(result.outcome()).as("%s", result).isEqualTo(Outcome.DONE);
         return result;
     }

@@ -7,6 +7,8 @@ import dev.custody.control.RegionIdentity;
 import dev.custody.group.GroupMessage;
 import dev.custody.group.GroupRequest;
 import dev.custody.mirror.Layout;
+import dev.custody.mirror.MirrorMessage;
+import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.DiskSpec;
@@ -75,6 +77,7 @@ final class MessageFuzzTest {
                 Map.of("north", "north-1"),
                 List.of(new DiskSpec("data", 512)));
         var assignments = List.of(new ServerMessage.Assignment(server, ServerMessage.Action.RUN));
+        var spec = new GroupSpec("g", 1, 1, GroupSpec.RpoPolicy.REPORT, Map.of(), List.of(server));
         var range = new DamagedBlocks(1, 0, 1);
         var blocks = BlockBatch.create(List.of(new Extent(0, 1, false)), new byte[Blocks.BLOCK_BYTES]);
         return MessageSamples.captureMessages(
@@ -88,17 +91,30 @@ final class MessageFuzzTest {
                                         JobAction.HOLD_BACKUP,
                                         JobTarget.selectBackup("b"))),
                         new GroupMessage.Call(
+                                id, 1, new GroupRequest.CreateClone("r", "o", "g", "b", Layout.create(spec), false)),
+                        new GroupMessage.Call(id, 1, new GroupRequest.ReleaseOrigin("r")),
+                        new MirrorMessage.CopyOffer(
                                 id,
-                                1,
-                                new GroupRequest.CreateClone(
+                                id,
+                                id,
+                                new Backup(
+                                        "b",
+                                        "g",
+                                        "north",
+                                        1,
+                                        List.of(1L),
+                                        id,
+                                        0,
+                                        0,
                                         "r",
                                         "o",
-                                        "g",
-                                        "b",
-                                        Layout.create(new GroupSpec(
-                                                "g", 1, 1, GroupSpec.RpoPolicy.REPORT, Map.of(), List.of(server))),
-                                        false)),
-                        new GroupMessage.Call(id, 1, new GroupRequest.ReleaseOrigin("r")),
+                                        spec,
+                                        0,
+                                        0L,
+                                        Backup.Cause.STAND_DOWN,
+                                        false),
+                                Layout.create(spec)),
+                        new MirrorMessage.CopyAnswer(id, id, MirrorMessage.CopyAnswer.State.STAGING, 0),
                         new ReplicationMessage.RepairRequest(id, range),
                         new ReplicationMessage.RepairRefusal(id, range),
                         new ReplicationMessage.RepairBlocks(id, range, 1, blocks),

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             BackupShowCommand.class,
             BackupExportCommand.class,
             BackupRestoreCommand.class,
+            BackupCopyCommand.class,
             BackupHoldCommand.Hold.class,
             BackupHoldCommand.Unhold.class,
             BackupDeleteCommand.class

@@ -1,6 +1,7 @@
 package dev.custody.cli.commands;
 
 import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.JobView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
@@ -9,7 +10,9 @@ import dev.custody.cli.client.JobRunner;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -59,7 +62,31 @@ final class BackupRestoreCommand extends BackupJobCommand {
         ApiClient region = chooseRegion(candidates, () -> findActiveRegion(candidates));
         confirmChange("Stop the servers of %s in %s, and replace its disks with backup %s?"
                 .formatted(getGroupName(), region.getRegionName(), backupId));
+        if (region.findJob(order.requestId()).isEmpty()
+                && region.findBackup(backupId).isEmpty()) {
+            JobView copy = copyBackup(findHolders(cluster).getFirst(), order.requestId());
+            JobReport report = new JobReport(copy);
+            if (copy.dryRun() || report.computeExitCode() != ExitCode.DONE) {
+                report.printResult(output);
+                return report.computeExitCode();
+            }
+        }
         return runJob(region, order, FollowUp.NONE);
+    }
+
+    /** The job runs in the other region, so its ID is derived from the restore's, and a repeated command joins it. */
+    private JobView copyBackup(ApiClient holder, String requestId) {
+        output.printProgress("the backup is first copied from " + holder.getRegionName());
+        JobRunner runner = new JobRunner(holder, changeOptions.startDeadline(), output::printWarning);
+        var order = new JobRunner.Order(
+                UUID.nameUUIDFromBytes(("copy:" + requestId).getBytes(StandardCharsets.UTF_8))
+                        .toString(),
+                JobAction.COPY_BACKUP,
+                GroupSelection.selectNames(List.of(getGroupName())),
+                false,
+                changeOptions.dryRun,
+                JobTarget.selectBackup(backupId));
+        return runner.awaitJob(runner.submitJob(order), JobReport.createProgressListener(output));
     }
 
     /** Without one, a region that stores the backup gets the job, and says why it refuses. */

@@ -1,0 +1,28 @@
+package dev.custody.cli.commands;
+
+import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "copy", description = "Store a backup in the other region too, sending only what that region lacks.")
+final class BackupCopyCommand extends BackupJobCommand {
+    @Option(names = "--to", required = true, paramLabel = "REGION", description = "The region that receives the copy.")
+    private String targetRegion;
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        ApiClient target = cluster.getRegion(targetRegion);
+        ApiClient source = cluster.listRegionNames().stream()
+                .filter(name -> !name.equals(target.getRegionName()))
+                .map(cluster::getRegion)
+                .findFirst()
+                .orElseThrow(() -> new CommandException(
+                        ExitCode.USAGE, "the client configuration names no region other than " + targetRegion));
+        return runJob(source, createOrder(JobAction.COPY_BACKUP, JobTarget.selectBackup(backupId)), FollowUp.NONE);
+    }
+}

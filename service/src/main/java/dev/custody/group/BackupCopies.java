@@ -1,0 +1,74 @@
+package dev.custody.group;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.mirror.SnapshotChain.LayerEditor;
+import dev.custody.model.Blocks;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The copies of a group's backups that are crossing the link. A copy is the difference between the backup and a base
+ * snapshot that both regions retained when it began. It is part of {@link GroupState}.
+ */
+final class BackupCopies {
+    /** {@code copyId} changes with the base, so that the receiver never mixes chunks against two bases. */
+    record Outgoing(String requestId, String backupId, UUID copyId, UUID baseSnapshotId, long baseLayerId) {}
+
+    /** The blocks below {@code endAddress} are in the backup's layer. */
+    record Incoming(UUID copyId, StoredBackup backup, long endAddress, long timeMillis) {}
+
+    private final Map<String, Outgoing> outgoingByRequestId = new LinkedHashMap<>();
+    private @Nullable Incoming incoming;
+
+    /** Oldest first. Only the first is being sent. */
+    List<Outgoing> listOutgoing() {
+        return List.copyOf(outgoingByRequestId.values());
+    }
+
+    @Nullable
+    Incoming getIncoming() {
+        return incoming;
+    }
+
+    void collectLayerIds(Set<Long> layerIds) {
+        outgoingByRequestId.values().forEach(copy -> layerIds.add(copy.baseLayerId()));
+        if (incoming != null) {
+            layerIds.add(incoming.backup().layerId());
+            layerIds.add(incoming.backup().forkLayerId());
+        }
+    }
+
+    void putOutgoing(Outgoing copy) {
+        outgoingByRequestId.put(copy.requestId(), copy);
+    }
+
+    void removeOutgoing(String requestId) {
+        outgoingByRequestId.remove(requestId);
+    }
+
+    /** The base stands in for the fork, which this region no longer retains. */
+    void beginIncoming(long logIndex, GroupCommand.BeginIncomingCopy begin, LayerEditor editor) {
+        editor.createLayer(logIndex, begin.baseLayerId());
+        var backup = new StoredBackup(begin.label(), begin.layout(), logIndex, begin.baseLayerId());
+        incoming = new Incoming(begin.copyId(), backup, 0, begin.timeMillis());
+    }
+
+    void stageChunk(GroupCommand.StageCopyChunk chunk, BackupTable backups, LayerEditor editor) {
+        Incoming current = requireNonNull(incoming, "a chunk is staged after its copy has begun");
+        editor.writeBlocks(current.backup().layerId());
+        incoming = new Incoming(current.copyId(), current.backup(), chunk.endAddress(), chunk.timeMillis());
+        if (chunk.endAddress() == Blocks.END_ADDRESS) {
+            backups.addBackup(current.backup());
+            incoming = null;
+        }
+    }
+
+    void discardIncoming() {
+        incoming = null;
+    }
+}

@@ -1,0 +1,191 @@
+package dev.custody.group;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.mirror.Delta;
+import dev.custody.mirror.DeltaTransfer;
+import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
+import dev.custody.mirror.MirrorMessage.CopyAnswer;
+import dev.custody.mirror.MirrorMessage.CopyOffer;
+import dev.custody.mirror.PeerChannel;
+import dev.custody.mirror.Snapshot;
+import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.mirror.link.Precedence;
+import dev.custody.model.CommandResult;
+import dev.custody.model.Outcome;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Copies backups to the peer region, one at a time, as background traffic. A new primary continues from the log. */
+final class BackupCopySender {
+    private static final long OFFER_INTERVAL_MILLIS = 1_000;
+
+    private final PrimaryContext context;
+    private final PeerChannel channel;
+    private @Nullable DeltaTransfer transfer;
+    private long nextOfferMillis = Long.MIN_VALUE;
+
+    BackupCopySender(PrimaryContext context, PeerChannel channel) {
+        this.context = context;
+        this.channel = channel;
+    }
+
+    void copyBackup(AttemptRun run, String backupId) {
+        if (!run.refuseIfPresent(new ChangeRules(context).checkBackupCopy(channel.findReachablePeer() != null), null)) {
+            long epoch = context.getProposed().getCustody().current().epoch();
+            String message = "copying backup %s to %s"
+                    .formatted(backupId, context.getRegions().peerRegion());
+            run.finish(
+                    run.attempt().dryRun()
+                            ? CommandResults.createDone(message, epoch)
+                            : CommandResults.createRunning(message, epoch),
+                    entry -> new GroupCommand.BeginOutgoingCopy(entry, createCopy(entry.requestId(), backupId)));
+        }
+    }
+
+    /** Ends the copies of a backup that is about to be deleted. */
+    void cancelCopies(String backupId) {
+        for (BackupCopies.Outgoing copy : context.getProposed().getCopies().listOutgoing()) {
+            if (copy.backupId().equals(backupId)) {
+                finishCopy(
+                        copy, Outcome.FAILED, "backup %s was deleted before its copy was complete".formatted(backupId));
+            }
+        }
+    }
+
+    void advance(long nowMillis) {
+        BackupCopies.Outgoing copy = findCurrentCopy();
+        String peerNode = channel.findReachablePeer();
+        if (copy == null
+                || peerNode == null
+                || (transfer != null && !transfer.getPlan().peerNode().equals(peerNode))) {
+            closeTransfer();
+        } else if (transfer != null) {
+            if (transfer.probeIfStalled(nowMillis)) {
+                channel.verifyContact();
+            }
+        } else if (nowMillis >= nextOfferMillis) {
+            sendOffer(peerNode, copy);
+        }
+    }
+
+    void handleAnswer(String peerNode, CopyAnswer answer) {
+        BackupCopies.Outgoing copy = findCurrentCopy();
+        if (copy == null || !copy.copyId().equals(answer.copyId())) {
+            return;
+        }
+        String peerRegion = context.getRegions().peerRegion();
+        switch (answer.state()) {
+            case STAGING -> startTransfer(peerNode, copy, answer.stagedAddress());
+            case COMPLETE ->
+                finishCopy(copy, Outcome.DONE, "backup %s is stored in %s too".formatted(copy.backupId(), peerRegion));
+            case NO_SPACE ->
+                finishCopy(
+                        copy,
+                        Outcome.FAILED,
+                        "%s has no space for backup %s. Next: free space there, and repeat the command with a new request ID"
+                                .formatted(peerRegion, copy.backupId()));
+            case UNKNOWN_BASE -> changeBase(copy);
+            case NOT_STAGING -> {
+                if (transfer != null) {
+                    closeTransfer();
+                    sendOffer(peerNode, copy);
+                }
+            }
+        }
+    }
+
+    void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
+        if (transfer != null) {
+            transfer.handleAcknowledgement(acknowledgement);
+        }
+    }
+
+    void closeTransfer() {
+        if (transfer != null) {
+            transfer.close();
+            transfer = null;
+        }
+    }
+
+    /** The label waits for its {@code differingBytes}, which the peer could not compute without the fork. */
+    private void sendOffer(String peerNode, BackupCopies.Outgoing copy) {
+        StoredBackup backup = getBackup(copy);
+        if (backup.label().differingBytes() != null) {
+            nextOfferMillis = context.getLoop().getMonotonicMillis() + OFFER_INTERVAL_MILLIS;
+            context.getShard()
+                    .context()
+                    .linkNetwork()
+                    .send(
+                            peerNode,
+                            new CopyOffer(
+                                    context.getGroupId(),
+                                    copy.copyId(),
+                                    copy.baseSnapshotId(),
+                                    backup.label(),
+                                    backup.layout()));
+        }
+    }
+
+    private void startTransfer(String peerNode, BackupCopies.Outgoing copy, long startAddress) {
+        if (transfer == null) {
+            var plan = new DeltaTransfer.Plan(
+                    context.getGroupId(),
+                    Delta.identifyBackupCopy(copy.baseSnapshotId(), copy.copyId()),
+                    copy.baseLayerId(),
+                    getBackup(copy).layerId(),
+                    new Snapshot(copy.copyId(), copy.baseSnapshotId(), 0, 0, null),
+                    peerNode);
+            transfer = context.getShard()
+                    .transfers()
+                    .startTransfer(plan, startAddress, Precedence.BACKGROUND, context.getLayers(), damage -> {
+                        context.reportCorruption(damage);
+                        return context.isRepairExpected();
+                    });
+        }
+    }
+
+    /** Mirroring has moved the peer past the base. The next offer follows the commit, before it moves again. */
+    private void changeBase(BackupCopies.Outgoing copy) {
+        BackupCopies.Outgoing rebased = createCopy(copy.requestId(), copy.backupId());
+        if (!rebased.baseSnapshotId().equals(copy.baseSnapshotId())) {
+            closeTransfer();
+            nextOfferMillis = Long.MIN_VALUE;
+            context.propose(new GroupCommand.RebaseOutgoingCopy(rebased));
+        }
+    }
+
+    private void finishCopy(BackupCopies.Outgoing copy, Outcome outcome, String message) {
+        closeTransfer();
+        nextOfferMillis = Long.MIN_VALUE;
+        GroupState state = context.getProposed();
+        var result = new CommandResult(
+                outcome, null, message, state.getCustody().current().epoch(), null, null);
+        context.propose(new GroupCommand.EndOutgoingCopy(
+                requireNonNull(state.getRequests().findEntry(copy.requestId()))
+                        .withResult(result, context.getLoop().getWallClockMillis())));
+    }
+
+    private BackupCopies.Outgoing createCopy(String requestId, String backupId) {
+        GroupState state = context.getProposed();
+        Retained base = Objects.requireNonNullElse(
+                state.findLikelyFork(), state.getChain().getOldest());
+        return new BackupCopies.Outgoing(
+                requestId, backupId, context.generateId(), base.snapshot().id(), base.layerId());
+    }
+
+    /** Returns the first copy, unless an uncommitted entry changes it. Its layers are then retained. */
+    private BackupCopies.@Nullable Outgoing findCurrentCopy() {
+        List<BackupCopies.Outgoing> committed =
+                context.getCommitted().getCopies().listOutgoing();
+        return !committed.isEmpty()
+                        && context.getProposed().getCopies().listOutgoing().contains(committed.getFirst())
+                ? committed.getFirst()
+                : null;
+    }
+
+    private StoredBackup getBackup(BackupCopies.Outgoing copy) {
+        return requireNonNull(context.getCommitted().findBackup(copy.backupId()));
+    }
+}
