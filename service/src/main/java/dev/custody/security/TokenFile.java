@@ -22,7 +22,7 @@ public record TokenFile(List<Entry> tokens) {
     /**
      * One token. Several may have the same name, so that a token can be replaced without a gap.
      *
-     * @param expires an ISO 8601 time with an offset
+     * @param expires an RFC 3339 time
      */
     public record Entry(
             String name, Role role, String sha256, @Nullable String expires) {
@@ -61,7 +61,9 @@ public record TokenFile(List<Entry> tokens) {
 
     private static Instant parseExpiry(@Nullable String text) {
         try {
-            return text == null ? Instant.MAX : OffsetDateTime.parse(text).toInstant();
+            return text == null
+                    ? Instant.MAX
+                    : OffsetDateTime.parse(text.replace(' ', 'T')).toInstant();
         } catch (DateTimeParseException exception) {
             throw new IllegalArgumentException(
                     "expires=\"%s\" is not a time such as 2030-01-31T00:00:00Z".formatted(text), exception);

@@ -16,7 +16,8 @@ class AccessTokensTest {
     /** The SHA-256 digest of "abc", from FIPS 180. */
     private static final String DIGEST = "BA7816BF8F01CFEA414140DE5DAE2223B00361A396177A9CB410FF61F20015AD";
 
-    private static final String ENTRY = "{name: alice, role: Operator, sha256: " + DIGEST + "}";
+    private static final String ENTRY =
+            "{name: alice, role: Operator, sha256: " + DIGEST + ", expires: 2999-01-31 00:00:00Z}";
     private static final String SECRET = "custody_5ecre7";
 
     private final FileReloader reloader = new FileReloader();
