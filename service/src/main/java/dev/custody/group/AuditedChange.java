@@ -40,6 +40,7 @@ record AuditedChange(String action, long timeMillis, String actor, String reques
                     GroupCommand.ReplaceWriter _,
                     GroupCommand.CloseAttempt _,
                     GroupCommand.SetEnforcement _,
+                    GroupCommand.ArmTakeover _,
                     GroupCommand.TakeSnapshot _,
                     GroupCommand.StageChunk _,
                     GroupCommand.PinSnapshot _,

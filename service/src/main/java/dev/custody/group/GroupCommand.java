@@ -88,6 +88,8 @@ sealed interface GroupCommand {
 
     record ObservePeer(PeerRecord peer, long timeMillis) implements GroupCommand {}
 
+    record ArmTakeover(boolean armed) implements GroupCommand {}
+
     record SetEnforcement(boolean enforcing) implements GroupCommand {}
 
     record TakeSnapshot(UUID snapshotId, long timeMillis) implements GroupCommand {}

@@ -24,6 +24,7 @@ final class GroupPrimary {
     private final CloneRequests cloneRequests;
     private final CloneCompletion cloneCompletion;
     private final GroupChanges changes;
+    private final AutomaticTakeover automaticTakeover;
 
     private final GroupDescriber describer;
     private final RunningCalls runningCalls = new RunningCalls();
@@ -46,6 +47,7 @@ final class GroupPrimary {
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest);
         this.cloneCompletion = new CloneCompletion(context, cloneBlocks);
         this.changes = new GroupChanges(context, mirror, servers, cloneSource);
+        this.automaticTakeover = new AutomaticTakeover(context, mirror, commands);
         markBusy();
     }
 
@@ -142,6 +144,7 @@ final class GroupPrimary {
         lag.advance(nowMillis);
         servers.advance(nowMillis, mirror.isPeerReachable());
         commands.advance();
+        automaticTakeover.advance(nowMillis);
         audit.advance();
         cloneSource.advance();
         cloneCompletion.advance();

@@ -47,6 +47,7 @@ final class GroupState {
     private long logIndex;
     private boolean enforcing;
     private boolean paused;
+    private boolean takeoverArmed;
     private RegionCustody custody = RegionCustody.UNCREATED;
     private @Nullable CloneOrigin origin;
     private final List<CloneOrigin> formerOrigins = new ArrayList<>();
@@ -84,6 +85,11 @@ final class GroupState {
     /** Returns whether no snapshot may be taken or sent: on an operator's order, or because the disks are incomplete. */
     boolean isMirrorSuspended() {
         return paused || origin != null;
+    }
+
+    /** Returns whether a standby last heard that the group is protected, and may take over automatically. */
+    boolean isTakeoverArmed() {
+        return takeoverArmed;
     }
 
     boolean isDeleted() {
@@ -281,6 +287,7 @@ final class GroupState {
             case GroupCommand.ObservePeer observation -> applyPeerRecord(observation.peer());
             case GroupCommand.ConfirmAudit confirmation ->
                 unconfirmedChanges.headMap(confirmation.logIndex(), true).clear();
+            case GroupCommand.ArmTakeover(boolean armed) -> takeoverArmed = armed;
             case GroupCommand.SetEnforcement enforcement -> enforcing = enforcement.enforcing();
             case GroupCommand.TakeSnapshot(UUID snapshotId, long timeMillis) -> {
                 chain.freezeHead(snapshotId, custody.current().epoch(), timeMillis);

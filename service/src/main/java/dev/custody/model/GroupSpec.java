@@ -2,21 +2,38 @@ package dev.custody.model;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** The validated definition of a protection group. A lower {@code priority} goes first. */
+/**
+ * The validated definition of a protection group. A lower {@code priority} goes first.
+ *
+ * @param autoTakeoverMillis the peer's silence after which the standby takes over. It saves the operator's reaction
+ *     time, and is null by default because every link cut then splits the group (journal/automatic-takeover.md).
+ */
 public record GroupSpec(
         String name,
         int priority,
         long rpoMillis,
         RpoPolicy rpoPolicy,
         Map<String, String> labels,
-        List<ServerSpec> servers) {
+        List<ServerSpec> servers,
+        @Nullable Long autoTakeoverMillis) {
+    public GroupSpec(
+            String name,
+            int priority,
+            long rpoMillis,
+            RpoPolicy rpoPolicy,
+            Map<String, String> labels,
+            List<ServerSpec> servers) {
+        this(name, priority, rpoMillis, rpoPolicy, labels, servers, null);
+    }
     /** Whether writers are slowed to hold the recovery point objective. */
     public enum RpoPolicy {
         ENFORCE,
         REPORT
     }
 
+    /** The result never takes over automatically, because it is a clone or a deleted group. */
     public GroupSpec withServers(String newName, List<ServerSpec> newServers) {
         return new GroupSpec(newName, priority, rpoMillis, rpoPolicy, labels, newServers);
     }

@@ -626,6 +626,9 @@ components:
         rpo_policy: {$ref: '#/components/schemas/GroupSpec.RpoPolicy'}
         labels: {type: object, additionalProperties: {type: string}}
         servers: {type: array, items: {$ref: '#/components/schemas/GroupFile.Server'}}
+        auto_takeover:
+          description: The peer's silence after which the standby takes over, from 10s to 24h; default never
+          type: string
     GroupFile.Server:
       type: object
       additionalProperties: false
@@ -929,6 +932,7 @@ components:
         rpo_policy: {$ref: '#/components/schemas/GroupSpec.RpoPolicy'}
         labels: {type: object, additionalProperties: {type: string}}
         servers: {type: array, items: {$ref: '#/components/schemas/ServerSpec'}}
+        auto_takeover_millis: {type: [integer, 'null'], format: int64}
     ServerSpec:
       type: object
       properties:

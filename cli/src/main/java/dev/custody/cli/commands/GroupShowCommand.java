@@ -77,6 +77,11 @@ final class GroupShowCommand extends ClusterCommand {
                 .addRow("Age", formatSeconds(document.group().ageSeconds()));
         GroupSpec spec = document.spec();
         if (spec != null) {
+            if (spec.autoTakeoverMillis() != null) {
+                summary.addRow(
+                        "Automatic takeover",
+                        "after " + formatSeconds(spec.autoTakeoverMillis() / 1000.0) + " of silence");
+            }
             summary.addRow("RPO", formatSeconds(spec.rpoMillis() / 1000.0) + ", " + formatEnum(spec.rpoPolicy()))
                     .addRow("Priority", spec.priority())
                     .addRow("Labels", formatList(spec.labels().entrySet()));

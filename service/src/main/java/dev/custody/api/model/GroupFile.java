@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Nothing in it is checked, so any component may be null, until {@link GroupFileValidator} has accepted it.
  */
 public record GroupFile(@Nullable List<Group> groups) {
-    /** {@code activeRegion} matters only at creation. {@code rpo} is a duration such as {@code 60s}. */
+    /** {@code activeRegion} matters only at creation. {@code rpo} and {@code autoTakeover} are durations such as {@code 60s}. */
     public record Group(
             @Nullable String name,
             @Nullable String activeRegion,
@@ -18,7 +18,19 @@ public record GroupFile(@Nullable List<Group> groups) {
             @Nullable String rpo,
             GroupSpec.@Nullable RpoPolicy rpoPolicy,
             @Nullable Map<String, String> labels,
-            @Nullable List<Server> servers) {}
+            @Nullable List<Server> servers,
+            @Nullable String autoTakeover) {
+        public Group(
+                @Nullable String name,
+                @Nullable String activeRegion,
+                @Nullable Integer priority,
+                @Nullable String rpo,
+                GroupSpec.@Nullable RpoPolicy rpoPolicy,
+                @Nullable Map<String, String> labels,
+                @Nullable List<Server> servers) {
+            this(name, activeRegion, priority, rpo, rpoPolicy, labels, servers, null);
+        }
+    }
 
     /** {@code hosts} names the node that runs the server, by region. */
     public record Server(

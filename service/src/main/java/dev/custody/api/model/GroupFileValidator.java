@@ -37,8 +37,11 @@ public final class GroupFileValidator {
     private static final int DEFAULT_BOOT_ORDER = 1;
     private static final String DEFAULT_RPO = "60s";
     private static final Pattern INVALID_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cs}]");
+    /** Above the silence of a failover within the peer region. */
+    private static final Duration MIN_AUTO_TAKEOVER = Duration.ofSeconds(10);
+
     private static final Duration MIN_RPO = Duration.ofSeconds(1);
-    private static final Duration MAX_RPO = Duration.ofHours(24);
+    private static final Duration MAX_DURATION = Duration.ofHours(24);
 
     /** {@code activeRegion} is null if the file omits it, which only an existing group may do. */
     public record ValidGroup(GroupSpec spec, @Nullable String activeRegion) {}
@@ -59,16 +62,20 @@ public final class GroupFileValidator {
 
     private ValidGroup convertGroup(String name, GroupFile.Group group) {
         String activeRegion = group.activeRegion();
+        String autoTakeover = group.autoTakeover();
         if (activeRegion != null) {
             checkRegion("active_region", activeRegion);
         }
         GroupSpec spec = new GroupSpec(
                 Names.checkNewGroupName(name),
                 checkRank("priority", requireNonNullElse(group.priority(), DEFAULT_PRIORITY), 1),
-                addLocation("rpo", () -> parseRpoMillis(requireNonNullElse(group.rpo(), DEFAULT_RPO))),
+                addLocation("rpo", () -> parseMillis(requireNonNullElse(group.rpo(), DEFAULT_RPO), MIN_RPO)),
                 requireNonNullElse(group.rpoPolicy(), GroupSpec.RpoPolicy.ENFORCE),
                 convertMap("labels", group.labels()),
-                convertList("server", group.servers(), MAX_SERVER_COUNT, GroupFile.Server::name, this::convertServer));
+                convertList("server", group.servers(), MAX_SERVER_COUNT, GroupFile.Server::name, this::convertServer),
+                autoTakeover == null
+                        ? null
+                        : addLocation("auto_takeover", () -> parseMillis(autoTakeover, MIN_AUTO_TAKEOVER)));
         checkGroupTotals(spec);
         return new ValidGroup(spec, activeRegion);
     }
@@ -120,15 +127,15 @@ public final class GroupFileValidator {
                 MAX_SPEC_TEXT_LENGTH);
     }
 
-    private static long parseRpoMillis(String text) {
-        Duration rpo = Units.parseDuration(text);
+    private static long parseMillis(String text, Duration minimum) {
+        Duration duration = Units.parseDuration(text);
         checkArgument(
-                rpo.compareTo(MIN_RPO) >= 0 && rpo.compareTo(MAX_RPO) <= 0,
+                duration.compareTo(minimum) >= 0 && duration.compareTo(MAX_DURATION) <= 0,
                 "\"%s\" is outside the range %ds to %dh",
                 text,
-                MIN_RPO.toSeconds(),
-                MAX_RPO.toHours());
-        return rpo.toMillis();
+                minimum.toSeconds(),
+                MAX_DURATION.toHours());
+        return duration.toMillis();
     }
 
     private static long parseDiskBytes(@Nullable String text) {

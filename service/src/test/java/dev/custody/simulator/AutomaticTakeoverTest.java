@@ -1,0 +1,119 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.GroupRequest;
+import dev.custody.model.CustodyState;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.Protection;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class AutomaticTakeoverTest {
+    private static final Duration PERIOD = Duration.ofSeconds(30);
+
+    private final PairFixture pair = new PairFixture();
+
+    @Test
+    void neverActsByDefault() {
+        cutLinkFor(Duration.ofMinutes(10));
+
+        assertThat(getSouthState()).isEqualTo(CustodyState.STANDBY);
+    }
+
+    @Test
+    void takesOverAfterThePeriodAndNeverStandsThePeerDown() {
+        enableTakeover();
+        cutLinkFor(PERIOD.minusSeconds(1));
+        assertThat(getSouthState()).isEqualTo(CustodyState.STANDBY);
+
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+        assertThat(getSouthState()).isEqualTo(CustodyState.ACTIVE);
+
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofMinutes(2));
+        assertThat(pair.north.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.SPLIT);
+    }
+
+    @Test
+    void staysArmedThroughAFailoverDuringTheCut() {
+        enableTakeover();
+        cutLinkFor(Duration.ofSeconds(10));
+        pair.findPrimary(pair.south).crash();
+
+        pair.scheduler.runFor(PERIOD.multipliedBy(2));
+
+        assertThat(getSouthState()).isEqualTo(CustodyState.ACTIVE);
+    }
+
+    @Test
+    void ignoresCutsShorterThanThePeriod() {
+        enableTakeover();
+        for (int cutCount = 0; cutCount < 10; cutCount++) {
+            cutLinkFor(PERIOD.minusSeconds(5));
+            pair.link.healPartitions();
+            pair.scheduler.runFor(Duration.ofSeconds(5));
+        }
+
+        assertThat(getSouthState()).isEqualTo(CustodyState.STANDBY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PAUSE_MIRROR", "RELEASE"})
+    void doesNotActAfterThePeerStoppedProtectingOnPurpose(JobAction action) {
+        enableTakeover();
+        pair.runJob(pair.north, action);
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        cutLinkFor(Duration.ofMinutes(5));
+
+        assertThat(getSouthState()).isEqualTo(CustodyState.STANDBY);
+    }
+
+    @Test
+    void doublesThePeriodAfterARecentTakeover() {
+        enableTakeover();
+        cutLinkFor(PERIOD.multipliedBy(2));
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.north, status -> status.protection() == Protection.SPLIT);
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        pair.runJob(pair.south, JobAction.RESYNC);
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        cutLinkFor(PERIOD.multipliedBy(2).minusSeconds(1));
+        assertThat(getSouthState()).isEqualTo(CustodyState.STANDBY);
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+        assertThat(getSouthState()).isEqualTo(CustodyState.ACTIVE);
+    }
+
+    private void enableTakeover() {
+        GroupSpec spec = pair.north
+                .awaitReply(GROUP_NAME, new GroupRequest.GetDetail(null))
+                .spec();
+        var enabled = new GroupSpec(
+                spec.name(),
+                spec.priority(),
+                spec.rpoMillis(),
+                spec.rpoPolicy(),
+                spec.labels(),
+                spec.servers(),
+                PERIOD.toMillis());
+        pair.north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(enabled, false));
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+    }
+
+    private void cutLinkFor(Duration duration) {
+        pair.cutLink();
+        pair.scheduler.runFor(duration);
+    }
+
+    private CustodyState getSouthState() {
+        return pair.south.awaitStatus(GROUP_NAME).state();
+    }
+}
