@@ -50,7 +50,8 @@ public final class BlockBatch {
                 .array());
     }
 
-    private static ByteBuffer encodeIndex(List<Extent> extents, int[] checksums, int dataLength) {
+    /** Returns the encoding up to the data, in a buffer with {@code dataLength} bytes remaining. */
+    public static ByteBuffer encodeIndex(List<Extent> extents, int[] checksums, int dataLength) {
         ByteBuffer output = ByteBuffer.allocate(
                 PREFIX_BYTES + extents.size() * EXTENT_BYTES + checksums.length * Integer.BYTES + dataLength);
         output.putInt(extents.size()).putInt(checksums.length);

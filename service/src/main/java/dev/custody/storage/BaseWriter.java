@@ -34,14 +34,13 @@ final class BaseWriter {
     void writeBlocks(BlockBatch blocks) {
         int dataBlockIndex = 0;
         for (Extent extent : blocks.listExtents()) {
-            if (previousCountCoversFiles) {
-                dataBlockCount -= previous.countDataBlocks(context, extent);
-            }
-            if (extent.zero()) {
-                punchHoles(extent);
-            } else {
+            long replacedCount = previousCountCoversFiles ? previous.countDataBlocks(context, extent) : 0;
+            dataBlockCount -= replacedCount;
+            if (!extent.zero()) {
                 writeData(extent, blocks, dataBlockIndex);
                 dataBlockIndex += (int) extent.countBlocks();
+            } else if (replacedCount > 0 || !previousCountCoversFiles) {
+                punchHoles(extent);
             }
         }
         dataBlockCount += blocks.getDataBlockCount();

@@ -1,7 +1,6 @@
 package dev.custody.storage;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
-import static dev.custody.model.Blocks.END_ADDRESS;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
@@ -9,14 +8,10 @@ import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /** Reads and verifies the blocks that a {@link MergeScan} finds. */
 final class BlockReader {
-    /** The scrub finds the damaged blocks that a copy does not list. */
-    private static final int MAX_DAMAGED_ADDRESS_COUNT = 256;
-
     private static final ByteBuffer ZERO_BLOCK =
             ByteBuffer.allocate(BLOCK_BYTES).asReadOnlyBuffer();
 
@@ -78,24 +73,6 @@ final class BlockReader {
     List<Extent> listVerified(MergeScan.Step step) {
         step.holes().forEach(this::verifyHole);
         return step.extents();
-    }
-
-    /**
-     * Passes the merged content of {@code sources} to {@code writer}, and returns the addresses of the first damaged
-     * blocks. A damaged block keeps its recorded checksum, so its copy is as detectable and repairable as the original.
-     */
-    List<Long> copySources(List<? extends BlockSource> sources, Consumer<BlockBatch> writer) {
-        int maxBlockCount = context.options().runSegmentBlockCount();
-        MergeScan scan = new MergeScan(context, sources, 0, END_ADDRESS);
-        List<Long> damagedAddresses = new ArrayList<>();
-        while (!scan.isFinished()) {
-            Result result = readBatch(scan.advance(maxBlockCount, maxBlockCount));
-            if (damagedAddresses.size() < MAX_DAMAGED_ADDRESS_COUNT) {
-                result.damagedBlocks().forEach(block -> damagedAddresses.add(block.startAddress()));
-            }
-            writer.accept(result.blocks());
-        }
-        return damagedAddresses;
     }
 
     /** A damaged block keeps its recorded checksum, so its copy is as detectable and repairable as the original. */

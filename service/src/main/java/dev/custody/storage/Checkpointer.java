@@ -6,9 +6,8 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 
-/** Moves the changes of dirty groups out of the shared log, one checkpoint at a time, so that it can be truncated. */
+/** Makes the state of dirty groups durable, one checkpoint at a time, which bounds memtables and recovery. */
 final class Checkpointer {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -23,31 +22,25 @@ final class Checkpointer {
     private final SpaceMonitor space;
     private final long salt;
     private final Collection<DiskGroupStore> groups;
-    private final Consumer<DiskGroupStore> completionListener;
+    private final Maintenance maintenance;
     private final Set<DiskGroupStore> dirtyGroups = new LinkedHashSet<>();
     private final List<FileRegistry.Hold> retiredHolds = new ArrayList<>();
 
     /** Also true during recovery, so that no checkpoint captures a half-replayed log. */
     private boolean inProgress = true;
 
-    private long checkpointedOffset;
     private long previousTickOffset;
     private long lastCleanMillis;
 
     /** {@code groups} is a live view of the shard's groups. */
-    Checkpointer(
-            StorageContext context,
-            WriteAheadLog writeAheadLog,
-            long salt,
-            Collection<DiskGroupStore> groups,
-            Consumer<DiskGroupStore> completionListener) {
-        this.context = context;
-        this.writeAheadLog = writeAheadLog;
+    Checkpointer(ShardLoad load, long salt, Collection<DiskGroupStore> groups, Maintenance maintenance) {
         this.salt = salt;
         this.groups = groups;
-        this.completionListener = completionListener;
+        this.maintenance = maintenance;
+        context = load.context();
+        writeAheadLog = load.writeAheadLog();
+        space = load.space();
         lastCleanMillis = context.loop().getMonotonicMillis();
-        space = new SpaceMonitor(context);
     }
 
     void start() {
@@ -59,6 +52,7 @@ final class Checkpointer {
     void markDirty(DiskGroupStore group) {
         dirtyGroups.add(group);
         startIfLogIsLong();
+        maintenance.getReclaimer().startRoundIfLogIsLong();
     }
 
     /** Keeps a removed group's files until a manifest without it is durable. */
@@ -85,6 +79,7 @@ final class Checkpointer {
         }
         long nowMillis = context.loop().getMonotonicMillis();
         boolean isIdle = writeAheadLog.getEndOffset() == previousTickOffset;
+        writeAheadLog.recycleSegments();
         if (isIdle || isVolumeFull) {
             writeAheadLog.discardSpareSegments();
         }
@@ -95,7 +90,7 @@ final class Checkpointer {
             lastCleanMillis = nowMillis;
         } else if (nowMillis - lastCleanMillis
                         >= context.options().checkpointInterval().toMillis()
-                || (isVolumeFull && countLogBytes() > 0)
+                || (isVolumeFull && countReclaimableBytes() > 0)
                 || (isIdle
                         && countReclaimableBytes() >= context.options().checkpointBytes() / IDLE_THRESHOLD_DIVISOR)) {
             startCheckpoint();
@@ -103,13 +98,13 @@ final class Checkpointer {
     }
 
     private long countLogBytes() {
-        return writeAheadLog.getEndOffset() - checkpointedOffset;
+        return writeAheadLog.countUncheckpointedBytes();
     }
 
     private long countReclaimableBytes() {
         return countLogBytes()
                 + dirtyGroups.stream()
-                        .mapToLong(DiskGroupStore::countReclaimableBytes)
+                        .mapToLong(group -> group.getPlanner().countReclaimableBytes())
                         .sum();
     }
 
@@ -149,12 +144,12 @@ final class Checkpointer {
     }
 
     private List<GroupCheckpoint.Result> writeCheckpoint(Capture capture) {
+        OutputFiles output = new OutputFiles(context);
+        AppendFile indexFile = new AppendFile(output, FileKind.INDEX);
         List<GroupCheckpoint.Result> results = capture.changedGroups().stream()
-                .map(group -> group.writeFiles(context))
+                .map(group -> group.writeFiles(context, output, indexFile, capture.firstSegmentNumber()))
                 .toList();
-        OutputFiles.syncAll(
-                context.volume(),
-                results.stream().map(GroupCheckpoint.Result::output).toList());
+        OutputFiles.syncAll(context.volume(), List.of(output));
         List<byte[]> images = new ArrayList<>(capture.unchangedImages());
         results.forEach(result -> images.add(result.encodedImage()));
         new Manifest(salt, capture.firstSegmentNumber(), images).writeDurably(context.volume());
@@ -164,12 +159,13 @@ final class Checkpointer {
     private void completeCheckpoint(Capture capture, List<GroupCheckpoint.Result> results) {
         for (GroupCheckpoint.Result result : results) {
             result.capture().group().completeCheckpoint(result);
-            completionListener.accept(result.capture().group());
+            maintenance.planPackedRewrites(result.capture().group());
         }
-        // Each group now holds the old segments that it still refers to.
-        writeAheadLog.releaseSegmentsBefore(capture.firstSegmentNumber());
         capture.retiredHolds().forEach(FileRegistry.Hold::releaseAll);
-        checkpointedOffset = capture.logEndOffset();
+        // Each group now holds the old segments that it still refers to.
+        writeAheadLog.recordCheckpoint(capture.firstSegmentNumber(), capture.logEndOffset());
+        maintenance.getReclaimer().addGeneration(capture.firstSegmentNumber(), capture.logEndOffset());
+        maintenance.getReclaimer().startRoundIfDue();
         inProgress = false;
         startIfLogIsLong();
     }

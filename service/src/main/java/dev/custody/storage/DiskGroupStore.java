@@ -7,13 +7,11 @@ import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One replica in a {@link DiskShardStore}. */
 final class DiskGroupStore implements GroupStore {
@@ -22,21 +20,17 @@ final class DiskGroupStore implements GroupStore {
     private final UUID groupId;
     private final byte[] loadedMachineState;
     private final LayerTree tree;
+    private final RewritePlanner planner;
     private final DiskGroupLog log;
     private final DiskLayers layers;
 
-    /** Contains the files of the durable image, and those of the live state other than current log segments. */
+    /** Contains the files of the durable image, and those of the live state other than the newest log segments. */
     private final FileRegistry.Hold hold;
 
     private final List<DiskReplicaExport> exports = new ArrayList<>();
     private Supplier<byte[]> machineStateSource;
     private long appliedIndex;
     private byte[] encodedImage;
-    private List<Run> durableRootRuns;
-
-    /** False while the base may hold blocks from an interrupted fold. */
-    private boolean baseCountCoversFiles;
-
     private boolean retired;
 
     DiskGroupStore(StorageContext context, ShardServices shard, GroupImage image, byte[] encodedImage) {
@@ -47,10 +41,9 @@ final class DiskGroupStore implements GroupStore {
         appliedIndex = image.appliedIndex();
         loadedMachineState = image.machineState();
         machineStateSource = this::getLoadedMachineState;
-        durableRootRuns = image.layers().getFirst().runs();
-        baseCountCoversFiles = durableRootRuns.isEmpty();
         hold = context.files().holdFiles(image.listFiles());
         tree = new LayerTree(image.base(), image.layers());
+        planner = new RewritePlanner(tree, image.layers());
         log = new DiskGroupLog(context, this, shard, image.log());
         layers = new DiskLayers(context, this, tree, log);
     }
@@ -186,10 +179,13 @@ final class DiskGroupStore implements GroupStore {
         }
     }
 
-    /** Returns the size of the runs that only a checkpoint keeps from being folded or deleted. */
-    long countReclaimableBytes() {
-        List<Run> rootRuns = tree.listRunsByLayer().getFirst();
-        return Math.abs(Run.sumBytes(rootRuns) - Run.sumBytes(durableRootRuns));
+    RewritePlanner getPlanner() {
+        return planner;
+    }
+
+    /** An export reads the base as it was, so the root is compacted instead of folded while one is open. */
+    boolean allowsFolds() {
+        return exports.isEmpty();
     }
 
     GroupCheckpoint captureCheckpoint(boolean isVolumeFull) {
@@ -216,10 +212,9 @@ final class DiskGroupStore implements GroupStore {
             }
         }
         log.completeCheckpoint(result.capture().log(), image.log());
-        layers.verifyAddresses(result.damagedAddresses());
         encodedImage = result.encodedImage();
-        durableRootRuns = image.layers().getFirst().runs();
-        Set<String> neededFiles = new LinkedHashSet<>(image.listFiles());
+        planner.setDurableLayers(image.layers());
+        Set<String> neededFiles = new LinkedHashSet<>(result.fileNames());
         neededFiles.addAll(listFiles());
         hold.addFiles(neededFiles);
         hold.releaseFiles(name -> !neededFiles.contains(name));
@@ -229,49 +224,24 @@ final class DiskGroupStore implements GroupStore {
         }
     }
 
-    @Nullable
-    MaintenanceTask planMaintenance() {
-        if (retired) {
-            return null;
-        }
-        List<List<Run>> runsByLayer = tree.listRunsByLayer();
-        // An export reads the base as it was, so the root is compacted instead of folded while one is open.
-        if (exports.isEmpty()) {
-            // If a crash interrupts the fold, only runs in the durable root hide the half-written blocks again.
-            List<Run> runs = runsByLayer.getFirst().stream()
-                    .takeWhile(durableRootRuns::contains)
-                    .toList();
-            if (!runs.isEmpty()) {
-                return new MaintenanceTask.Fold(runs, tree.getBase(), baseCountCoversFiles);
-            }
-            runsByLayer = runsByLayer.subList(1, runsByLayer.size());
-        }
-        return runsByLayer.stream()
-                .map(MaintenanceTask::planCompaction)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
-    }
-
-    void completeCompaction(List<Run> mergedRuns, Run run) {
-        if (!retired) {
-            markDirty();
-            hold.addFiles(run.listFiles());
-            tree.replaceRuns(mergedRuns, run);
+    /** Completes a compaction or an indexing. */
+    void installRuns(RewriteTask task, List<Run> runs) {
+        markDirty();
+        hold.addFiles(BlockSource.listFiles(runs));
+        if (task instanceof RewriteTask.Indexing indexing) {
+            tree.setPathIndex(new LayerTree.PathIndex(indexing.layerId(), task.inputs(), runs.getFirst()));
+        } else {
+            tree.replaceRuns(task.inputs(), runs);
+            planner.recordReplacement(task, runs);
         }
     }
 
-    void completeFold(List<Run> foldedRuns, Base base) {
-        if (!retired) {
-            markDirty();
-            hold.addFiles(base.listFiles());
-            tree.replaceBase(base, foldedRuns.size());
-            baseCountCoversFiles |= tree.listRunsByLayer().getFirst().isEmpty();
-        }
-    }
-
-    void recordInterruptedFold() {
-        baseCountCoversFiles = false;
+    /** Completes a fold. */
+    void installBase(RewriteTask task, Base base) {
+        markDirty();
+        hold.addFiles(base.listFiles());
+        tree.replaceBase(base, task.inputs().size());
+        planner.recordReplacement(task, List.of());
     }
 
     private void checkNotRetired() {

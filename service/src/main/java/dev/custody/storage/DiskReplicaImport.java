@@ -114,11 +114,11 @@ final class DiskReplicaImport implements ReplicaImport {
             baseWriter.writeBlocks(chunk.blocks());
         } else if (chunk.blocks().getExtentCount() > 0) {
             runWriters
-                    .computeIfAbsent(chunk.layerId(), _ -> new RunWriter(output))
+                    .computeIfAbsent(chunk.layerId(), _ -> new RunWriter(new AppendFile(output, FileKind.RUN)))
                     .writeBlocks(chunk.blocks());
         }
         if (chunk.last()) {
-            runWriters.forEach((layerId, writer) -> runs.put(layerId, List.of(writer.finishRun())));
+            runWriters.forEach((layerId, writer) -> runs.put(layerId, writer.finishPackedRun()));
             OutputFiles.syncAll(context.volume(), List.of(output));
         }
         return chunk.last();

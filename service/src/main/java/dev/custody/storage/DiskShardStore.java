@@ -19,13 +19,14 @@ public final class DiskShardStore implements ShardStore {
 
     private DiskShardStore(StorageContext context, Manifest manifest) {
         this.context = context;
-        maintenance = new Maintenance(context);
         damageReporter = new DamageReporter(context.loop());
         var writeAheadLog = new WriteAheadLog(context, manifest.salt(), manifest.firstSegmentNumber());
+        var load = new ShardLoad(context, writeAheadLog, new SpaceMonitor(context));
+        maintenance = new Maintenance(context, load, groups.values());
         services = new ShardServices(
                 writeAheadLog,
                 new EntryCache(writeAheadLog, context.options().cacheBytes()),
-                new Checkpointer(context, writeAheadLog, manifest.salt(), groups.values(), maintenance::scheduleGroup),
+                new Checkpointer(load, manifest.salt(), groups.values(), maintenance),
                 damageReporter);
     }
 
@@ -40,7 +41,7 @@ public final class DiskShardStore implements ShardStore {
         manifest.groupImages().forEach(image -> store.addGroup(GroupImage.decode(image), image));
         store.replayLog(manifest);
         store.reconcileFiles();
-        loop.execute(store::startBackgroundWork);
+        loop.execute(() -> store.startBackgroundWork(manifest));
         return store;
     }
 
@@ -61,7 +62,8 @@ public final class DiskShardStore implements ShardStore {
 
     @Override
     public boolean isBacklogged() {
-        return services.checkpointer().isBacklogged();
+        return services.checkpointer().isBacklogged()
+                || maintenance.getReclaimer().isBacklogged();
     }
 
     @Override
@@ -164,9 +166,9 @@ public final class DiskShardStore implements ShardStore {
         }
     }
 
-    private void startBackgroundWork() {
+    private void startBackgroundWork(Manifest manifest) {
+        maintenance.start(manifest.firstSegmentNumber());
         services.checkpointer().start();
         new Scrubber(context, groups.values()).schedulePass();
-        groups.values().forEach(maintenance::scheduleGroup);
     }
 }

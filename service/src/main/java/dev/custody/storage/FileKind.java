@@ -3,6 +3,7 @@ package dev.custody.storage;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 
 /** The kinds of files in a shard's directory. A numbered file is named {@code NUMBER.EXTENSION}. */
 enum FileKind {
@@ -10,11 +11,14 @@ enum FileKind {
     SEGMENT("log", "CULG"),
     ARCHIVE("archive", "CUAR"),
     RUN("run", "CURN"),
+    INDEX("index", "CUIX"),
     BASE_DATA("base", ""),
     BASE_CHECKSUMS("checksums", "");
 
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
     static final int HEADER_BYTES = 8;
+
+    private static final Pattern NUMBERED_NAME = Pattern.compile("[0-9]{1,18}\\.[a-z]+");
 
     private final String extension;
     private final String magic;
@@ -26,7 +30,7 @@ enum FileKind {
 
     /** Returns the number in a file's name, or 0 if it has none. */
     static long parseNumber(String fileName) {
-        return fileName.matches("[0-9]{1,18}\\.[a-z]+") ? Long.parseLong(fileName, 0, fileName.indexOf('.'), 10) : 0;
+        return NUMBERED_NAME.matcher(fileName).matches() ? Long.parseLong(fileName, 0, fileName.indexOf('.'), 10) : 0;
     }
 
     static boolean isNumberedFile(String fileName) {

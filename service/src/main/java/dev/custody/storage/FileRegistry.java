@@ -61,6 +61,10 @@ final class FileRegistry {
         return holdCounts.containsKey(name);
     }
 
+    boolean hasSingleHolder(String name) {
+        return holdCounts.getOrDefault(name, 0) == 1;
+    }
+
     /** The files that one owner still needs. */
     final class Hold {
         private final Set<String> names = new LinkedHashSet<>();

@@ -1,5 +1,7 @@
 package dev.custody.storage;
 
+import static dev.custody.model.Blocks.END_ADDRESS;
+
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,29 +13,27 @@ record GroupCheckpoint(
         Base base,
         List<LayerTree.FrozenLayer> layers,
         DiskGroupLog.Capture log) {
-    record Result(
-            GroupCheckpoint capture,
-            GroupImage image,
-            byte[] encodedImage,
-            OutputFiles output,
-            List<Long> damagedAddresses) {}
+    /** {@code fileNames} are those of {@code image}. */
+    record Result(GroupCheckpoint capture, GroupImage image, byte[] encodedImage, List<String> fileNames) {}
 
-    /** Writes one run for the memtables of each layer, and the archives. The files are not yet synced. */
-    Result writeFiles(StorageContext context) {
-        OutputFiles output = new OutputFiles(context);
+    /**
+     * Appends a reference run for the memtables of each layer to {@code indexFile}, which all groups share, and writes
+     * the archives. The blocks stay in the log segments before {@code endSegmentNumber}. Nothing is synced yet.
+     */
+    Result writeFiles(StorageContext context, OutputFiles output, AppendFile indexFile, long endSegmentNumber) {
+        int maxBlockCount = context.options().runSegmentBlockCount();
         List<GroupImage.LayerImage> layerImages = new ArrayList<>();
-        List<Long> damagedAddresses = new ArrayList<>();
         for (LayerTree.FrozenLayer layer : layers) {
-            List<Run> runs = new ArrayList<>(layer.runs());
-            if (!layer.memtables().isEmpty()) {
-                RunWriter writer = new RunWriter(output);
-                damagedAddresses.addAll(new BlockReader(context).copySources(layer.memtables(), writer::writeBlocks));
-                runs.add(writer.finishRun());
+            RunWriter writer = new RunWriter(indexFile);
+            for (MergeScan scan = new MergeScan(context, layer.memtables(), 0, END_ADDRESS); !scan.isFinished(); ) {
+                writer.writeReferences(scan.advance(maxBlockCount, maxBlockCount));
             }
+            List<Run> runs = new ArrayList<>(layer.runs());
+            runs.addAll(writer.finishReferenceRun(endSegmentNumber));
             layerImages.add(new GroupImage.LayerImage(layer.link(), runs));
         }
         GroupImage image = new GroupImage(
                 group.getGroupId(), appliedIndex, machineState, base, layerImages, log.writeArchives(context, output));
-        return new Result(this, image, image.encode(), output, damagedAddresses);
+        return new Result(this, image, image.encode(), image.listFiles());
     }
 }

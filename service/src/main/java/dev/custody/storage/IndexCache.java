@@ -2,47 +2,54 @@ package dev.custody.storage;
 
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The recently used fence pages and segment indexes of runs. Thread-safe. */
 final class IndexCache {
-    private static final int ENTRY_OVERHEAD_BYTES = 160;
+    private static final int ENTRY_OVERHEAD_BYTES = 240;
 
-    private record Key(String fileName, long position) {}
+    /** Stored bytes that end with their checksum. */
+    record Key(String fileName, long position, int length) {
+        /** A decoded extent takes a quarter more than its encoding. */
+        long estimateHeapBytes() {
+            return length * 5L / 4 + ENTRY_OVERHEAD_BYTES;
+        }
+    }
 
     private final long maxBytes;
-    private final LinkedHashMap<Key, ByteBuffer> entries = new LinkedHashMap<>(16, 0.75f, true);
+    private final LinkedHashMap<Key, Object> entries = new LinkedHashMap<>(16, 0.75f, true);
     private long cachedBytes;
 
     IndexCache(long maxBytes) {
         this.maxBytes = maxBytes;
     }
 
-    /** Returns a shared buffer, for absolute reads only, with {@code length} bytes that end with their checksum. */
-    ByteBuffer readVerified(StorageContext context, String fileName, long position, int length) {
-        Key key = new Key(fileName, position);
-        ByteBuffer content = findEntry(key);
-        if (content == null) {
-            content = context.readBytes(fileName, position, length);
+    /** Returns a shared object, which the caller must not modify. */
+    <T> T readVerified(StorageContext context, Key key, Class<T> type, Function<ByteBuffer, T> decoder) {
+        Object entry = findEntry(key);
+        if (entry == null) {
+            ByteBuffer content = context.readBytes(key.fileName(), key.position(), key.length());
             if (!Checksums.endsWithChecksum(content)) {
                 throw new CorruptDataException(
-                        "index in file=%s at position=%d fails its checksum".formatted(fileName, position));
+                        "index in file=%s at position=%d fails its checksum".formatted(key.fileName(), key.position()));
             }
-            addEntry(key, content);
+            entry = decoder.apply(content);
+            addEntry(key, entry);
         }
-        return content;
+        return type.cast(entry);
     }
 
-    private synchronized @Nullable ByteBuffer findEntry(Key key) {
+    private synchronized @Nullable Object findEntry(Key key) {
         return entries.get(key);
     }
 
-    private synchronized void addEntry(Key key, ByteBuffer content) {
-        if (entries.putIfAbsent(key, content) == null) {
-            cachedBytes += content.capacity() + ENTRY_OVERHEAD_BYTES;
+    private synchronized void addEntry(Key key, Object entry) {
+        if (entries.putIfAbsent(key, entry) == null) {
+            cachedBytes += key.estimateHeapBytes();
         }
         while (cachedBytes > maxBytes) {
-            cachedBytes -= entries.pollFirstEntry().getValue().capacity() + ENTRY_OVERHEAD_BYTES;
+            cachedBytes -= entries.pollFirstEntry().getKey().estimateHeapBytes();
         }
     }
 }

@@ -18,6 +18,12 @@ final class LayerTree {
     record FrozenLayer(LayerLink link, List<Run> runs, List<Memtable> memtables) {}
 
     /**
+     * One reference run that stands in for all the runs from the root down to a layer, so that a read costs the same
+     * under any number of backups. It is not durable: a restarted store builds it again.
+     */
+    record PathIndex(long layerId, List<Run> indexedRuns, Run run) {}
+
+    /**
      * All runs are older than all memtables. Merging a parent into its child keeps that order, because the checkpoint
      * that gave the child its first run also flushed the parent.
      */
@@ -42,6 +48,7 @@ final class LayerTree {
     private final LinkedHashMap<Long, Layer> layers = new LinkedHashMap<>();
 
     private Base base;
+    private @Nullable PathIndex pathIndex;
 
     LayerTree(Base base, List<GroupImage.LayerImage> images) {
         this.base = base;
@@ -82,6 +89,7 @@ final class LayerTree {
                 removeLayer(layer);
             }
         }
+        dropOutdatedPathIndex();
     }
 
     boolean containsLayer(long layerId) {
@@ -119,8 +127,33 @@ final class LayerTree {
         return layers.values().stream().map(layer -> List.copyOf(layer.runs)).toList();
     }
 
+    List<Run> listRootRuns() {
+        return List.copyOf(layers.firstEntry().getValue().runs);
+    }
+
+    /** Returns the runs down to the last branch point above the newest layer, unless they already have an index. */
+    RewriteTask.@Nullable Indexing findUnindexedPath() {
+        Layer layer = layers.lastEntry().getValue();
+        while (layer != null && layer.children.size() < 2) {
+            layer = layer.parent;
+        }
+        boolean isIndexed = layer != null && pathIndex != null && pathIndex.layerId() == layer.id;
+        List<Run> runs = layer == null || isIndexed ? List.of() : listPathRuns(layer);
+        return layer == null || runs.isEmpty() ? null : new RewriteTask.Indexing(layer.id, runs);
+    }
+
+    /** Ignores an index whose runs have changed while it was built. */
+    void setPathIndex(PathIndex newIndex) {
+        if (isCurrent(newIndex)) {
+            pathIndex = newIndex;
+        }
+    }
+
     List<String> listFiles() {
         List<String> fileNames = new ArrayList<>(base.listFiles());
+        if (pathIndex != null) {
+            fileNames.add(pathIndex.run().fileName());
+        }
         for (Layer layer : layers.values()) {
             fileNames.addAll(BlockSource.listFiles(layer.runs));
             fileNames.addAll(BlockSource.listFiles(layer.memtables));
@@ -152,20 +185,22 @@ final class LayerTree {
     }
 
     /** Replaces consecutive runs by their merge, in whichever layer has them now. */
-    void replaceRuns(List<Run> mergedRuns, Run run) {
+    void replaceRuns(List<Run> mergedRuns, List<Run> replacement) {
         for (Layer layer : layers.values()) {
             int firstIndex = layer.runs.indexOf(mergedRuns.getFirst());
             if (firstIndex >= 0) {
                 layer.runs.subList(firstIndex, firstIndex + mergedRuns.size()).clear();
-                layer.runs.add(firstIndex, run);
+                layer.runs.addAll(firstIndex, replacement);
             }
         }
+        dropOutdatedPathIndex();
     }
 
     /** Drops the root's oldest {@code runCount} runs, which {@code foldedBase} contains. */
     void replaceBase(Base foldedBase, int runCount) {
         base = foldedBase;
         layers.firstEntry().getValue().runs.subList(0, runCount).clear();
+        dropOutdatedPathIndex();
     }
 
     /** Lists the sources from the child of {@code ancestor}, or from the base if that is null, down to {@code layer}. */
@@ -173,6 +208,10 @@ final class LayerTree {
             @Nullable Layer ancestor, Layer layer, UnaryOperator<Memtable> captureWritable) {
         List<BlockSource> sources = new ArrayList<>();
         for (Layer current = layer; current != null && current != ancestor; current = current.parent) {
+            if (ancestor == null && pathIndex != null && pathIndex.layerId() == current.id) {
+                sources.add(pathIndex.run());
+                break;
+            }
             for (Memtable memtable : current.memtables.reversed()) {
                 sources.add(memtable == current.writableMemtable ? captureWritable.apply(memtable) : memtable);
             }
@@ -185,6 +224,30 @@ final class LayerTree {
         }
         Collections.reverse(sources);
         return sources;
+    }
+
+    /** Returns the runs from the root down to {@code layer}, or none if any of those layers has a memtable. */
+    private static List<Run> listPathRuns(Layer layer) {
+        List<Run> runs = new ArrayList<>();
+        for (Layer current = layer; current != null; current = current.parent) {
+            if (!current.memtables.isEmpty()) {
+                return List.of();
+            }
+            runs.addAll(0, current.runs);
+        }
+        return runs;
+    }
+
+    /** Only a layer with children is certain not to be written. */
+    private boolean isCurrent(PathIndex index) {
+        Layer layer = layers.get(index.layerId());
+        return layer != null && !layer.children.isEmpty() && listPathRuns(layer).equals(index.indexedRuns());
+    }
+
+    private void dropOutdatedPathIndex() {
+        if (pathIndex != null && !isCurrent(pathIndex)) {
+            pathIndex = null;
+        }
     }
 
     private static Layer findCommonAncestor(Layer first, Layer second) {

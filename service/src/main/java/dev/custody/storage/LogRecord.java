@@ -1,5 +1,6 @@
 package dev.custody.storage;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.zip.CRC32C;
@@ -55,6 +56,10 @@ record LogRecord(Type type, UUID groupId, long term, long index, byte[] payload,
 
     int countBytes() {
         return RecordHeader.BYTES + payload.length + blocks.length;
+    }
+
+    int countExtents() {
+        return blocks.length == 0 ? 0 : ByteBuffer.wrap(blocks).getInt();
     }
 
     RecordHeader createHeader(long stamp, int durableBytes) {

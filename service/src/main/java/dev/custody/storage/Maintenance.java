@@ -1,170 +1,145 @@
 package dev.custody.storage;
 
-import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static java.util.Objects.requireNonNull;
 
-import dev.custody.model.BlockBatch;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
- * Runs folds and compactions in the background, at most one per group. They never delay a checkpoint, and large ones
- * have a queue of their own so that they do not delay the small ones either.
+ * Starts a shard's rewrites and applies their outcomes. There are three queues, so that reclaiming the log never waits
+ * for a rewrite of packed runs, and a small rewrite never waits for a large one.
  */
 final class Maintenance {
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
 
-    private record Job(DiskGroupStore group, MaintenanceTask task, FileRegistry.Hold inputs, OutputFiles output) {
-        long countBytes() {
-            return Run.sumBytes(task.runs());
-        }
-    }
+    /** The input of a small rewrite, in checkpoints. */
+    private static final int SMALL_CHECKPOINT_COUNT = 8;
 
-    private sealed interface Outcome {
-        record Compacted(Run run, List<Long> damagedAddresses) implements Outcome {}
-
-        record Folded(Base base, List<Long> damagedAddresses) implements Outcome {}
-
-        record OutOfSpace(boolean interruptedFold) implements Outcome {}
-
-        record Failed(CorruptDataException damage) implements Outcome {}
-    }
-
-    private static final class OutOfSpaceException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-    }
+    /** The input of a fold that writers may have to wait for, in checkpoints. */
+    private static final int DIRECT_FOLD_CHECKPOINT_COUNT = 4;
 
     private final StorageContext context;
-    private final JobQueue smallJobs = new JobQueue();
-    private final JobQueue largeJobs = new JobQueue();
+    private final ShardLoad load;
+    private final Collection<DiskGroupStore> groups;
+    private final LogReclaimer reclaimer;
+    private final RewriteQueue smallRewrites;
+    private final RewriteQueue largeRewrites;
 
-    /** The groups with a queued or running job, or waiting to retry one. */
-    private final Set<DiskGroupStore> busyGroups = new HashSet<>();
+    /** The groups whose fold waits until the disk has time for scattered writes. */
+    private final Set<DiskGroupStore> deferredGroups = new LinkedHashSet<>();
 
-    Maintenance(StorageContext context) {
+    /** {@code groups} is a live view of the shard's groups. */
+    Maintenance(StorageContext context, ShardLoad load, Collection<DiskGroupStore> groups) {
         this.context = context;
+        this.load = load;
+        this.groups = groups;
+        WriteAheadLog writeAheadLog = load.writeAheadLog();
+        reclaimer = new LogReclaimer(context, writeAheadLog, load, this::planLogReclaim, this::completeRewrite);
+        smallRewrites = new RewriteQueue(context, writeAheadLog, load::isStepDue, this::completeRewrite);
+        largeRewrites = new RewriteQueue(context, writeAheadLog, load::isStepDue, this::completeRewrite);
     }
 
-    void scheduleGroup(DiskGroupStore group) {
-        MaintenanceTask task = busyGroups.contains(group) ? null : group.planMaintenance();
-        if (task != null) {
-            busyGroups.add(group);
-            FileRegistry.Hold inputs = context.files().holdFiles(BlockSource.listFiles(task.runs()));
-            inputs.addFiles(group.getTree().getBase().listFiles());
-            Job job = new Job(group, task, inputs, new OutputFiles(context));
-            // An earlier read may lack the runs that hide what a fold overwrites.
-            context.reads()
-                    .runAfterPendingReads(
-                            () -> (job.countBytes() <= getBatchBytes() ? smallJobs : largeJobs).addJob(job));
+    /** {@code firstSegmentNumber} is that of the manifest that was loaded. */
+    void start(long firstSegmentNumber) {
+        List<Run> referenceRuns = groups.stream()
+                .flatMap(group -> group.getTree().listRunsByLayer().stream())
+                .flatMap(List::stream)
+                .filter(run -> !run.holdsOwnData())
+                .toList();
+        reclaimer.adoptGeneration(firstSegmentNumber, Run.sumBytes(referenceRuns));
+        groups.forEach(this::planPackedRewrites);
+        context.loop().scheduleRepeatedly(CHECK_INTERVAL, this::runPeriodicCheck);
+    }
+
+    LogReclaimer getReclaimer() {
+        return reclaimer;
+    }
+
+    void planPackedRewrites(DiskGroupStore group) {
+        if (group.isRetired()) {
+            return;
+        }
+        RewritePlanner planner = group.getPlanner();
+        for (RewriteTask task : planner.planPackedRewrites(
+                runs -> group.allowsFolds() && (RewritePlanner.isDense(runs) || allowsScatteredFolds()))) {
+            boolean isSmall = Run.sumBytes(task.inputs())
+                    <= SMALL_CHECKPOINT_COUNT * context.options().checkpointBytes();
+            (isSmall ? smallRewrites : largeRewrites).addRewrite(new Rewrite(context, group, task));
+        }
+        if (planner.hasFoldableRuns()) {
+            deferredGroups.add(group);
         }
     }
 
-    private long getBatchBytes() {
-        return 2 * context.options().checkpointBytes();
-    }
-
-    private List<Outcome> runJobs(List<Job> jobs) {
-        List<Outcome> outcomes = jobs.stream().map(this::runJob).toList();
-        OutputFiles.syncAll(context.volume(), jobs.stream().map(Job::output).toList());
-        return outcomes;
-    }
-
-    private Outcome runJob(Job job) {
-        try {
-            long usableBytes = context.measureMaintenanceBytes();
-            if (job.countBytes() > usableBytes && job.task().measurePeakBytes(context) > usableBytes) {
-                return new Outcome.OutOfSpace(false);
+    private void planLogReclaim(long endSegmentNumber) {
+        long maxFoldBytes = DIRECT_FOLD_CHECKPOINT_COUNT * context.options().checkpointBytes();
+        boolean isVolumeFull = load.isVolumeFull();
+        for (DiskGroupStore group : groups) {
+            for (RewriteTask task : group.getPlanner()
+                    .planLogReclaim(
+                            endSegmentNumber,
+                            runs -> group.allowsFolds()
+                                    && (RewritePlanner.isDense(runs) || isVolumeFull)
+                                    && Run.sumBytes(runs) <= maxFoldBytes)) {
+                reclaimer.addRewrite(new Rewrite(context, group, task));
             }
-            if (job.task() instanceof MaintenanceTask.Fold fold) {
-                BaseWriter writer = new BaseWriter(context, job.output(), fold.base(), fold.baseCountCoversFiles());
-                List<Long> damagedAddresses = copyRuns(job, writer::writeBlocks);
-                return new Outcome.Folded(writer.finishBase(), damagedAddresses);
-            }
-            RunWriter writer = new RunWriter(job.output());
-            List<Long> damagedAddresses = copyRuns(job, writer::writeBlocks);
-            return new Outcome.Compacted(writer.finishRun(), damagedAddresses);
-        } catch (OutOfSpaceException _) {
-            return new Outcome.OutOfSpace(job.task() instanceof MaintenanceTask.Fold);
-        } catch (CorruptDataException damage) {
-            return new Outcome.Failed(damage);
         }
     }
 
-    /** Checks the space before each batch, because writers and other shards' jobs consume it while this one runs. */
-    private List<Long> copyRuns(Job job, Consumer<BlockBatch> writer) {
-        return new BlockReader(context).copySources(job.task().runs(), blocks -> {
-            if ((long) blocks.getDataBlockCount() * BLOCK_BYTES > context.measureMaintenanceBytes()) {
-                throw new OutOfSpaceException();
-            }
-            writer.accept(blocks);
-        });
+    private boolean allowsScatteredFolds() {
+        return reclaimer.hasSpareCapacity() || load.isVolumeFull();
     }
 
-    private void completeJob(Job job, Outcome outcome) {
-        DiskGroupStore group = job.group();
-        List<Run> runs = job.task().runs();
-        switch (outcome) {
-            case Outcome.Compacted(Run run, List<Long> damagedAddresses) -> {
-                group.completeCompaction(runs, run);
-                group.getLayers().verifyAddresses(damagedAddresses);
-                continueGroup(group);
+    private void runPeriodicCheck() {
+        reclaimer.startRoundIfDue();
+        if (!deferredGroups.isEmpty() && allowsScatteredFolds()) {
+            List<DiskGroupStore> dueGroups = List.copyOf(deferredGroups);
+            deferredGroups.clear();
+            dueGroups.forEach(this::planPackedRewrites);
+        }
+    }
+
+    private void completeRewrite(Rewrite rewrite) {
+        DiskGroupStore group = rewrite.getGroup();
+        RewriteTask task = rewrite.getTask();
+        switch (group.isRetired() ? new Rewrite.Outcome.Cancelled() : requireNonNull(rewrite.getOutcome())) {
+            case Rewrite.Outcome.Written(List<Run> runs) -> {
+                group.installRuns(task, runs);
+                continueGroup(rewrite);
             }
-            case Outcome.Folded(Base base, List<Long> damagedAddresses) -> {
-                group.completeFold(runs, base);
-                group.getLayers().verifyAddresses(damagedAddresses);
-                continueGroup(group);
+            case Rewrite.Outcome.Folded(Base base) -> {
+                group.installBase(task, base);
+                continueGroup(rewrite);
             }
-            case Outcome.OutOfSpace(boolean interruptedFold) -> {
-                if (interruptedFold) {
-                    group.recordInterruptedFold();
+            case Rewrite.Outcome.OutOfSpace(boolean wasStarted) -> {
+                if (wasStarted && task instanceof RewriteTask.Fold) {
+                    group.getPlanner().recordInterruptedFold(task);
                 }
-                context.loop().schedule(RETRY_DELAY, () -> continueGroup(group));
+                context.loop().schedule(RETRY_DELAY, () -> retryTask(group, task));
             }
-            // The inputs stay in place, and the group stays busy: a retry would meet the same damage.
-            case Outcome.Failed(CorruptDataException damage) -> group.reportDamage(damage);
+            // The inputs stay in place, and stay claimed: a retry would meet the same damage.
+            case Rewrite.Outcome.Failed(CorruptDataException damage) -> group.reportDamage(damage);
+            case Rewrite.Outcome.Cancelled() -> {}
         }
-        job.inputs().releaseAll();
-        context.files().discardFiles(job.output().getCreatedNames());
+        rewrite.releaseFiles();
     }
 
-    private void continueGroup(DiskGroupStore group) {
-        busyGroups.remove(group);
-        scheduleGroup(group);
+    private void continueGroup(Rewrite rewrite) {
+        DiskGroupStore group = rewrite.getGroup();
+        group.getLayers().verifyAddresses(rewrite.getDamagedAddresses());
+        group.getPlanner().releaseClaim(rewrite.getTask());
+        planPackedRewrites(group);
     }
 
-    /** Runs jobs in batches that share their syncs. */
-    private final class JobQueue {
-        private final Queue<Job> jobs = new ArrayDeque<>();
-        private boolean running;
-
-        void addJob(Job job) {
-            jobs.add(job);
-            if (!running) {
-                running = true;
-                context.loop().execute(this::startBatch);
-            }
-        }
-
-        private void startBatch() {
-            List<Job> batch = new ArrayList<>();
-            for (long byteCount = 0; byteCount < getBatchBytes() && !jobs.isEmpty(); ) {
-                batch.add(jobs.remove());
-                byteCount += batch.getLast().countBytes();
-            }
-            running = !batch.isEmpty();
-            if (running) {
-                context.loop().runInBackground(() -> runJobs(batch), outcomes -> {
-                    for (int jobIndex = 0; jobIndex < batch.size(); jobIndex++) {
-                        completeJob(batch.get(jobIndex), outcomes.get(jobIndex));
-                    }
-                    startBatch();
-                });
-            }
+    /** The checkpoint that this causes plans the group's rewrites again, and leads to another round. */
+    private static void retryTask(DiskGroupStore group, RewriteTask task) {
+        if (!group.isRetired()) {
+            group.getPlanner().releaseClaim(task);
+            group.markDirty();
         }
     }
 }

@@ -6,7 +6,7 @@ import dev.custody.model.Extent;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Walks several sources in address order, the newest winning. Queries, flushes, compactions and folds all use it. */
+/** Walks several sources in address order, the newest winning. Queries, checkpoints and rewrites all use it. */
 final class MergeScan {
     /** Bounds the work of a step that finds few extents, for example because newer zeroes hide them. */
     private static final int EXTRA_MAPPING_COUNT = 1024;
@@ -18,10 +18,12 @@ final class MergeScan {
             List<Extent> extents,
             List<Mapping.Data> data,
             List<Mapping.Hole> holes) {
+        long countDataBlocks() {
+            return data.stream().mapToLong(Mapping::countBlocks).sum();
+        }
+
         int[] listChecksums() {
-            int[] checksums = new int
-                    [Math.toIntExact(
-                            data.stream().mapToLong(Mapping::countBlocks).sum())];
+            int[] checksums = new int[Math.toIntExact(countDataBlocks())];
             int blockIndex = 0;
             for (Mapping.Data blocks : data) {
                 int blockCount = (int) blocks.countBlocks();
@@ -47,6 +49,13 @@ final class MergeScan {
         omitsZeroes = !sources.isEmpty() && sources.getFirst() instanceof Base;
         this.endAddress = endAddress;
         address = startAddress;
+    }
+
+    /** Scans all addresses. */
+    MergeScan(BlockSource.Cursor cursor) {
+        this.cursor = cursor;
+        omitsZeroes = false;
+        endAddress = END_ADDRESS;
     }
 
     /** Returns the address below which everything has been returned. */

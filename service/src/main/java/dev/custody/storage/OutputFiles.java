@@ -11,16 +11,22 @@ final class OutputFiles {
     private final StorageContext context;
     private final List<String> createdNames = new ArrayList<>();
     private final Set<String> changedNames = new LinkedHashSet<>();
+    private int syncedCreationCount;
 
     OutputFiles(StorageContext context) {
         this.context = context;
     }
 
+    /** Syncs what has changed since the previous call. */
     static void syncAll(Volume volume, List<OutputFiles> outputs) {
         volume.syncFiles(
                 outputs.stream().flatMap(output -> output.changedNames.stream()).toList());
-        if (outputs.stream().anyMatch(output -> !output.createdNames.isEmpty())) {
+        if (outputs.stream().anyMatch(output -> output.createdNames.size() > output.syncedCreationCount)) {
             volume.syncDirectory();
+        }
+        for (OutputFiles output : outputs) {
+            output.changedNames.clear();
+            output.syncedCreationCount = output.createdNames.size();
         }
     }
 

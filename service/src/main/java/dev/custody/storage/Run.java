@@ -1,11 +1,18 @@
 package dev.custody.storage;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable file of sorted segments, followed by a table with one fence per segment. A segment is an index (extents
- * and block checksums) followed by its data blocks. Only this record stays on the heap.
+ * Immutable sorted segments, followed by a table with one fence per segment. A segment starts with an index of its
+ * extents and block checksums. In a packed run the blocks follow the index; in a reference run the index also says
+ * where in other files they are. Only this record stays on the heap.
+ *
+ * @param references null for a packed run
  */
 record Run(
         String fileName,
@@ -13,7 +20,8 @@ record Run(
         long endAddress,
         int segmentCount,
         long fenceTablePosition,
-        Layers.ChangeEstimate changes)
+        Layers.ChangeEstimate changes,
+        @Nullable References references)
         implements BlockSource {
     /** A fence: the segment's start address, end address, file position (8 bytes each) and index length (4). */
     static final int FENCE_BYTES = 28;
@@ -22,6 +30,12 @@ record Run(
 
     /** An extent in an index: start address and block count, negated for a zero extent. */
     static final int EXTENT_BYTES = 16;
+
+    /** A block's location is its file's index in {@link References#fileNames}, above this many bits of position. */
+    static final int POSITION_BITS = 48;
+
+    /** @param endSegmentNumber a number above those of all log segments among {@code fileNames} */
+    record References(long endSegmentNumber, List<String> fileNames) {}
 
     @Override
     public Cursor openCursor(StorageContext context, long scanEndAddress) {
@@ -35,11 +49,31 @@ record Run(
 
     @Override
     public Collection<String> listFiles() {
-        return List.of(fileName);
+        return references == null
+                ? List.of(fileName)
+                : Stream.concat(Stream.of(fileName), references.fileNames().stream())
+                        .toList();
     }
 
-    static long sumBytes(List<Run> runs) {
-        return runs.stream().mapToLong(Run::fenceTablePosition).sum();
+    /** Returns the size that the runs have, or would have if they were packed. */
+    static long sumBytes(Collection<Run> runs) {
+        return runs.stream().mapToLong(Run::countBytes).sum();
+    }
+
+    long countBytes() {
+        return countBytes(changes.dataBlockCount(), changes.extentCount());
+    }
+
+    static long countBytes(long dataBlockCount, long extentCount) {
+        return dataBlockCount * BLOCK_BYTES + extentCount * EXTENT_BYTES;
+    }
+
+    boolean holdsOwnData() {
+        return references == null;
+    }
+
+    boolean refersToLogBefore(long segmentNumber) {
+        return references != null && references.endSegmentNumber() <= segmentNumber;
     }
 
     boolean overlaps(Run other) {

@@ -1,6 +1,5 @@
 package dev.custody.storage;
 
-import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
 
 import java.nio.ByteBuffer;
@@ -14,7 +13,9 @@ final class RunCursor implements BlockSource.Cursor {
 
     private final Run run;
     private final StorageContext context;
-    private @Nullable SegmentCursor segment;
+    private @Nullable SegmentIndex segment;
+    private @Nullable ByteBuffer page;
+    private int pageIndex;
 
     RunCursor(Run run, StorageContext context) {
         this.run = run;
@@ -29,14 +30,19 @@ final class RunCursor implements BlockSource.Cursor {
         if (address >= run.endAddress()) {
             return new Mapping.Gap(address, END_ADDRESS);
         }
-        if (segment == null || address >= segment.fence.endAddress()) {
+        if (segment == null || address >= segment.getEndAddress()) {
             Fence fence = findFenceEndingAfter(address);
             if (address < fence.startAddress()) {
                 return new Mapping.Gap(address, fence.startAddress());
             }
-            segment = new SegmentCursor(fence);
+            segment = context.indexCache()
+                    .readVerified(
+                            context,
+                            new IndexCache.Key(run.fileName(), fence.position(), fence.indexLength()),
+                            SegmentIndex.class,
+                            encoded -> new SegmentIndex(run, fence.position(), encoded));
         }
-        return segment.findMapping(address);
+        return segment.findMapping(run, address);
     }
 
     private Fence findFenceEndingAfter(long address) {
@@ -54,56 +60,20 @@ final class RunCursor implements BlockSource.Cursor {
     }
 
     private Fence readFence(int segmentIndex) {
-        int pageIndex = segmentIndex / Run.FENCES_PER_PAGE;
-        int fenceCount = Math.min(Run.FENCES_PER_PAGE, run.segmentCount() - pageIndex * Run.FENCES_PER_PAGE);
-        ByteBuffer page = context.indexCache()
-                .readVerified(
-                        context,
-                        run.fileName(),
-                        run.fenceTablePosition() + (long) pageIndex * FULL_PAGE_BYTES,
-                        fenceCount * Run.FENCE_BYTES + Integer.BYTES);
-        ByteBuffer fence = page.slice(segmentIndex % Run.FENCES_PER_PAGE * Run.FENCE_BYTES, Run.FENCE_BYTES);
-        return new Fence(fence.getLong(), fence.getLong(), fence.getLong(), fence.getInt());
-    }
-
-    private final class SegmentCursor {
-        private final Fence fence;
-        private final ByteBuffer index;
-        private final int[] checksums;
-        private int extentPosition = 2 * Integer.BYTES;
-        private int dataBlockIndex;
-
-        SegmentCursor(Fence fence) {
-            this.fence = fence;
-            index = context.indexCache().readVerified(context, run.fileName(), fence.position(), fence.indexLength());
-            checksums = new int[index.getInt(Integer.BYTES)];
-            int checksumsPosition = extentPosition + index.getInt(0) * Run.EXTENT_BYTES;
-            index.slice(checksumsPosition, checksums.length * Integer.BYTES)
-                    .asIntBuffer()
-                    .get(checksums);
+        if (page == null || pageIndex != segmentIndex / Run.FENCES_PER_PAGE) {
+            pageIndex = segmentIndex / Run.FENCES_PER_PAGE;
+            int fenceCount = Math.min(Run.FENCES_PER_PAGE, run.segmentCount() - pageIndex * Run.FENCES_PER_PAGE);
+            var key = new IndexCache.Key(
+                    run.fileName(),
+                    run.fenceTablePosition() + (long) pageIndex * FULL_PAGE_BYTES,
+                    fenceCount * Run.FENCE_BYTES + Integer.BYTES);
+            page = context.indexCache().readVerified(context, key, ByteBuffer.class, encoded -> encoded);
         }
-
-        Mapping findMapping(long address) {
-            while (true) {
-                long startAddress = index.getLong(extentPosition);
-                long signedCount = index.getLong(extentPosition + Long.BYTES);
-                long endAddress = startAddress + Math.abs(signedCount);
-                if (address < startAddress) {
-                    return new Mapping.Gap(address, startAddress);
-                }
-                if (address < endAddress) {
-                    return signedCount < 0
-                            ? new Mapping.Zero(startAddress, endAddress)
-                            : mapData(startAddress, endAddress);
-                }
-                extentPosition += Run.EXTENT_BYTES;
-                dataBlockIndex += (int) Math.max(signedCount, 0);
-            }
-        }
-
-        private Mapping mapData(long startAddress, long endAddress) {
-            long position = fence.position() + fence.indexLength() + (long) dataBlockIndex * BLOCK_BYTES;
-            return new Mapping.Data(startAddress, endAddress, run.fileName(), position, checksums, dataBlockIndex);
-        }
+        int offset = segmentIndex % Run.FENCES_PER_PAGE * Run.FENCE_BYTES;
+        return new Fence(
+                page.getLong(offset),
+                page.getLong(offset + Long.BYTES),
+                page.getLong(offset + 2 * Long.BYTES),
+                page.getInt(offset + 3 * Long.BYTES));
     }
 }

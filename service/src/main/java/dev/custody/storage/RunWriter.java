@@ -1,19 +1,22 @@
 package dev.custody.storage;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Writes batches in ascending address order as the segments of a new {@link Run}. */
+/** Appends a {@link Run} to a file, one segment per call and in ascending address order. */
 final class RunWriter {
-    private final OutputFiles output;
-    private final String fileName;
+    private final AppendFile file;
     private final List<ByteBuffer> fencePages = new ArrayList<>();
-    private long position = FileKind.HEADER_BYTES;
+    private final Map<String, Integer> referencedFileIndexes = new LinkedHashMap<>();
     private long startAddress = END_ADDRESS;
     private long endAddress;
     private int segmentCount;
@@ -21,38 +24,71 @@ final class RunWriter {
     private long dataBlockCount;
     private long extentCount;
 
-    RunWriter(OutputFiles output) {
-        this.output = output;
-        fileName = output.createFileWithHeader(FileKind.RUN);
+    RunWriter(AppendFile file) {
+        this.file = file;
     }
 
+    /** Adds a segment to a packed run. */
     void writeBlocks(BlockBatch blocks) {
-        List<Extent> extents = blocks.listExtents();
-        if (extents.isEmpty()) {
-            return;
-        }
         // The index is the batch's own encoding up to its data, followed by a checksum.
         int dataOffset = blocks.getDataOffset(0);
-        int dataLength = blocks.getBytes().length - dataOffset;
-        int indexLength = dataOffset + Integer.BYTES;
-        ByteBuffer index = ByteBuffer.allocate(indexLength).put(blocks.getBytes(), 0, dataOffset);
-        output.write(fileName, position, Checksums.appendChecksum(index));
-        output.write(fileName, position + indexLength, ByteBuffer.wrap(blocks.getBytes(), dataOffset, dataLength));
-        addFence(extents.getFirst().startAddress(), extents.getLast().endAddress(), indexLength);
-        position += indexLength + dataLength;
-        blockCount += extents.stream().mapToLong(Extent::countBlocks).sum();
-        dataBlockCount += blocks.getDataBlockCount();
-        extentCount += extents.size();
+        if (blocks.getExtentCount() > 0) {
+            writeIndex(
+                    blocks.listExtents(),
+                    ByteBuffer.allocate(dataOffset + Integer.BYTES).put(blocks.getBytes(), 0, dataOffset));
+            file.appendBytes(ByteBuffer.wrap(blocks.getBytes(), dataOffset, blocks.getBytes().length - dataOffset));
+        }
     }
 
-    Run finishRun() {
-        long pagePosition = position;
-        for (ByteBuffer page : fencePages) {
-            output.write(fileName, pagePosition, Checksums.appendChecksum(page));
-            pagePosition += page.limit();
+    /** Adds a segment to a reference run, without reading any block. */
+    void writeReferences(MergeScan.Step step) {
+        if (step.extents().isEmpty()) {
+            return;
         }
+        int[] checksums = step.listChecksums();
+        ByteBuffer index =
+                BlockBatch.encodeIndex(step.extents(), checksums, checksums.length * Long.BYTES + Integer.BYTES);
+        for (Mapping.Data data : step.data()) {
+            long fileIndex = referencedFileIndexes.computeIfAbsent(data.fileName(), _ -> referencedFileIndexes.size());
+            for (long blockIndex = 0; blockIndex < data.countBlocks(); blockIndex++) {
+                index.putLong(fileIndex << Run.POSITION_BITS | (data.position() + blockIndex * BLOCK_BYTES));
+            }
+        }
+        writeIndex(step.extents(), index);
+    }
+
+    /** Returns no run if nothing was written, here and below. */
+    List<Run> finishPackedRun() {
+        return finishRun(null);
+    }
+
+    List<Run> finishReferenceRun(long endSegmentNumber) {
+        if (referencedFileIndexes.size() > 1 << (Long.SIZE - Run.POSITION_BITS)) {
+            throw new IllegalStateException(
+                    "a run cannot refer to fileCount=%d files".formatted(referencedFileIndexes.size()));
+        }
+        return finishRun(new Run.References(endSegmentNumber, List.copyOf(referencedFileIndexes.keySet())));
+    }
+
+    private List<Run> finishRun(Run.@Nullable References references) {
+        if (segmentCount == 0) {
+            return List.of();
+        }
+        long fenceTablePosition = file.getLength();
+        fencePages.forEach(page -> file.appendBytes(Checksums.appendChecksum(page)));
         var changes = new Layers.ChangeEstimate(blockCount, dataBlockCount, extentCount);
-        return new Run(fileName, startAddress, endAddress, segmentCount, position, changes);
+        return List.of(new Run(
+                file.getName(), startAddress, endAddress, segmentCount, fenceTablePosition, changes, references));
+    }
+
+    private void writeIndex(List<Extent> extents, ByteBuffer index) {
+        addFence(extents.getFirst().startAddress(), extents.getLast().endAddress(), index.capacity());
+        file.appendBytes(Checksums.appendChecksum(index));
+        for (Extent extent : extents) {
+            blockCount += extent.countBlocks();
+            dataBlockCount += extent.zero() ? 0 : extent.countBlocks();
+        }
+        extentCount += extents.size();
     }
 
     private void addFence(long segmentStartAddress, long segmentEndAddress, int indexLength) {
@@ -67,7 +103,7 @@ final class RunWriter {
                 .getLast()
                 .putLong(segmentStartAddress)
                 .putLong(segmentEndAddress)
-                .putLong(position)
+                .putLong(file.getLength())
                 .putInt(indexLength);
         startAddress = Math.min(startAddress, segmentStartAddress);
         endAddress = segmentEndAddress;

@@ -46,12 +46,13 @@ final class SegmentWriter {
                 new PlacedRecord(LogRecord.createMarker(LogRecord.Type.END_OF_SEGMENT), segmentNumber, position)));
     }
 
-    /** Offers obsolete segments for reuse, and returns the earlier ones that were not used. Safe during a job. */
-    List<String> replaceSpareSegments(List<String> names) {
-        List<String> unusedNames =
-                Stream.generate(spareSegments::poll).takeWhile(Objects::nonNull).toList();
+    /** Offers obsolete segments for reuse, and returns those above {@code maxCount}. Safe during a job. */
+    List<String> addSpareSegments(List<String> names, long maxCount) {
         spareSegments.addAll(names);
-        return unusedNames;
+        return Stream.generate(spareSegments::poll)
+                .limit(Math.max(0, spareSegments.size() - maxCount))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void writeToSegment(List<PlacedRecord> records) {

@@ -17,7 +17,7 @@ public interface ShardStore {
      */
     void sync(Runnable callback);
 
-    /** Returns whether checkpoints have fallen so far behind that new block data must wait. */
+    /** Returns whether checkpoints or the reclaiming of the log have fallen so far behind that new block data must wait. */
     boolean isBacklogged();
 
     /** Returns the recently measured free space that block data may use, less a reserve and the next checkpoint's needs. */

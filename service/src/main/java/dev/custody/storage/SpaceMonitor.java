@@ -27,7 +27,7 @@ final class SpaceMonitor {
         return freeBytes >= estimateCheckpointBytes(logBytes);
     }
 
-    /** A checkpoint copies the log to runs before it frees it, and every shard on the volume may do so at once. */
+    /** The log is copied to archives or runs before it is freed, and every shard on the volume may do so at once. */
     private static long estimateCheckpointBytes(long logBytes) {
         return Shards.COUNT * logBytes;
     }

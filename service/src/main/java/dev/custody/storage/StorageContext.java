@@ -24,7 +24,7 @@ record StorageContext(
                 options,
                 reads,
                 new FileRegistry(loop, volume, reads),
-                new IndexCache(options.cacheBytes() / 4),
+                new IndexCache(options.cacheBytes() / 2),
                 true);
     }
 

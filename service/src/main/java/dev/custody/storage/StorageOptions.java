@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param checkpointBytes the log growth that starts a checkpoint
  * @param checkpointInterval the longest time that a change waits for a checkpoint to start
  * @param runSegmentBlockCount the most data blocks or extents in one segment of a run
- * @param cacheBytes the heap for unapplied entries; the indexes of runs get a quarter as much again
+ * @param cacheBytes the heap for unapplied entries; the indexes of runs get half as much again
  * @param maxArchiveBytes the most log that one group retains
  * @param reservedBytes the free space kept for checkpoints, up to an eighth of the volume
  * @param scrubInterval the pause between two passes of the scrub, and before the first
@@ -23,14 +23,15 @@ public record StorageOptions(
         long maxArchiveBytes,
         long reservedBytes,
         Duration scrubInterval) {
+    /** Four segments hold a checkpoint with some slack, so that it rarely ends in a nearly empty fifth. */
     public static final StorageOptions DEFAULT = new StorageOptions(
-            32 << 20, 128 << 20, Duration.ofSeconds(15), 256, 64 << 20, 4L << 30, 4L << 30, Duration.ofHours(6));
+            34 << 20, 128 << 20, Duration.ofSeconds(15), 256, 64 << 20, 4L << 30, 4L << 30, Duration.ofHours(6));
 
     /** Makes a few dozen blocks exercise segment changes, checkpoints, folds and cache misses. */
     public static final StorageOptions SMALL = new StorageOptions(
             32 << 10, 96 << 10, Duration.ofSeconds(2), 4, 32 << 10, 4 << 20, 1 << 20, Duration.ofMinutes(10));
 
-    /** Keeps the longest logs of all shards within half of the reserve. */
+    /** Keeps what all shards copy out of their logs at once within half of the reserve. */
     private static final int RESERVE_TO_CHECKPOINT_RATIO = 32;
 
     /** Returns the default options, with checkpoints small enough for the reserve of a volume of {@code capacityBytes}. */

@@ -10,8 +10,8 @@ import java.util.Queue;
  * job at a time writes and syncs all those that have accumulated.
  */
 final class WriteAheadLog {
-    /** Small records cost more heap in memtables than space in the log, so they are weighted up. */
-    private static final int MIN_RECORD_WEIGHT = 1024;
+    /** A small record or a zero extent costs more heap in a memtable than space in the log, so it is weighted up. */
+    private static final int MIN_EXTENT_WEIGHT = 1024;
 
     private record SyncRequest(long endOffset, Runnable callback) {}
 
@@ -28,6 +28,9 @@ final class WriteAheadLog {
 
     private long endOffset;
     private long durableOffset;
+    private long checkpointedSegmentNumber;
+    private long checkpointedOffset;
+    private long lastAppendMillis;
     private boolean flushInProgress;
     private boolean needsSyncMarker;
 
@@ -36,6 +39,8 @@ final class WriteAheadLog {
         writer = new SegmentWriter(context.volume(), salt);
         segments = context.files().holdFiles(List.of());
         segmentNumber = firstSegmentNumber;
+        checkpointedSegmentNumber = firstSegmentNumber;
+        lastAppendMillis = context.loop().getMonotonicMillis();
     }
 
     /** Takes over the next existing segment, which recovery has replayed and ended. */
@@ -57,6 +62,7 @@ final class WriteAheadLog {
         EntryLocation location = new EntryLocation(record.term(), segmentName, segmentLength, record.countBytes());
         queueRecord(record);
         needsSyncMarker = true;
+        lastAppendMillis = context.loop().getMonotonicMillis();
         return location;
     }
 
@@ -84,14 +90,34 @@ final class WriteAheadLog {
         scheduleFlush();
     }
 
-    void releaseSegmentsBefore(long firstSegmentNumber) {
-        List<String> obsoleteNames = segments.takeFiles(name -> FileKind.parseNumber(name) < firstSegmentNumber);
-        context.reads()
-                .runAfterPendingReads(() -> context.files().discardFiles(writer.replaceSpareSegments(obsoleteNames)));
+    /** Records that recovery no longer replays the log before {@code firstSegmentNumber}, which starts at {@code offset}. */
+    void recordCheckpoint(long firstSegmentNumber, long offset) {
+        checkpointedSegmentNumber = firstSegmentNumber;
+        checkpointedOffset = offset;
+        recycleSegments();
+    }
+
+    /** Offers for reuse the checkpointed segments to which nothing refers any more. */
+    void recycleSegments() {
+        FileRegistry files = context.files();
+        List<String> names = segments.takeFiles(
+                name -> FileKind.parseNumber(name) < checkpointedSegmentNumber && files.hasSingleHolder(name));
+        StorageOptions options = context.options();
+        long maxSpareCount = 2 * Math.ceilDiv(options.checkpointBytes(), options.segmentBytes());
+        context.reads().runAfterPendingReads(() -> files.discardFiles(writer.addSpareSegments(names, maxSpareCount)));
     }
 
     void discardSpareSegments() {
-        context.files().discardFiles(writer.replaceSpareSegments(List.of()));
+        context.files().discardFiles(writer.addSpareSegments(List.of(), 0));
+    }
+
+    long countUncheckpointedBytes() {
+        return endOffset - checkpointedOffset;
+    }
+
+    /** Returns the time since the last record of a group. */
+    long getIdleMillis() {
+        return context.loop().getMonotonicMillis() - lastAppendMillis;
     }
 
     /** Returns the weighted bytes recovered and appended since the store was opened. */
@@ -106,7 +132,7 @@ final class WriteAheadLog {
     private void queueRecord(LogRecord record) {
         pendingRecords.add(new SegmentWriter.PlacedRecord(record, segmentNumber, segmentLength));
         segmentLength = Math.addExact(segmentLength, record.countBytes());
-        endOffset += Math.max(record.countBytes(), MIN_RECORD_WEIGHT);
+        endOffset += Math.max(record.countBytes(), (long) MIN_EXTENT_WEIGHT * Math.max(1, record.countExtents()));
         scheduleFlush();
     }
 

@@ -90,11 +90,11 @@ class RecoveryTest {
 
     @Test
     void refusesNewerFormatVersion() {
-        ByteBuffer manifest = volume.readFile(Manifest.FILE_NAME).putInt(Integer.BYTES, 2);
+        ByteBuffer manifest = volume.readFile(Manifest.FILE_NAME).putInt(Integer.BYTES, 3);
         volume.write(
                 Manifest.FILE_NAME, 0, Checksums.appendChecksum(manifest.position(manifest.limit() - Integer.BYTES)));
 
-        assertThatThrownBy(fixture::restart).hasMessageContaining("formatVersion=2, expected 1");
+        assertThatThrownBy(fixture::restart).hasMessageContaining("formatVersion=3, expected 2");
     }
 
     @Test

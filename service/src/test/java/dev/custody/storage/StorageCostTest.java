@@ -51,7 +51,7 @@ class StorageCostTest {
             fixture.finishBackgroundWork();
         }
 
-        assertThat(fixture.listFiles(FileKind.RUN)).hasSizeLessThan(MaintenanceTask.MIN_COMPACTED_RUN_COUNT);
+        assertThat(fixture.listFiles(FileKind.RUN)).hasSizeLessThan(RewritePlanner.MIN_COMPACTED_RUN_COUNT);
         assertThat(fixture.readVersions(CHILD).values()).hasSize(64).containsOnly(40L);
     }
 

@@ -1,0 +1,142 @@
+package dev.custody.storage;
+
+import dev.custody.runtime.CoalescedTask;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when the blocks in the oldest part of the log are copied out of it, in rounds of about one checkpoint. The
+ * later that happens, the more of them have been overwritten. A long log is reclaimed exactly as fast as it grows, so
+ * writers see a steady load on the disk.
+ */
+final class LogReclaimer {
+    /** The log that is kept, in eighths of a checkpoint: four, and time for the last of them to complete. */
+    private static final int TARGET_EIGHTHS = 33;
+
+    /** Writers wait once the log exceeds its target by this many checkpoints. */
+    private static final int BACKLOG_CHECKPOINT_COUNT = 2;
+
+    /** A checkpoint's blocks stay in the log for at most this many checkpoint intervals before their round starts. */
+    private static final int MAX_AGE_INTERVAL_COUNT = 4;
+
+    /** The log that one checkpoint has indexed. */
+    private record Generation(long endSegmentNumber, long endOffset, long millis) {}
+
+    private record Round(long logBytes, long inputBytes, long startMillis) {}
+
+    private final StorageContext context;
+    private final WriteAheadLog writeAheadLog;
+    private final ShardLoad load;
+    private final RewriteQueue queue;
+    private final LongConsumer roundPlanner;
+    private final Deque<Generation> generations = new ArrayDeque<>();
+    private final CoalescedTask roundCheck;
+    private final long intervalMillis;
+    private @Nullable Round round;
+
+    /** Where the log starts once the current round is complete. */
+    private long reclaimedOffset;
+
+    private long pressureEndMillis = Long.MIN_VALUE;
+
+    /** {@code roundPlanner} calls {@link #addRewrite} for all that refers to the log before a segment number. */
+    LogReclaimer(
+            StorageContext context,
+            WriteAheadLog writeAheadLog,
+            ShardLoad load,
+            LongConsumer roundPlanner,
+            Consumer<Rewrite> onEnd) {
+        this.context = context;
+        this.writeAheadLog = writeAheadLog;
+        this.load = load;
+        this.roundPlanner = roundPlanner;
+        intervalMillis = context.options().checkpointInterval().toMillis();
+        roundCheck = new CoalescedTask(context.loop(), this::startRoundIfDue);
+        queue = new RewriteQueue(context, writeAheadLog, _ -> isStepDue(), rewrite -> {
+            onEnd.accept(rewrite);
+            roundCheck.scheduleRun();
+        });
+    }
+
+    /** Accounts for the log that earlier processes have indexed, which precedes offset 0. */
+    void adoptGeneration(long endSegmentNumber, long byteCount) {
+        reclaimedOffset = -byteCount;
+        addGeneration(endSegmentNumber, 0);
+    }
+
+    void addGeneration(long endSegmentNumber, long endOffset) {
+        generations.add(new Generation(endSegmentNumber, endOffset, getNowMillis()));
+    }
+
+    void addRewrite(Rewrite rewrite) {
+        queue.addRewrite(rewrite);
+    }
+
+    boolean isBacklogged() {
+        return countExcessBytes()
+                >= BACKLOG_CHECKPOINT_COUNT * context.options().checkpointBytes();
+    }
+
+    /** Returns whether the disk has time for scattered writes: no round runs, and size has forced none recently. */
+    boolean hasSpareCapacity() {
+        return queue.isEmpty() && getNowMillis() >= pressureEndMillis;
+    }
+
+    void startRoundIfLogIsLong() {
+        if (queue.isEmpty() && !generations.isEmpty() && countExcessBytes() >= 0) {
+            roundCheck.scheduleRun();
+        }
+    }
+
+    void startRoundIfDue() {
+        while (queue.isEmpty() && !generations.isEmpty()) {
+            round = null;
+            if (countExcessBytes() >= 0) {
+                pressureEndMillis = getNowMillis() + intervalMillis;
+            } else if (getNowMillis() - generations.element().millis() < MAX_AGE_INTERVAL_COUNT * intervalMillis
+                    && !load.allowsFullSpeed(writeAheadLog.getEndOffset() - reclaimedOffset)) {
+                return;
+            }
+            startRound();
+        }
+    }
+
+    private void startRound() {
+        long maxEndOffset = reclaimedOffset + context.options().checkpointBytes() * 3 / 2;
+        Generation last = generations.remove();
+        while (!generations.isEmpty() && generations.element().endOffset() <= maxEndOffset) {
+            last = generations.remove();
+        }
+        roundPlanner.accept(last.endSegmentNumber());
+        round = new Round(last.endOffset() - reclaimedOffset, queue.getRemainingBytes(), getNowMillis());
+        reclaimedOffset = last.endOffset();
+    }
+
+    /** A round that size does not drive is spread over one checkpoint interval. */
+    private boolean isStepDue() {
+        return round == null
+                || countExcessBytes() >= 0
+                || getNowMillis() - round.startMillis() >= (1 - getRemainingFraction(round)) * intervalMillis
+                || load.allowsFullSpeed(queue.getRemainingBytes());
+    }
+
+    /** Returns by how much the log exceeds its target, counting the finished part of the round as reclaimed. */
+    private long countExcessBytes() {
+        long roundBytes = round == null ? 0 : (long) (round.logBytes() * getRemainingFraction(round));
+        return writeAheadLog.getEndOffset()
+                - reclaimedOffset
+                + roundBytes
+                - context.options().checkpointBytes() * TARGET_EIGHTHS / 8;
+    }
+
+    private double getRemainingFraction(Round current) {
+        return (double) queue.getRemainingBytes() / Math.max(1, current.inputBytes());
+    }
+
+    private long getNowMillis() {
+        return context.loop().getMonotonicMillis();
+    }
+}

@@ -1,0 +1,207 @@
+package dev.custody.storage;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which of a group's runs to rewrite, and keeps concurrent rewrites apart. It does no I/O. */
+final class RewritePlanner {
+    static final int MIN_COMPACTED_RUN_COUNT = 4;
+
+    /** A run this large is worth a file of its own unless newer runs overwrite it. */
+    private static final long MIN_STANDALONE_RUN_BYTES = 8 << 20;
+
+    /** Folding this many scattered extents costs no more than creating a run. */
+    private static final int FREE_EXTENT_COUNT = 16;
+
+    /** The most runs that a path index refers to; far fewer than its format allows. */
+    private static final int MAX_INDEXED_RUN_COUNT = 10_000;
+
+    private final LayerTree tree;
+
+    /** The inputs of folds and compactions that are queued or running, or that failed. */
+    private final Set<Run> claimedRuns = new HashSet<>();
+
+    /** The runs under which an interrupted fold may have allocated blocks that the base does not count. */
+    private final Set<Run> partlyFoldedRuns = new HashSet<>();
+
+    private List<GroupImage.LayerImage> durableLayers;
+    private boolean isIndexing;
+
+    RewritePlanner(LayerTree tree, List<GroupImage.LayerImage> durableLayers) {
+        this.tree = tree;
+        this.durableLayers = durableLayers;
+        partlyFoldedRuns.addAll(getDurableRootRuns());
+    }
+
+    void setDurableLayers(List<GroupImage.LayerImage> layers) {
+        durableLayers = layers;
+    }
+
+    /** Returns the size of the runs that only a checkpoint keeps from being folded or deleted. */
+    long countReclaimableBytes() {
+        List<List<Run>> runsByLayer = tree.listRunsByLayer();
+        Set<Run> runs = new HashSet<>();
+        durableLayers.forEach(layer -> runs.addAll(layer.runs()));
+        runsByLayer.forEach(layerRuns -> layerRuns.forEach(runs::remove));
+        runsByLayer.getFirst().stream()
+                .filter(run -> !getDurableRootRuns().contains(run))
+                .forEach(runs::add);
+        return Run.sumBytes(runs);
+    }
+
+    /**
+     * Plans the tasks after which no run refers to the log before {@code endSegmentNumber}. Writers may wait for them,
+     * so they fold only if {@code isFoldAffordable} accepts the inputs, and otherwise write sequentially.
+     */
+    List<RewriteTask> planLogReclaim(long endSegmentNumber, Predicate<List<Run>> isFoldAffordable) {
+        Predicate<Run> isOld = run -> run.refersToLogBefore(endSegmentNumber);
+        List<RewriteTask> tasks = new ArrayList<>();
+        List<Run> foldedRuns = listFoldableRuns(run -> run.holdsOwnData() || isOld.test(run));
+        if (foldedRuns.stream().anyMatch(isOld) && isFoldAffordable.test(foldedRuns)) {
+            tasks.add(claimFold(foldedRuns));
+        }
+        for (List<Run> layerRuns : tree.listRunsByLayer()) {
+            listUnclaimedSequences(layerRuns, isOld).forEach(runs -> tasks.add(claimCompaction(runs, layerRuns)));
+        }
+        return tasks;
+    }
+
+    /** Plans the folds, compactions and indexing of packed runs. */
+    List<RewriteTask> planPackedRewrites(Predicate<List<Run>> isFoldAffordable) {
+        List<RewriteTask> tasks = new ArrayList<>();
+        List<Run> foldedRuns = listFoldableRuns(Run::holdsOwnData);
+        if (!foldedRuns.isEmpty() && isFoldAffordable.test(foldedRuns)) {
+            tasks.add(claimFold(foldedRuns));
+        }
+        for (List<Run> layerRuns : tree.listRunsByLayer()) {
+            for (List<Run> sequence : listUnclaimedSequences(layerRuns, Run::holdsOwnData)) {
+                List<Run> runs = selectCompactedRuns(sequence);
+                if (!runs.isEmpty()) {
+                    tasks.add(claimCompaction(runs, layerRuns));
+                }
+            }
+        }
+        Stream.ofNullable(planIndexing()).forEach(tasks::add);
+        return tasks;
+    }
+
+    boolean hasFoldableRuns() {
+        return !listFoldableRuns(Run::holdsOwnData).isEmpty();
+    }
+
+    /** Returns whether folding {@code runs} takes a disk at most about twice as long as writing them sequentially. */
+    static boolean isDense(List<Run> runs) {
+        long extentCount = 0;
+        long dataBlockCount = 0;
+        for (Run run : runs) {
+            extentCount += run.changes().extentCount();
+            dataBlockCount += run.changes().dataBlockCount();
+        }
+        return extentCount <= FREE_EXTENT_COUNT + dataBlockCount / Rewrite.SEEK_BLOCK_COUNT;
+    }
+
+    /** Records that {@code replacement} has taken the place of the task's inputs. */
+    void recordReplacement(RewriteTask task, List<Run> replacement) {
+        if (partlyFoldedRuns.removeAll(Set.copyOf(task.inputs()))) {
+            partlyFoldedRuns.addAll(replacement);
+        }
+    }
+
+    void recordInterruptedFold(RewriteTask task) {
+        partlyFoldedRuns.addAll(task.inputs());
+    }
+
+    void releaseClaim(RewriteTask task) {
+        if (task instanceof RewriteTask.Indexing) {
+            isIndexing = false;
+        } else {
+            task.inputs().forEach(claimedRuns::remove);
+        }
+    }
+
+    private List<Run> getDurableRootRuns() {
+        return durableLayers.getFirst().runs();
+    }
+
+    /** If a crash interrupts a fold, only runs in the durable root hide the half-written blocks again. */
+    private List<Run> listFoldableRuns(Predicate<Run> isIncluded) {
+        return tree.listRootRuns().stream()
+                .takeWhile(run -> isIncluded.test(run)
+                        && !claimedRuns.contains(run)
+                        && getDurableRootRuns().contains(run))
+                .toList();
+    }
+
+    private List<List<Run>> listUnclaimedSequences(List<Run> layerRuns, Predicate<Run> isIncluded) {
+        List<List<Run>> sequences = new ArrayList<>();
+        int firstIndex = 0;
+        for (int index = 0; index <= layerRuns.size(); index++) {
+            if (index == layerRuns.size()
+                    || !isIncluded.test(layerRuns.get(index))
+                    || claimedRuns.contains(layerRuns.get(index))) {
+                if (firstIndex < index) {
+                    sequences.add(layerRuns.subList(firstIndex, index));
+                }
+                firstIndex = index + 1;
+            }
+        }
+        return sequences;
+    }
+
+    /**
+     * Selects the runs from the oldest one that is no larger than all newer ones together. Sizes then at least double
+     * with age, which keeps the file count logarithmic and the space near twice the distinct blocks.
+     */
+    private static List<Run> selectCompactedRuns(List<Run> runs) {
+        long newerBytes = Run.sumBytes(runs);
+        for (int firstIndex = 0; firstIndex + MIN_COMPACTED_RUN_COUNT <= runs.size(); firstIndex++) {
+            Run run = runs.get(firstIndex);
+            newerBytes -= run.countBytes();
+            List<Run> newerRuns = runs.subList(firstIndex + 1, runs.size());
+            if (run.countBytes() <= newerBytes
+                    && (run.countBytes() < MIN_STANDALONE_RUN_BYTES
+                            || newerRuns.stream().anyMatch(run::overlaps))) {
+                return runs.subList(firstIndex, runs.size());
+            }
+        }
+        return List.of();
+    }
+
+    private @Nullable RewriteTask planIndexing() {
+        RewriteTask.Indexing task = isIndexing ? null : tree.findUnindexedPath();
+        if (task == null
+                || task.inputs().size() < MIN_COMPACTED_RUN_COUNT
+                || task.inputs().size() > MAX_INDEXED_RUN_COUNT
+                || !task.inputs().stream().allMatch(run -> run.holdsOwnData() && !claimedRuns.contains(run))) {
+            return null;
+        }
+        isIndexing = true;
+        return task;
+    }
+
+    private RewriteTask claimFold(List<Run> runs) {
+        claimedRuns.addAll(runs);
+        return new RewriteTask.Fold(runs, listMasks(runs, tree.listRootRuns()), tree.getBase(), !isPartlyFolded(runs));
+    }
+
+    private RewriteTask claimCompaction(List<Run> runs, List<Run> layerRuns) {
+        claimedRuns.addAll(runs);
+        return new RewriteTask.Compaction(runs, listMasks(runs, layerRuns));
+    }
+
+    /** Partly folded runs keep all their addresses, so that the fold that ends the uncertainty writes them all. */
+    private List<Run> listMasks(List<Run> runs, List<Run> layerRuns) {
+        return isPartlyFolded(runs)
+                ? List.of()
+                : layerRuns.subList(layerRuns.indexOf(runs.getLast()) + 1, layerRuns.size());
+    }
+
+    private boolean isPartlyFolded(List<Run> runs) {
+        return runs.stream().anyMatch(partlyFoldedRuns::contains);
+    }
+}

@@ -1,0 +1,114 @@
+package dev.custody.storage;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Runs rewrites in order, a few megabytes per step. Each step syncs what it wrote, so a sync of the log never waits
+ * behind more than one step's data.
+ */
+final class RewriteQueue {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+    private static final int BATCHES_PER_STEP = 4;
+    private static final int MAX_REWRITES_PER_STEP = 32;
+
+    /** @param costBytes see {@link Rewrite#advance} */
+    record Step(long startMillis, long endMillis, long startLogOffset, long costBytes) {}
+
+    private final StorageContext context;
+    private final WriteAheadLog writeAheadLog;
+    private final Predicate<RewriteQueue> isStepDue;
+    private final Consumer<Rewrite> onEnd;
+    private final Queue<Rewrite> rewrites = new ArrayDeque<>();
+    private Step lastStep = new Step(Long.MIN_VALUE, Long.MIN_VALUE, 0, 0);
+    private long remainingBytes;
+    private boolean running;
+
+    RewriteQueue(
+            StorageContext context,
+            WriteAheadLog writeAheadLog,
+            Predicate<RewriteQueue> isStepDue,
+            Consumer<Rewrite> onEnd) {
+        this.context = context;
+        this.writeAheadLog = writeAheadLog;
+        this.isStepDue = isStepDue;
+        this.onEnd = onEnd;
+    }
+
+    void addRewrite(Rewrite rewrite) {
+        rewrites.add(rewrite);
+        remainingBytes += rewrite.countRemainingBytes();
+        if (!running) {
+            running = true;
+            context.loop().execute(this::runStepWhenDue);
+        }
+    }
+
+    boolean isEmpty() {
+        return rewrites.isEmpty();
+    }
+
+    /** Returns the input that the queued rewrites have not yet passed. */
+    long getRemainingBytes() {
+        return remainingBytes;
+    }
+
+    Step getLastStep() {
+        return lastStep;
+    }
+
+    private void runStepWhenDue() {
+        if (rewrites.isEmpty()) {
+            running = false;
+        } else if (isStepDue.test(this)) {
+            List<Rewrite> candidates =
+                    rewrites.stream().limit(MAX_REWRITES_PER_STEP).toList();
+            // A read from before a fold was planned may lack the runs that hide what the fold overwrites.
+            context.reads().runAfterPendingReads(() -> startStep(candidates));
+        } else {
+            context.loop().schedule(POLL_INTERVAL, this::runStepWhenDue);
+        }
+    }
+
+    private void startStep(List<Rewrite> candidates) {
+        long startMillis = context.loop().getMonotonicMillis();
+        long startLogOffset = writeAheadLog.getEndOffset();
+        long previousBytes = sumRemainingBytes(candidates);
+        candidates.stream().filter(rewrite -> rewrite.getGroup().isRetired()).forEach(Rewrite::cancel);
+        context.loop().runInBackground(() -> writeStep(candidates), costBytes -> {
+            lastStep = new Step(startMillis, context.loop().getMonotonicMillis(), startLogOffset, costBytes);
+            remainingBytes -= previousBytes - sumRemainingBytes(candidates);
+            while (!rewrites.isEmpty() && rewrites.element().getOutcome() != null) {
+                onEnd.accept(rewrites.remove());
+            }
+            runStepWhenDue();
+        });
+    }
+
+    private long writeStep(List<Rewrite> candidates) {
+        long maxCostBytes = (long) BATCHES_PER_STEP
+                * Math.max(context.options().runSegmentBlockCount(), 8 * Rewrite.SEEK_BLOCK_COUNT)
+                * BLOCK_BYTES;
+        long costBytes = 0;
+        List<OutputFiles> outputs = new ArrayList<>();
+        for (Rewrite rewrite : candidates) {
+            while (costBytes < maxCostBytes && rewrite.getOutcome() == null) {
+                costBytes += rewrite.advance();
+            }
+            outputs.add(rewrite.getOutput());
+        }
+        OutputFiles.syncAll(context.volume(), outputs);
+        return costBytes;
+    }
+
+    private static long sumRemainingBytes(List<Rewrite> rewrites) {
+        return rewrites.stream().mapToLong(Rewrite::countRemainingBytes).sum();
+    }
+}
