@@ -24,7 +24,7 @@ import java.util.stream.LongStream;
 /** Streams the allocated ranges of one disk. The next batches are read while the current one is sent. */
 final class DiskStreamer {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(25);
-    private static final int READ_AHEAD_COUNT = 4;
+    private static final int READ_AHEAD_COUNT = 8;
 
     private final GroupCalls calls;
     private final String groupName;

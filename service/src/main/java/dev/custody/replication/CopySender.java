@@ -4,9 +4,9 @@ import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
-import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaExport;
+import dev.custody.storage.ReplicaHeader;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends an image of the local replica to a follower, which ends the session once it has installed the image. */
 final class CopySender {
     private static final int CHUNK_BLOCK_COUNT = 256;
-    private static final int WINDOW_CHUNK_COUNT = 8;
+    private static final int WINDOW_CHUNK_COUNT = 16;
     private static final int RESEND_TICKS = 4;
     private static final int FAILURE_RETRY_TICKS = 20;
 
@@ -25,7 +25,8 @@ final class CopySender {
     private final Queue<CopyChunk> unconfirmedChunks = new ArrayDeque<>();
     private PermitQueue.@Nullable Permit permit;
     private @Nullable ReplicaExport export;
-    private boolean lastChunkRead;
+    private int requestedChunkCount;
+    private boolean stopped;
     private boolean failed;
     private long lastSendTick;
 
@@ -68,6 +69,7 @@ final class CopySender {
 
     /** Sends nothing more and lets another copy start. The log after the image stays retained until {@link #close}. */
     void stopSending() {
+        stopped = true;
         unconfirmedChunks.clear();
         if (permit != null) {
             permit.release();
@@ -87,24 +89,31 @@ final class CopySender {
     }
 
     private void fillWindow() {
-        try {
-            while (export != null && !lastChunkRead && unconfirmedChunks.size() < WINDOW_CHUNK_COUNT) {
-                ReplicaChunk chunk = export.readChunk(CHUNK_BLOCK_COUNT);
-                lastChunkRead = chunk.last();
-                var message = new CopyChunk(
-                        offer.groupId(),
-                        offer.term(),
-                        offer.sessionId(),
-                        chunk.sequenceNumber() == 0 ? export.getHeader() : null,
-                        chunk);
-                unconfirmedChunks.add(message);
-                send(message);
-            }
-        } catch (CorruptDataException _) {
-            // The store reports the damage to its listener, which starts the repair.
-            failed = true;
-            close();
+        while (export != null && requestedChunkCount + unconfirmedChunks.size() < WINDOW_CHUNK_COUNT) {
+            requestedChunkCount++;
+            ReplicaHeader header = export.getHeader();
+            export.requestChunk(CHUNK_BLOCK_COUNT, chunk -> sendChunk(header, chunk), _ -> handleDamage());
         }
+    }
+
+    private void sendChunk(ReplicaHeader header, ReplicaChunk chunk) {
+        requestedChunkCount--;
+        if (!stopped) {
+            var message = new CopyChunk(
+                    offer.groupId(),
+                    offer.term(),
+                    offer.sessionId(),
+                    chunk.sequenceNumber() == 0 ? header : null,
+                    chunk);
+            unconfirmedChunks.add(message);
+            send(message);
+        }
+    }
+
+    /** The store reports the damage to its listener, which starts the repair. */
+    private void handleDamage() {
+        failed = true;
+        close();
     }
 
     private void send(PrimaryMessage message) {

@@ -8,7 +8,6 @@ import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
 
 /** Reads and verifies the blocks that a {@link MergeScan} finds. */
 final class BlockReader {
@@ -42,19 +41,10 @@ final class BlockReader {
 
     /** Reads a step of a scan of {@code layerId}; throws {@link CorruptDataException} if any block is damaged. */
     BlockBatch readVerified(MergeScan.Step step, long layerId) {
-        return readExceptLost(step, layerId, _ -> false).blocks();
-    }
-
-    /** Like {@link #readVerified}, but a damaged block at a lost address is returned with its recorded checksum. */
-    Result readExceptLost(MergeScan.Step step, long layerId, LongPredicate isLostAddress) {
         Result result = readBatch(step);
-        checkUndamaged(
-                result.damagedBlocks().stream()
-                        .filter(block -> !isLostAddress.test(block.startAddress()))
-                        .toList(),
-                layerId);
-        step.holes().forEach(this::verifyHole);
-        return result;
+        checkUndamaged(result.damagedBlocks(), layerId);
+        verifyHoles(step);
+        return result.blocks();
     }
 
     /** Like {@link #readVerified}, but returns the plain content of the step's range, with zeroes in its gaps. */
@@ -65,14 +55,27 @@ final class BlockReader {
             transfers.add(new Transfer(data, (int) (data.startAddress() - step.startAddress()) * BLOCK_BYTES));
         }
         checkUndamaged(runTransfers(transfers, content), layerId);
-        step.holes().forEach(this::verifyHole);
+        verifyHoles(step);
         return content;
     }
 
     /** Lists a step's extents. A client takes the ranges between them for zeroes, so those are verified. */
     List<Extent> listVerified(MergeScan.Step step) {
-        step.holes().forEach(this::verifyHole);
+        verifyHoles(step);
         return step.extents();
+    }
+
+    void verifyHoles(MergeScan.Step step) {
+        step.holes().forEach(this::verifyHole);
+    }
+
+    static CorruptDataException describeDamage(List<Mapping.Data> damagedBlocks, long layerId) {
+        Mapping.Data first = damagedBlocks.getFirst();
+        return new CorruptDataException(
+                "block at address=%d in file=%s at position=%d fails its checksum"
+                        .formatted(first.startAddress(), first.fileName(), first.position()),
+                new DamagedBlocks(
+                        layerId, first.startAddress(), damagedBlocks.getLast().endAddress()));
     }
 
     /** A damaged block keeps its recorded checksum, so its copy is as detectable and repairable as the original. */
@@ -140,14 +143,7 @@ final class BlockReader {
 
     private static void checkUndamaged(List<Mapping.Data> damagedBlocks, long layerId) {
         if (!damagedBlocks.isEmpty()) {
-            Mapping.Data first = damagedBlocks.getFirst();
-            throw new CorruptDataException(
-                    "block at address=%d in file=%s at position=%d fails its checksum"
-                            .formatted(first.startAddress(), first.fileName(), first.position()),
-                    new DamagedBlocks(
-                            layerId,
-                            first.startAddress(),
-                            damagedBlocks.getLast().endAddress()));
+            throw describeDamage(damagedBlocks, layerId);
         }
     }
 

@@ -1,43 +1,20 @@
 package dev.custody.storage;
 
 import dev.custody.model.Blocks;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the changes between two layers as consecutive slices, several at a time, without blocking the event loop. Close
  * it before either layer stops being retained.
  */
 public final class ChangeReader {
-    private static final class Request {
-        final int maxBlockCount;
-        final int maxExtentCount;
-
-        /** Delivers the slice or the damage; null until the read has finished. */
-        @Nullable
-        Runnable delivery;
-
-        Request(int maxBlockCount, int maxExtentCount) {
-            this.maxBlockCount = maxBlockCount;
-            this.maxExtentCount = maxExtentCount;
-        }
-    }
-
     private final Layers layers;
     private final long baseLayerId;
     private final long layerId;
     private final Consumer<Layers.BlockSlice> onSlice;
     private final Consumer<CorruptDataException> onDamage;
-    private final Queue<Request> waitingRequests = new ArrayDeque<>();
-    private final Queue<Request> startedRequests = new ArrayDeque<>();
+    private final ReadPipeline pipeline = new ReadPipeline();
     private long nextAddress;
-
-    /** Whether the end address of the last started request, where the next one starts, is still unknown. */
-    private boolean isScanning;
-
-    private boolean closed;
 
     /**
      * The callbacks run in address order, never inside a call. The reader closes itself before it delivers damage or
@@ -60,58 +37,20 @@ public final class ChangeReader {
 
     /** Requests the slice after those requested so far. The caller bounds how many are pending. */
     public void requestSlice(int maxBlockCount, int maxExtentCount) {
-        waitingRequests.add(new Request(maxBlockCount, maxExtentCount));
-        startNextRequest();
+        pipeline.addRead(slot -> layers.readChangesInBackground(
+                new Layers.Query(baseLayerId, layerId, nextAddress, Blocks.END_ADDRESS, maxBlockCount, maxExtentCount),
+                endAddress -> {
+                    nextAddress = endAddress;
+                    if (endAddress < Blocks.END_ADDRESS) {
+                        slot.finishScan();
+                    }
+                },
+                slice -> slot.deliver(slice.endAddress() == Blocks.END_ADDRESS, () -> onSlice.accept(slice)),
+                damage -> slot.deliver(true, () -> onDamage.accept(damage))));
     }
 
     /** Drops all pending callbacks. Idempotent. */
     public void close() {
-        closed = true;
-    }
-
-    private void startNextRequest() {
-        if (closed || isScanning || waitingRequests.isEmpty()) {
-            return;
-        }
-        Request request = waitingRequests.remove();
-        startedRequests.add(request);
-        isScanning = true;
-        layers.readChangesInBackground(
-                new Layers.Query(
-                        baseLayerId,
-                        layerId,
-                        nextAddress,
-                        Blocks.END_ADDRESS,
-                        request.maxBlockCount,
-                        request.maxExtentCount),
-                this::continueAt,
-                slice -> completeRequest(request, () -> {
-                    closed = slice.endAddress() == Blocks.END_ADDRESS;
-                    onSlice.accept(slice);
-                }),
-                damage -> completeRequest(request, () -> {
-                    closed = true;
-                    onDamage.accept(damage);
-                }));
-    }
-
-    private void continueAt(long address) {
-        if (address < Blocks.END_ADDRESS) {
-            nextAddress = address;
-            isScanning = false;
-            startNextRequest();
-        }
-    }
-
-    private void completeRequest(Request request, Runnable delivery) {
-        request.delivery = delivery;
-        while (!closed && !startedRequests.isEmpty()) {
-            Runnable nextDelivery = startedRequests.element().delivery;
-            if (nextDelivery == null) {
-                return;
-            }
-            startedRequests.remove();
-            nextDelivery.run();
-        }
+        pipeline.close();
     }
 }

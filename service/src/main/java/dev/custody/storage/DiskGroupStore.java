@@ -87,9 +87,8 @@ final class DiskGroupStore implements GroupStore {
     @Override
     public ReplicaExport startExport() {
         checkNotRetired();
-        var header =
-                new ReplicaHeader(appliedIndex, log.getTerm(appliedIndex), machineStateSource.get(), tree.listLinks());
-        DiskReplicaExport export = new DiskReplicaExport(context, this, header);
+        var header = new ReplicaHeader(appliedIndex, log.getTerm(appliedIndex), tree.listLinks());
+        DiskReplicaExport export = new DiskReplicaExport(context, this, header, machineStateSource.get());
         exports.add(export);
         return export;
     }

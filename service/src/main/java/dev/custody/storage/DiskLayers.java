@@ -117,23 +117,24 @@ final class DiskLayers implements Layers {
     }
 
     /**
-     * Reads one layer's own blocks only so that their damage is reported, and returns the address at which to continue.
-     * Damage to an index ends the layer, because the extents behind it are unknown.
+     * Reads one layer's own blocks only so that their damage is reported, and passes on the address at which to
+     * continue. Damage to an index ends the layer, because the extents behind it are unknown.
      */
-    long verifyBlocks(LayerLink layer, long startAddress, long endAddress, int maxBlockCount) {
-        try {
-            return readChanges(layer.parentLayerId(), layer.layerId(), startAddress, endAddress, maxBlockCount)
-                    .endAddress();
-        } catch (CorruptDataException damage) {
-            DamagedBlocks blocks = damage.getDamagedBlocks();
-            return blocks == null ? endAddress : blocks.endAddress();
-        }
+    void verifyBlocks(LayerLink layer, long startAddress, long endAddress, int maxCount, LongConsumer onVerified) {
+        readChangesInBackground(
+                new Query(layer.parentLayerId(), layer.layerId(), startAddress, endAddress, maxCount, maxCount),
+                _ -> {},
+                slice -> onVerified.accept(slice.endAddress()),
+                damage -> {
+                    DamagedBlocks blocks = damage.getDamagedBlocks();
+                    onVerified.accept(blocks == null ? endAddress : blocks.endAddress());
+                });
     }
 
     /** Reports the blocks that background work found damaged, in whichever layers read them now. */
     void verifyAddresses(List<Long> addresses) {
         for (long address : addresses) {
-            tree.listLinks().forEach(layer -> verifyBlocks(layer, address, address + 1, 1));
+            tree.listLinks().forEach(layer -> verifyBlocks(layer, address, address + 1, 1, _ -> {}));
         }
     }
 

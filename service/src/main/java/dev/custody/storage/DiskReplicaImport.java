@@ -1,6 +1,8 @@
 package dev.custody.storage;
 
+import dev.custody.model.BlockBatch;
 import dev.custody.storage.ReplicaHeader.LayerLink;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +15,9 @@ import java.util.function.Function;
 
 /** Writes a copy to new files, which are orphans until one log record makes them the group's replica. */
 final class DiskReplicaImport implements ReplicaImport {
+    /** Syncing as the copy arrives keeps a sync of the log from waiting behind all of it. */
+    private static final long SYNC_INTERVAL_BYTES = 8 << 20;
+
     private enum State {
         RECEIVING,
         RECEIVED,
@@ -28,7 +33,11 @@ final class DiskReplicaImport implements ReplicaImport {
     private final Function<GroupImage, GroupStore> installer;
     private final Queue<PendingChunk> pendingChunks = new ArrayDeque<>();
     private State state = State.RECEIVING;
+    private final ByteArrayOutputStream machineState = new ByteArrayOutputStream();
     private long nextSequenceNumber;
+    private long unsyncedBytes;
+    private boolean isWriting;
+    private boolean isSyncing;
 
     // One background job at a time uses the fields below; the event loop does so only between jobs.
     private final OutputFiles output;
@@ -61,10 +70,9 @@ final class DiskReplicaImport implements ReplicaImport {
         }
         nextSequenceNumber++;
         state = chunk.last() ? State.RECEIVED : State.RECEIVING;
+        machineState.writeBytes(chunk.machineStatePart());
         pendingChunks.add(new PendingChunk(chunk, callback));
-        if (pendingChunks.size() == 1) {
-            startNextWrite();
-        }
+        startNextJobs();
     }
 
     @Override
@@ -78,15 +86,15 @@ final class DiskReplicaImport implements ReplicaImport {
                 .toList();
         var log = GroupImage.LogImage.createEmpty(header.appliedIndex(), header.appliedTerm(), replicaState);
         return installer.apply(new GroupImage(
-                groupId, header.appliedIndex(), header.machineState(), baseWriter.finishBase(), layers, log));
+                groupId, header.appliedIndex(), machineState.toByteArray(), baseWriter.finishBase(), layers, log));
     }
 
     @Override
     public void abort() {
-        if (state != State.CLOSED && pendingChunks.isEmpty()) {
-            context.files().discardFiles(output.getCreatedNames());
+        if (state != State.CLOSED) {
+            state = State.CLOSED;
+            startNextJobs();
         }
-        state = State.CLOSED;
     }
 
     private static void checkTree(List<LayerLink> links) {
@@ -103,38 +111,71 @@ final class DiskReplicaImport implements ReplicaImport {
         }
     }
 
-    private void startNextWrite() {
-        ReplicaChunk chunk = pendingChunks.element().chunk();
-        context.loop().runInBackground(() -> writeFiles(chunk), this::completeWrite);
+    /** The next chunks are written while the previous ones are synced. */
+    private void startNextJobs() {
+        if (isWriting) {
+            return;
+        }
+        if (state == State.CLOSED) {
+            if (!isSyncing) {
+                context.files().discardFiles(output.getCreatedNames());
+            }
+            return;
+        }
+        if (!isSyncing && unsyncedBytes >= SYNC_INTERVAL_BYTES && state == State.RECEIVING) {
+            startSync();
+        }
+        PendingChunk next = pendingChunks.peek();
+        if (next != null && !(isSyncing && (next.chunk().last() || unsyncedBytes >= SYNC_INTERVAL_BYTES))) {
+            isWriting = true;
+            context.loop().runInBackground(() -> writeFiles(next.chunk()), this::completeWrite);
+        }
     }
 
-    /** Returns whether the copy is now complete and durable. */
-    private boolean writeFiles(ReplicaChunk chunk) {
-        if (chunk.layerId() == header.layers().getFirst().layerId()) {
-            baseWriter.writeBlocks(chunk.blocks());
-        } else if (chunk.blocks().getExtentCount() > 0) {
+    private void startSync() {
+        isSyncing = true;
+        unsyncedBytes = 0;
+        List<String> names = output.takeChangedNames();
+        context.loop().runInBackground(() -> syncFiles(names), _ -> {
+            isSyncing = false;
+            startNextJobs();
+        });
+    }
+
+    private List<String> syncFiles(List<String> names) {
+        context.volume().syncFiles(names);
+        return names;
+    }
+
+    /** Scattered blocks of the root go to a run, which is folded when the disk has time. */
+    private ReplicaChunk writeFiles(ReplicaChunk chunk) {
+        BlockBatch blocks = chunk.blocks();
+        if (chunk.layerId() == header.layers().getFirst().layerId()
+                && RewritePlanner.isDense(blocks.getExtentCount(), blocks.getDataBlockCount())) {
+            baseWriter.writeBlocks(blocks);
+        } else {
             runWriters
                     .computeIfAbsent(chunk.layerId(), _ -> new RunWriter(new AppendFile(output, FileKind.RUN)))
-                    .writeBlocks(chunk.blocks());
+                    .writeBlocks(blocks);
         }
         if (chunk.last()) {
             runWriters.forEach((layerId, writer) -> runs.put(layerId, writer.finishPackedRun()));
             OutputFiles.syncAll(context.volume(), List.of(output));
         }
-        return chunk.last();
+        return chunk;
     }
 
-    private void completeWrite(boolean isSynced) {
+    private void completeWrite(ReplicaChunk chunk) {
+        isWriting = false;
+        unsyncedBytes += chunk.blocks().getBytes().length;
         PendingChunk written = pendingChunks.remove();
-        if (state == State.CLOSED) {
-            context.files().discardFiles(output.getCreatedNames());
-            return;
-        }
-        if (isSynced) {
+        boolean isAborted = state == State.CLOSED;
+        if (chunk.last() && !isAborted) {
             state = State.SYNCED;
-        } else if (!pendingChunks.isEmpty()) {
-            startNextWrite();
         }
-        written.callback().run();
+        startNextJobs();
+        if (!isAborted) {
+            written.callback().run();
+        }
     }
 }

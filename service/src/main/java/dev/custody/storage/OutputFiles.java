@@ -53,6 +53,13 @@ final class OutputFiles {
         changedNames.add(name);
     }
 
+    /** Returns the files changed since the last sync, which the caller must now sync itself. */
+    List<String> takeChangedNames() {
+        List<String> names = List.copyOf(changedNames);
+        changedNames.clear();
+        return names;
+    }
+
     List<String> getCreatedNames() {
         return createdNames;
     }

@@ -6,7 +6,14 @@ import dev.custody.model.BlockBatch;
  * Consecutive blocks of one layer in a replica's copy.
  *
  * @param sequenceNumber counts the chunks of one export from 0
+ * @param machineStatePart the next bytes of the state machine's state, which may be too large for one message
  * @param hasLostBlocks whether some blocks are known to fail their checksums
  * @param last whether this chunk completes the copy; every export has such a chunk
  */
-public record ReplicaChunk(long sequenceNumber, long layerId, BlockBatch blocks, boolean hasLostBlocks, boolean last) {}
+public record ReplicaChunk(
+        long sequenceNumber,
+        byte[] machineStatePart,
+        long layerId,
+        BlockBatch blocks,
+        boolean hasLostBlocks,
+        boolean last) {}

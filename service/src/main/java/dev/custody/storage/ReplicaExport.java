@@ -1,5 +1,6 @@
 package dev.custody.storage;
 
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /**
@@ -13,11 +14,10 @@ public interface ReplicaExport {
     void setLostAddresses(LongPredicate isLostAddress);
 
     /**
-     * Reads the next chunk, of at most {@code maxBlockCount} data blocks. Not to be called after the last chunk.
-     *
-     * @throws CorruptDataException if stored data fails its checksum
+     * Reads, in the background, the chunk after those requested so far, with at most {@code maxBlockCount} data blocks.
+     * Callbacks run in order, never inside this call. None follows the last chunk, damage or {@link #close}.
      */
-    ReplicaChunk readChunk(int maxBlockCount);
+    void requestChunk(int maxBlockCount, Consumer<ReplicaChunk> onChunk, Consumer<CorruptDataException> onDamage);
 
     /** Releases the image. Idempotent. */
     void close();

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param layers the tree, with each parent before its children
  */
-public record ReplicaHeader(long appliedIndex, long appliedTerm, byte[] machineState, List<LayerLink> layers) {
+public record ReplicaHeader(long appliedIndex, long appliedTerm, List<LayerLink> layers) {
     /** The root's {@code parentLayerId} is {@link Layers#EMPTY}. */
     public record LayerLink(long layerId, long parentLayerId) {}
 }

@@ -102,6 +102,10 @@ final class RewritePlanner {
             extentCount += run.changes().extentCount();
             dataBlockCount += run.changes().dataBlockCount();
         }
+        return isDense(extentCount, dataBlockCount);
+    }
+
+    static boolean isDense(long extentCount, long dataBlockCount) {
         return extentCount <= FREE_EXTENT_COUNT + dataBlockCount / Rewrite.SEEK_BLOCK_COUNT;
     }
 

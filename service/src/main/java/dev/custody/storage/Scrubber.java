@@ -6,6 +6,7 @@ import dev.custody.storage.ReplicaHeader.LayerLink;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.List;
 import java.util.Queue;
 
 /** Reads every layer of every group at a low rate, so that damage is reported while another replica is intact. */
@@ -19,6 +20,9 @@ final class Scrubber {
 
     /** The scrub covers one address range in all layers at once, so that merges between steps hide no block. */
     private long address;
+
+    private long stepEndAddress;
+    private int pendingReadCount;
 
     /** {@code groups} is a live view of the shard's groups. */
     Scrubber(StorageContext context, Collection<DiskGroupStore> groups) {
@@ -39,13 +43,21 @@ final class Scrubber {
             schedulePass();
             return;
         }
-        long endAddress = END_ADDRESS;
-        if (!group.isRetired()) {
-            for (LayerLink layer : group.getTree().listLinks()) {
-                endAddress = group.getLayers().verifyBlocks(layer, address, endAddress, STEP_BLOCK_COUNT);
-            }
+        List<LayerLink> layers = group.isRetired() ? List.of() : group.getTree().listLinks();
+        stepEndAddress = END_ADDRESS;
+        pendingReadCount = layers.size() + 1;
+        for (LayerLink layer : layers) {
+            group.getLayers().verifyBlocks(layer, address, END_ADDRESS, STEP_BLOCK_COUNT, this::completeRead);
         }
-        address = endAddress;
+        completeRead(END_ADDRESS);
+    }
+
+    private void completeRead(long endAddress) {
+        stepEndAddress = Math.min(stepEndAddress, endAddress);
+        if (--pendingReadCount > 0) {
+            return;
+        }
+        address = stepEndAddress;
         if (address == END_ADDRESS) {
             remainingGroups.remove();
             address = 0;

@@ -61,7 +61,8 @@ final class SegmentRecovery {
         }
         rewriteUnprovenBytes(position);
         int endPosition = Math.max(position, FileKind.HEADER_BYTES);
-        new SegmentWriter(volume, salt).endRecoveredSegment(segmentNumber, endPosition);
+        new SegmentWriter(volume, salt, ByteBuffer.allocate(FileKind.HEADER_BYTES + RecordHeader.BYTES))
+                .endRecoveredSegment(segmentNumber, endPosition);
         return endPosition;
     }
 

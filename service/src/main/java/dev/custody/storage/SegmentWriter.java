@@ -9,8 +9,6 @@ import java.util.stream.Stream;
 
 /** Writes and syncs batches of log records. One background job at a time uses it. */
 final class SegmentWriter {
-    private static final int BUFFER_BYTES = 256 << 10;
-
     record PlacedRecord(LogRecord record, long segmentNumber, int position) {}
 
     /** Obsolete segments. Overwriting one needs no block allocation, which makes each sync cheaper. */
@@ -18,11 +16,12 @@ final class SegmentWriter {
 
     private final Volume volume;
     private final long salt;
-    private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+    private final ByteBuffer buffer;
     private String fileName = "";
     private int bufferPosition;
 
-    SegmentWriter(Volume volume, long salt) {
+    SegmentWriter(Volume volume, long salt, ByteBuffer buffer) {
+        this.buffer = buffer;
         this.volume = volume;
         this.salt = salt;
     }
@@ -94,24 +93,20 @@ final class SegmentWriter {
     }
 
     private void appendBytes(ByteBuffer source) {
-        if (source.remaining() > buffer.remaining()) {
-            flushBuffer();
-        }
-        if (source.remaining() > buffer.remaining()) {
-            writeBytes(source);
-        } else {
-            buffer.put(source);
+        while (source.hasRemaining()) {
+            int length = Math.min(source.remaining(), buffer.remaining());
+            buffer.put(source.slice(source.position(), length));
+            source.position(source.position() + length);
+            if (!buffer.hasRemaining()) {
+                flushBuffer();
+            }
         }
     }
 
     private void flushBuffer() {
-        writeBytes(buffer.flip());
-        buffer.clear();
-    }
-
-    private void writeBytes(ByteBuffer source) {
-        int length = source.remaining();
-        volume.write(fileName, bufferPosition, source);
+        int length = buffer.position();
+        volume.write(fileName, bufferPosition, buffer.flip());
         bufferPosition += length;
+        buffer.clear();
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.storage;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,8 @@ import java.util.Queue;
 final class WriteAheadLog {
     /** A small record or a zero extent costs more heap in a memtable than space in the log, so it is weighted up. */
     private static final int MIN_EXTENT_WEIGHT = 1024;
+
+    private static final int MAX_BUFFER_BYTES = 256 << 10;
 
     private record SyncRequest(long endOffset, Runnable callback) {}
 
@@ -36,7 +39,9 @@ final class WriteAheadLog {
 
     WriteAheadLog(StorageContext context, long salt, long firstSegmentNumber) {
         this.context = context;
-        writer = new SegmentWriter(context.volume(), salt);
+        // The JDK would copy a heap buffer once more.
+        ByteBuffer buffer = ByteBuffer.allocateDirect(Math.min(context.options().segmentBytes(), MAX_BUFFER_BYTES));
+        writer = new SegmentWriter(context.volume(), salt, buffer);
         segments = context.files().holdFiles(List.of());
         segmentNumber = firstSegmentNumber;
         checkpointedSegmentNumber = firstSegmentNumber;

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import dev.custody.model.BlockBatch;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -145,8 +147,13 @@ class DamageTest {
         flipBitInMiddleBlock(FileKind.BASE_DATA);
         ReplicaExport export = fixture.getGroup().startExport();
 
-        assertThatThrownBy(() -> export.readChunk(256)).isInstanceOf(CorruptDataException.class);
-        assertThatThrownBy(() -> export.readChunk(256)).hasMessageContaining("closed");
+        List<Object> results = new ArrayList<>();
+        for (int count = 0; count < 5; count++) {
+            export.requestChunk(1, chunk -> results.add(chunk.sequenceNumber()), results::add);
+        }
+        fixture.finishBackgroundWork();
+
+        assertThat(results).containsExactly(0L, fixture.reportedDamage.getFirst());
     }
 
     /** Writes {@link #BLOCKS} so that they end up in a file of {@code kind}, and returns their layer. */

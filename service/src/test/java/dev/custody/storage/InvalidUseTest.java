@@ -54,11 +54,11 @@ class InvalidUseTest {
         fixture.write(ROOT, BLOCKS);
         ReplicaExport export = fixture.getGroup().startExport();
         ReplicaImport target = fixture.getStore().startImport(StoreFixture.OTHER_GROUP_ID, export.getHeader());
-        ReplicaChunk first = export.readChunk(1);
-        ReplicaChunk second = export.readChunk(1);
+        ReplicaChunk first = fixture.readChunk(export, 1);
+        ReplicaChunk second = fixture.readChunk(export, 1);
         byte[] bytes = first.blocks().getBytes().clone();
         bytes[bytes.length - 1] ^= 1;
-        ReplicaChunk damaged = new ReplicaChunk(0, ROOT, BlockBatch.wrap(bytes), false, false);
+        ReplicaChunk damaged = new ReplicaChunk(0, new byte[0], ROOT, BlockBatch.wrap(bytes), false, false);
 
         assertThatThrownBy(() -> target.writeChunk(second, () -> {})).hasMessageContaining("sequenceNumber=1");
         assertThatThrownBy(() -> target.writeChunk(damaged, () -> {})).hasMessageContaining("damaged block");

@@ -88,7 +88,8 @@ class LogRetentionTest {
         fixture.finishBackgroundWork();
 
         assertThat(fixture.getLog().getFirstIndex()).isEqualTo(3);
-        assertThat(TestBlocks.decodeVersions(export.readChunk(256).blocks())).isEqualTo(Map.of(0L, 2L));
+        assertThat(TestBlocks.decodeVersions(fixture.readChunk(export, 256).blocks()))
+                .isEqualTo(Map.of(0L, 2L));
         export.close();
         fixture.finishBackgroundWork();
         assertThat(fixture.getLog().getFirstIndex()).isEqualTo(33);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** One store on a simulated event loop, with helpers for one of its groups. */
@@ -106,6 +107,17 @@ final class StoreFixture {
         return getLayers()
                 .readChanges(Layers.EMPTY, layerId, startAddress, startAddress + blockCount, blockCount)
                 .blocks();
+    }
+
+    ReplicaChunk readChunk(ReplicaExport export, int maxBlockCount) {
+        return readChunk(scheduler, export, maxBlockCount);
+    }
+
+    static ReplicaChunk readChunk(Scheduler scheduler, ReplicaExport export, int maxBlockCount) {
+        CompletableFuture<ReplicaChunk> chunk = new CompletableFuture<>();
+        export.requestChunk(maxBlockCount, chunk::complete, chunk::completeExceptionally);
+        scheduler.runUntil("the chunk", chunk::isDone, Duration.ofSeconds(10));
+        return chunk.join();
     }
 
     NavigableMap<Long, Long> readVersions(long layerId) {

@@ -144,7 +144,7 @@ class StoreModelTest {
             return;
         }
         for (int count = random.nextInt(10); count > 0; count--) {
-            ReplicaChunk chunk = transfer.source().readChunk(random.nextInt(1, 20));
+            ReplicaChunk chunk = StoreFixture.readChunk(scheduler, transfer.source(), random.nextInt(1, 20));
             if (random.nextInt(50) == 0) {
                 transfer.target().writeChunk(chunk, () -> {});
                 abortTransfer();
