@@ -117,7 +117,7 @@ final class Rewrite {
             }
             destination.writer().accept(step);
             outcome = scan.isFinished() ? destination.finisher().get() : null;
-            long seekCount = (isFold ? step.extents().size() : 0) + (isFirstBatch ? 4 : 1);
+            long seekCount = (isFold ? step.extents().size() : 0) + (isFirstBatch ? 4L : 1L);
             return (dataBlockCount + seekCount * SEEK_BLOCK_COUNT) * BLOCK_BYTES;
         } catch (CorruptDataException damage) {
             outcome = new Outcome.Failed(damage);

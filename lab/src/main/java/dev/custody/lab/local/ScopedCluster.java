@@ -95,7 +95,7 @@ public final class ScopedCluster implements Closeable {
         }
     }
 
-    private static void deleteRecursively(Path root) throws IOException {
+    public static void deleteRecursively(Path root) throws IOException {
         if (!Files.exists(root)) {
             return;
         }

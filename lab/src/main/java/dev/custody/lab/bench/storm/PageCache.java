@@ -18,7 +18,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 
 /** Evicts given files from the page cache, which needs no privilege and leaves other programs' pages alone. */
 @SuppressWarnings("restricted")
-final class PageCache {
+public final class PageCache {
     private static final int O_RDONLY = 0;
     private static final int POSIX_FADV_DONTNEED = 4;
     private static final MethodHandle OPEN =
@@ -30,7 +30,7 @@ final class PageCache {
     private PageCache() {}
 
     /** Dirty pages stay. Files may be deleted meanwhile. */
-    static void evictFiles(Path directory) throws IOException {
+    public static void evictFiles(Path directory) throws IOException {
         Files.walkFileTree(directory, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
