@@ -134,19 +134,19 @@ final class Fio {
         }
     }
 
-    /** Each line is "milliseconds, rate since the previous line, ...". The last second is not always logged. */
+    /** A line is "milliseconds, requests, ...". A second without any has no line, and the last may have none. */
     private static List<Long> sumRateLogs(Path directory, int jobCount, Duration runtime) throws IOException {
-        long[] rates = new long[(int) Math.max(0, runtime.toSeconds() - 1)];
-        for (int jobNumber = 1; jobNumber <= jobCount && rates.length > 0; jobNumber++) {
-            int secondIndex = 0;
+        long[] requestCounts = new long[(int) Math.max(0, runtime.toSeconds() - 1)];
+        for (int jobNumber = 1; jobNumber <= jobCount && requestCounts.length > 0; jobNumber++) {
             for (String line : Files.readAllLines(directory.resolve("rate_iops.%d.log".formatted(jobNumber)))) {
                 String[] fields = line.split(", ", -1);
-                long endIndex = Math.min(rates.length, Math.round(Long.parseLong(fields[0]) / 1000.0));
-                while (secondIndex < endIndex) {
-                    rates[secondIndex++] += Long.parseLong(fields[1]);
+                long millis = Long.parseLong(fields[0]);
+                int secondIndex = (int) Math.max(0, Math.round(millis / 1000.0) - 1);
+                if (secondIndex < requestCounts.length) {
+                    requestCounts[secondIndex] += Long.parseLong(fields[1]);
                 }
             }
         }
-        return Arrays.stream(rates).boxed().toList();
+        return Arrays.stream(requestCounts).boxed().toList();
     }
 }

@@ -57,7 +57,7 @@ public final class WriteCommand implements Callable<Integer> {
     @Option(names = "--runtime", paramLabel = "DURATION", defaultValue = "6s", description = "Length of each run.")
     private Duration runtime;
 
-    @Option(names = "--warm-up", paramLabel = "DURATION", defaultValue = "8s", description = "Untimed writes first.")
+    @Option(names = "--warm-up", paramLabel = "DURATION", defaultValue = "15s", description = "Untimed writes first.")
     private Duration warmUp;
 
     @Option(names = "--repeat", paramLabel = "COUNT", defaultValue = "3", description = "Runs of each row.")
