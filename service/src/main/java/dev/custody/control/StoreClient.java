@@ -1,5 +1,6 @@
 package dev.custody.control;
 
+import dev.custody.control.ensemble.MemberSelector;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -25,9 +26,11 @@ final class StoreClient {
 
     private StoreClient() {}
 
-    static CuratorFramework createCurator(String connectString) {
+    static CuratorFramework createCurator(MemberSelector members) {
         return CuratorFrameworkFactory.builder()
-                .connectString(connectString)
+                .connectString(members.formatConnectString())
+                .zookeeperFactory((connectString, sessionTimeoutMillis, watcher, canBeReadOnly) ->
+                        new ZooKeeper(connectString, sessionTimeoutMillis, watcher, canBeReadOnly, members))
                 .ensembleTracker(false)
                 .sessionTimeoutMs((int) SESSION_TIMEOUT.toMillis())
                 .connectionTimeoutMs((int) CONNECTION_TIMEOUT.toMillis())

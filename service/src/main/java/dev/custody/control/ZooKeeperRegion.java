@@ -2,6 +2,7 @@ package dev.custody.control;
 
 import dev.custody.control.Znodes.RegionState;
 import dev.custody.control.ensemble.EnsembleAccess;
+import dev.custody.control.ensemble.MemberSelector;
 import dev.custody.model.Placement;
 import dev.custody.model.RegionPair;
 import dev.custody.replication.Catalog;
@@ -40,7 +41,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
 
     public ZooKeeperRegion(
             String name,
-            String connectString,
+            MemberSelector members,
             NodeRegistration registration,
             LongSupplier availableBytes,
             Consumer<Throwable> fatalHandler) {
@@ -48,7 +49,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         sessionWorker = new Worker("region-session", fatalHandler);
         placementWorker = new Worker("region-placement", fatalHandler);
         electionWorker = new Worker("region-election", fatalHandler);
-        curator = StoreClient.createCurator(connectString);
+        curator = StoreClient.createCurator(members);
         caches = RegionCaches.createCaches(curator, fatalHandler);
         pairing = new Pairing(curator, caches);
         membership = new Membership(curator, caches, registration, availableBytes);

@@ -10,6 +10,7 @@ import dev.custody.control.ZooKeeperRegion;
 import dev.custody.control.ensemble.Ensemble;
 import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.EnsembleTls;
+import dev.custody.control.ensemble.MemberSelector;
 import dev.custody.control.jobs.JobController;
 import dev.custody.control.jobs.JobPruner;
 import dev.custody.control.jobs.JobStore;
@@ -63,7 +64,7 @@ public final class Node {
         DataPlane dataPlane = new DataPlane(configuration, security, nodeId, directory, Node::haltProcess);
         ZooKeeperRegion region = new ZooKeeperRegion(
                 configuration.region(),
-                ensemble.formatConnectString(nodeId.name()),
+                new MemberSelector(ensemble, nodeId.name()),
                 createRegistration(configuration, directory),
                 directory::getAvailableBytes,
                 Node::haltProcess);

@@ -2,6 +2,7 @@ package dev.custody.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.control.ensemble.MemberSelector;
 import dev.custody.control.ensemble.TestEnsemble;
 import dev.custody.runtime.ShardLoops;
 import java.io.Closeable;
@@ -51,7 +52,7 @@ final class TestRegion implements Closeable {
         String address = "127.0.0.1:1";
         ZooKeeperRegion node = new ZooKeeperRegion(
                 regionName,
-                ensemble.getEnsemble().formatConnectString(nodeName),
+                new MemberSelector(ensemble.getEnsemble(), nodeName),
                 new NodeRegistration(nodeName, null, true, address, address, address, address, CAPACITY_BYTES),
                 () -> CAPACITY_BYTES,
                 failures::add);

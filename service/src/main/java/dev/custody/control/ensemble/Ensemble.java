@@ -1,8 +1,5 @@
 package dev.custody.control.ensemble;
 
-import static java.util.stream.Collectors.joining;
-
-import dev.custody.model.Addresses;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,15 +21,6 @@ public record Ensemble(String region, List<ZooKeeperMember> members) {
 
     public List<String> listNames() {
         return members.stream().map(ZooKeeperMember::name).toList();
-    }
-
-    /** A member uses only its own server, which is reachable and serving whenever another would be. */
-    public String formatConnectString(String nodeName) {
-        ZooKeeperMember localMember = findMember(nodeName);
-        return (localMember == null ? members : List.of(localMember))
-                .stream()
-                        .map(member -> Addresses.formatAddress(member.host(), member.clientPort()))
-                        .collect(joining(","));
     }
 
     int getQuorumSize() {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class GuardedPeer extends QuorumPeer {
     private static final int TICK_MILLIS = 500;
     private static final int INITIAL_SYNC_TICKS = 20;
-    private static final int HEARTBEAT_TIMEOUT_TICKS = 6;
+    private static final int HEARTBEAT_TIMEOUT_TICKS = 5;
     private static final int FAST_LEADER_ELECTION = 3;
     private static final int UNLIMITED_CONNECTIONS = 0;
     private static final int DEFAULT_BACKLOG = -1;

@@ -47,6 +47,24 @@ final class RecoveryPort implements Closeable {
                 .toList();
     }
 
+    /** Asks {@code members} at once, and returns the first that reports serving, without waiting for the others. */
+    static @Nullable ZooKeeperMember findServingMember(Ensemble ensemble, List<ZooKeeperMember> members) {
+        var servingMember = new CompletableFuture<@Nullable ZooKeeperMember>();
+        CompletableFuture<?>[] requests = members.stream()
+                .map(member -> CompletableFuture.runAsync(
+                        () -> {
+                            MemberReport report = fetchReport(ensemble, member);
+                            if (report != null && report.phase() == MemberReport.Phase.SERVING) {
+                                servingMember.complete(member);
+                            }
+                        },
+                        Thread::startVirtualThread))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.anyOf(servingMember, CompletableFuture.allOf(requests))
+                .join();
+        return servingMember.getNow(null);
+    }
+
     void start(Supplier<MemberReport> reportSource) {
         Thread.ofPlatform().name("zookeeper-recovery-port").daemon().start(() -> {
             while (!listener.isClosed()) {

@@ -177,7 +177,7 @@ class EmbeddedMemberTest {
     /** Opening a session is a commit, so the member has applied all earlier ones. */
     private CuratorFramework connectClient(String member) {
         CuratorFramework client = CuratorFrameworkFactory.builder()
-                .connectString(ensemble.getEnsemble().formatConnectString(member))
+                .connectString(new MemberSelector(ensemble.getEnsemble(), member).formatConnectString())
                 .ensembleTracker(false)
                 .retryPolicy(new RetryNTimes(5, 100))
                 .build();
