@@ -46,14 +46,14 @@ final class Frames {
 
     /** Emits each verified body as a slice of its input. Its memory follows the bytes received, not the claimed length. */
     static final class Decoder extends ByteToMessageDecoder {
-        private static final int MIN_RETAINED_READ_BYTES = 64 << 10;
+        private static final int MIN_RETAINED_READ_BYTES = 256;
 
         private int maxBodyBytes;
         private boolean failed;
 
         Decoder(int maxBodyBytes) {
             this.maxBodyBytes = maxBodyBytes;
-            // Small reads are merged, because each would otherwise retain a whole receive buffer.
+            // Tiny reads are merged, because each would otherwise retain a whole receive buffer.
             setCumulator((allocator, pending, read) -> (read.readableBytes() < MIN_RETAINED_READ_BYTES
                             ? MERGE_CUMULATOR
                             : COMPOSITE_CUMULATOR)
