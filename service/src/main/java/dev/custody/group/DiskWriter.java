@@ -19,6 +19,7 @@ final class DiskWriter {
 
     private final PrimaryContext context;
     private final LagControl lag;
+    private final PartialBlockPrefetcher prefetcher;
 
     /** The writes proposed and not yet applied, oldest first. */
     private final Deque<BlockBatch> uncommittedWrites = new ArrayDeque<>();
@@ -26,6 +27,7 @@ final class DiskWriter {
     DiskWriter(PrimaryContext context, LagControl lag) {
         this.context = context;
         this.lag = lag;
+        this.prefetcher = new PartialBlockPrefetcher(context);
     }
 
     void openWriter(GroupRequest.OpenWriter request, Consumer<GroupReply> respond) {
@@ -43,8 +45,8 @@ final class DiskWriter {
     void write(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {
         // Zeroes cross the link as a range, and a smaller write as a whole block.
         long mirroredBytes = request.data() == null ? 0 : Math.max(BLOCK_BYTES, request.length());
-        lag.runWhenAllowed(
-                mirroredBytes, () -> context.runWhenAdmitted(() -> writeAdmitted(request, respond, retryLater)));
+        Runnable admitWrite = () -> context.runWhenAdmitted(() -> writeAdmitted(request, respond, retryLater));
+        prefetcher.runWhenCached(request, () -> lag.runWhenAllowed(mirroredBytes, admitWrite));
     }
 
     private void writeAdmitted(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {
