@@ -27,6 +27,7 @@ final class Outbox {
     private static final int MAX_BATCH_MESSAGE_COUNT = 2000;
     private static final int ENTRY_OVERHEAD_BYTES = 64;
     private static final Duration MAX_PIGGYBACK_DELAY = Duration.ofMillis(10);
+    private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(5);
 
     private final EventLoop loop;
     private final Network network;
@@ -82,9 +83,8 @@ final class Outbox {
         channel.availableBytes = batch.availableBytes();
         channel.creditedByteCount = Math.max(channel.creditedByteCount, batch.creditedByteCount());
         channel.runSenders();
-        // Withheld credit slows the sender to the pace of this node's checkpoints. It asks again on every tick.
-        if (batch.sentByteCount() > 0 && !store.isBacklogged()) {
-            store.sync(() -> channel.returnCredit(batch.sentByteCount()));
+        if (batch.sentByteCount() > 0) {
+            channel.requestCredit(batch.sentByteCount());
         }
     }
 
@@ -120,7 +120,9 @@ final class Outbox {
         private List<ReplicaMessage> messages = new ArrayList<>();
         private long batchByteCount;
         private long sentByteCount;
+        private long requestedByteCount;
         private long returnedByteCount;
+        private boolean creditWithheld;
         private boolean creditNeeded;
         private boolean delayedFlushScheduled;
         private boolean catchUpHasTurn;
@@ -171,9 +173,25 @@ final class Outbox {
             runningSenders = false;
         }
 
-        void returnCredit(long byteCount) {
-            returnedByteCount = Math.max(returnedByteCount, byteCount);
-            flushTask.scheduleRun();
+        void requestCredit(long byteCount) {
+            requestedByteCount = Math.max(requestedByteCount, byteCount);
+            if (!creditWithheld) {
+                returnCreditAfterSync();
+            }
+        }
+
+        /** Withheld credit slows the sender to the pace at which this node's store frees its log. */
+        private void returnCreditAfterSync() {
+            creditWithheld = store.isBacklogged();
+            if (creditWithheld) {
+                loop.schedule(BACKLOG_POLL_INTERVAL, this::returnCreditAfterSync);
+                return;
+            }
+            long byteCount = requestedByteCount;
+            store.sync(() -> {
+                returnedByteCount = Math.max(returnedByteCount, byteCount);
+                flushTask.scheduleRun();
+            });
         }
 
         void handleTick() {
