@@ -68,16 +68,15 @@ record OverloadParameters(
     }
 
     List<Workload> listHeavyWorkloads() {
-        int sizeCount = HEAVY_WRITE_BYTES.size();
         int totalWeight = IntStream.range(0, heavyCount)
-                .map(index -> 1 + index % sizeCount)
+                .map(index -> 1 + selectSizeIndex(index))
                 .sum();
         return IntStream.range(0, heavyCount)
                 .mapToObj(index -> new Workload(
                         "heavy-" + index,
                         RpoPolicy.ENFORCE,
-                        HEAVY_WRITE_BYTES.get(index % sizeCount),
-                        loadFactor * computeLinkBytesPerSecond() * (1 + index % sizeCount) / totalWeight))
+                        HEAVY_WRITE_BYTES.get(selectSizeIndex(index)),
+                        loadFactor * computeLinkBytesPerSecond() * (1 + selectSizeIndex(index)) / totalWeight))
                 .toList();
     }
 
@@ -88,6 +87,11 @@ record OverloadParameters(
         return IntStream.range(0, lightCount)
                 .mapToObj(index -> new Workload(prefix + index, policy, BLOCK_BYTES, bytesPerSecond))
                 .toList();
+    }
+
+    /** The last writer has the largest size, because small writes cannot reach a high rate one at a time. */
+    private int selectSizeIndex(int writerIndex) {
+        return Math.floorMod(writerIndex - heavyCount, HEAVY_WRITE_BYTES.size());
     }
 
     private double computeLinkBytesPerSecond() {

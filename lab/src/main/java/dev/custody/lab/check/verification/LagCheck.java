@@ -2,6 +2,7 @@ package dev.custody.lab.check.verification;
 
 import dev.custody.api.model.GroupView;
 import dev.custody.lab.check.history.Event.Fault;
+import dev.custody.lab.check.history.Event.FinalImage;
 import dev.custody.lab.check.history.Event.Session;
 import dev.custody.lab.check.history.Event.StatusSample;
 import dev.custody.lab.check.history.Interval;
@@ -26,14 +27,26 @@ final class LagCheck {
 
     private record Claim(long mirroredMicros, Supplier<String> evidence) {}
 
+    /** All the disks of {@code region}, as read at the start of a session or at the end of the run. */
+    private record ObservedImage(String region, long epoch, Lineage.Origin origin) {}
+
     private final GroupRecord record;
     private final Lineage lineage;
     private final long rpoMicros;
+    private final List<ObservedImage> images;
 
     LagCheck(GroupRecord record, Lineage lineage, long rpoMillis) {
         this.record = record;
         this.lineage = lineage;
         this.rpoMicros = TimeUnit.MILLISECONDS.toMicros(rpoMillis);
+        this.images = Stream.concat(
+                        record.sessions.stream()
+                                .map(log -> new ObservedImage(
+                                        log.session.region(), log.session.epoch(), lineage.getInitialOrigin(log))),
+                        record.listEvents(FinalImage.class).stream()
+                                .map(image -> new ObservedImage(
+                                        image.region(), image.epoch(), lineage.locateImage(image.image()))))
+                .toList();
     }
 
     void checkStatuses() {
@@ -83,19 +96,18 @@ final class LagCheck {
         List<Write> mirroredWrites = log.writes.stream()
                 .filter(write -> write.acknowledged() && write.time().endMicros() < claim.mirroredMicros())
                 .toList();
-        for (SessionLog later : record.sessions) {
-            if (later.session.epoch() <= log.session.epoch()) {
+        for (ObservedImage later : images) {
+            if (later.epoch() <= log.session.epoch()) {
                 continue;
             }
-            Optional<Write> missingWrite =
-                    lineage.findMissingWrite(lineage.getInitialOrigin(later), log, mirroredWrites);
+            Optional<Write> missingWrite = lineage.findMissingWrite(later.origin(), log, mirroredWrites);
             if (missingWrite.isPresent()) {
                 record.reportViolation(
                         promise,
                         "%s, but region=%s at epoch=%d lacks %s",
                         claim.evidence().get(),
-                        later.session.region(),
-                        later.session.epoch(),
+                        later.region(),
+                        later.epoch(),
                         log.describeWrite(missingWrite.get()));
                 return;
             }
