@@ -205,7 +205,8 @@ public final class ApiClient {
         return endpoints.runOnNodesInTurn(node -> node.sendRequest(path, body, responseType, STREAM_READ_TIMEOUT));
     }
 
-    <T> T sendRequest(String path, @Nullable Object body, Class<T> responseType) {
+    /** Sends a POST with the JSON of {@code body} or, if that is null, a GET. */
+    public <T> T sendRequest(String path, @Nullable Object body, Class<T> responseType) {
         return endpoints.runOnAnyNode(node -> node.sendRequest(path, body, responseType, RESPONSE_TIMEOUT));
     }
 

@@ -3,6 +3,7 @@ package dev.custody.lab.bench;
 import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobView;
+import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.GroupApplier;
@@ -23,6 +24,9 @@ import java.util.function.Predicate;
 
 /** The API operations that benchmarks share. Each throws unless it succeeds for every group within {@code timeout}. */
 public record GroupOperations(ClusterClient client, Duration timeout, Consumer<String> warningListener) {
+    /** Only the keys that every version accepts, because a benchmark may measure an older build, which refuses others. */
+    record BasicJobRequest(String requestId, JobAction action, GroupSelection groups, boolean force, int attempt) {}
+
     public void applyGroups(List<GroupFile.Group> groups) throws IOException {
         var applier = new GroupApplier(client, new Deadline(timeout), warningListener);
         for (GroupApplier.Result result : applier.applyFile(new GroupFile(groups), false)) {
@@ -49,11 +53,13 @@ public record GroupOperations(ClusterClient client, Duration timeout, Consumer<S
     }
 
     public void runJob(JobAction action, String region, GroupSelection selection, boolean force) throws IOException {
-        JobRunner runner = new JobRunner(client.getRegion(region), new Deadline(timeout), warningListener);
-        var order = new JobRunner.Order(UUID.randomUUID().toString(), action, selection, force, false);
-        List<JobView.Result> failures = runner.awaitJob(runner.submitJob(order), _ -> {}).results().stream()
-                .filter(result -> result.outcome() != Outcome.DONE)
-                .toList();
+        ApiClient regionClient = client.getRegion(region);
+        var request = new BasicJobRequest(UUID.randomUUID().toString(), action, selection, force, 1);
+        JobView job = regionClient.sendRequest("/v1/jobs", request, JobView.class);
+        List<JobView.Result> failures = new JobRunner(regionClient, new Deadline(timeout), warningListener)
+                .awaitJob(job, _ -> {}).results().stream()
+                        .filter(result -> result.outcome() != Outcome.DONE)
+                        .toList();
         if (!failures.isEmpty()) {
             throw new IOException("action=%s in region=%s is not done for %d groups; the first is %s"
                     .formatted(action, region, failures.size(), failures.getFirst()));

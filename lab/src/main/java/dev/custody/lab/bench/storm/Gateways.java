@@ -1,5 +1,6 @@
 package dev.custody.lab.bench.storm;
 
+import dev.custody.api.model.GroupView;
 import dev.custody.api.model.NodeList;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
@@ -13,40 +14,55 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** The NBD listeners of the nodes that were live when this object was created. Thread-safe. */
 final class Gateways {
-    /** For a server, a gateway that is silent for this long is lost. A change of primary takes a few seconds. */
-    static final Duration SERVER_TIMEOUT = Duration.ofSeconds(20);
-
     private final Map<String, List<URI>> urlsByRegion = new HashMap<>();
+    private final Map<RegionalGroup, Integer> gatewayIndexes = new HashMap<>();
     private final Duration replyTimeout;
 
-    Gateways(ClusterClient client, Duration replyTimeout) {
+    private record RegionalGroup(String region, String groupName) {}
+
+    /**
+     * Like a server's host, a group's gateway is independent of where its primary is. The groups that
+     * {@code listDirectGroups} returns for a region use their primary instead, which speeds up unmeasured work.
+     */
+    Gateways(ClusterClient client, Duration replyTimeout, Function<String, List<GroupView>> listDirectGroups) {
         for (String region : LocalCluster.REGIONS) {
             ApiClient regionClient = client.getRegion(region);
+            List<NodeList.NodeView> nodes = regionClient.listNodes().nodes().stream()
+                    .filter(NodeList.NodeView::live)
+                    .toList();
             urlsByRegion.put(
-                    region,
-                    regionClient.listNodes().nodes().stream()
-                            .filter(NodeList.NodeView::live)
-                            .map(regionClient::resolveNbdUrl)
-                            .toList());
+                    region, nodes.stream().map(regionClient::resolveNbdUrl).toList());
+            List<String> nodeNames = nodes.stream().map(NodeList.NodeView::name).toList();
+            for (GroupView view : listDirectGroups.apply(region)) {
+                int nodeIndex = nodeNames.indexOf(view.primary());
+                if (nodeIndex >= 0) {
+                    gatewayIndexes.put(new RegionalGroup(region, view.name()), nodeIndex);
+                }
+            }
         }
         this.replyTimeout = replyTimeout;
     }
 
-    /** Like a server's host, the gateway is independent of where the group's primary is. */
     GroupDisks openDisks(StormGroup group, String region) {
-        return new GroupDisks(this, region, group.index(), group.getName());
+        return new GroupDisks(this, region, selectGateway(group, region), group.getName());
     }
 
     GroupDisks openBackupDisks(StormGroup group, String backupId) {
-        return new GroupDisks(this, group.getLoserRegion(), group.index(), "backup:" + backupId);
+        return new GroupDisks(
+                this, group.getLoserRegion(), selectGateway(group, group.getLoserRegion()), "backup:" + backupId);
     }
 
     /** {@code gatewayIndex} is taken modulo the number of the region's gateways. */
     NbdClient connectExport(String region, int gatewayIndex, String exportName) throws IOException {
         List<URI> urls = Objects.requireNonNull(urlsByRegion.get(region), region);
         return NbdClient.connect(urls.get(gatewayIndex % urls.size()), exportName, replyTimeout);
+    }
+
+    private int selectGateway(StormGroup group, String region) {
+        return gatewayIndexes.getOrDefault(new RegionalGroup(region, group.getName()), group.index());
     }
 }

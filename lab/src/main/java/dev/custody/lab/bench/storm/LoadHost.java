@@ -27,8 +27,6 @@ import java.util.function.Function;
 
 /** All the NBD traffic of one {@link Partition}, step by step. The caller orders the steps and the link's cuts. */
 final class LoadHost implements Closeable {
-    private static final Duration BULK_REPLY_TIMEOUT = Duration.ofMinutes(2);
-
     private final StormCluster cluster;
     private final StormParameters parameters;
     private final List<GroupWorkload> workloads;
@@ -131,7 +129,7 @@ final class LoadHost implements Closeable {
     Verification verifyGroups(ServerLogs logs) throws IOException {
         cluster.runJobs(JobAction.TAKEOVER, listGroups(workloads), StormGroup::getLoserRegion);
         timer.finishPhase("audit_takeover");
-        var verifier = new StormVerifier(cluster.listGateways(BULK_REPLY_TIMEOUT), parameters, logs);
+        var verifier = new StormVerifier(cluster.listBulkGateways(listGroups(workloads)), parameters, logs);
         Map<String, List<String>> backupIdsByGroup = cluster.listBackupIds(listGroups(splitWorkloads));
         List<ParallelTasks.Action> comparisons = new ArrayList<>();
         for (GroupWorkload workload : sortLargestFirst(workloads, GroupWorkload::survivorWrites)) {
@@ -168,7 +166,7 @@ final class LoadHost implements Closeable {
             Side side,
             Function<StormGroup, String> getRegion,
             Function<GroupWorkload, WriteSchedule> getSchedule) {
-        Gateways gateways = cluster.listGateways(Gateways.SERVER_TIMEOUT);
+        Gateways gateways = cluster.listServerGateways();
         Map<Integer, ServerWriter> writers = new LinkedHashMap<>();
         for (GroupWorkload workload : selectedWorkloads) {
             StormGroup group = workload.group();
@@ -180,7 +178,7 @@ final class LoadHost implements Closeable {
 
     private void writeGroups(Function<StormGroup, String> getRegion, Function<GroupWorkload, List<DiskWrite>> getWrites)
             throws IOException {
-        Gateways gateways = cluster.listGateways(BULK_REPLY_TIMEOUT);
+        Gateways gateways = cluster.listBulkGateways(listGroups(splitWorkloads));
         ParallelTasks.runForEach(
                 sortLargestFirst(splitWorkloads, getWrites), StormCluster.CONCURRENT_GROUP_COUNT, workload -> {
                     try (GroupDisks disks = gateways.openDisks(workload.group(), getRegion.apply(workload.group()))) {

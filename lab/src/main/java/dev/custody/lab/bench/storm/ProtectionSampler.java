@@ -96,7 +96,7 @@ final class ProtectionSampler implements Closeable {
             List<StormGroup> queriedGroups = regionGroups.stream()
                     .filter(group -> fullQuery || unprotectedNanosByGroup.containsKey(group.getName()))
                     .toList();
-            List<GroupView> views = queriedGroups.isEmpty() ? List.of() : cluster.queryGroups(region, queriedGroups);
+            List<GroupView> views = cluster.queryGroups(region, queriedGroups);
             long answerNanos = StormClock.readNanos();
             queryDurationNanos = Math.min(answerNanos - queryNanos, 4 * MIN_INTERVAL_NANOS);
             for (GroupView view : views) {

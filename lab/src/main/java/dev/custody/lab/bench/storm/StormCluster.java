@@ -31,6 +31,10 @@ final class StormCluster {
     /** The groups that one load host writes in bulk, attaches or verifies at a time. */
     static final int CONCURRENT_GROUP_COUNT = 32;
 
+    /** For a server, a gateway that is silent for this long is lost. A change of primary takes a few seconds. */
+    private static final Duration SERVER_REPLY_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final Duration BULK_REPLY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     /** Enough groups that a failed node is not mistaken for a cut. */
@@ -52,12 +56,20 @@ final class StormCluster {
         return timeout;
     }
 
-    Gateways listGateways(Duration replyTimeout) {
-        return new Gateways(client, replyTimeout);
+    Gateways listServerGateways() {
+        return new Gateways(client, SERVER_REPLY_TIMEOUT, _ -> List.of());
+    }
+
+    /** For loading and verifying {@code groups}. */
+    Gateways listBulkGateways(List<StormGroup> groups) {
+        return new Gateways(client, BULK_REPLY_TIMEOUT, region -> queryGroups(region, groups));
     }
 
     /** Returns no group while the region does not answer, as after the failure of a node. */
     List<GroupView> queryGroups(String region, Collection<StormGroup> groups) {
+        if (groups.isEmpty()) {
+            return List.of();
+        }
         try {
             return client.getRegion(region).queryGroups(selectGroups(groups)).groups();
         } catch (ApiException exception) {

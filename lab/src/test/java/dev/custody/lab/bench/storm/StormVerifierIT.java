@@ -41,7 +41,7 @@ class StormVerifierIT {
     void reportsEachKindOfDamage() throws IOException {
         var cluster = new StormCluster(testCluster.getLocalCluster().createClient(), TIMEOUT, _ -> {});
         cluster.createGroups(parameters, new PhaseTimer(_ -> {}));
-        gateways = cluster.listGateways(TIMEOUT);
+        gateways = cluster.listServerGateways();
         DiskWrite lastWrite = group.survivorWrites().getLast();
         long offset = lastWrite.offset();
         byte[] flippedByte = {(byte) (lastWrite.generateData(parameters.data())[100] ^ 1)};
