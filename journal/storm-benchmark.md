@@ -18,6 +18,23 @@ The time to protection is the figure that versions are compared by. It must be i
   trust the system under test and would not exist in older versions. The error was 0.1 to 0.3 s on the mean, which
   matters against a mean limit of 0.2 s and not against one of several seconds.
 
+- **Phases over a partition, and no coordinator.** On real machines the operator already has a way to run a command on many
+  hosts, and has to act between the steps anyway. Every process derives its groups' writes from the seed, so only
+  acknowledgement times pass between phases, as files. A local run calls the same steps in order.
+- **The verifier does not know when the cut was.** It reports the prefix that each standby holds, and the audit compares
+  the first missing write with the time of the last protection afterwards. This also measures the recovery point.
+- **Two link limits.** With servers writing, the whole link is not available to the resync, and a ratio against it can
+  never reach 1. The shared limit subtracts only what the model says had to be sent first. In one run (100 Mb/s, north
+  surviving, 1.5 MB/s of writes, a 70 s cut, load average about 40) the two were 25.7 s and 33.9 s, and the last group took
+  36.4 s with the link busy for 36.1 s.
+- **The fence is bracketed by writes.** Reads would be cheaper, but only a refused write proves the fence, and writes in
+  flight at the seal also test the backup. They start at the heal, because 600 groups at 250 ms are 2,400 writes a second.
+- **The reference latency is taken before the cut**, with the mirror running. Its writes are a finite, seeded list, so
+  they join the model without being recorded.
+- **An old build is measured by the new benchmark**, which starts it with its own `local up`. Running each commit's own
+  benchmark would have limited comparisons to the flags of the baseline. The first attempt failed because the job request
+  had gained a key, which the old API refuses; benchmarks now send only the original keys.
+
 ## Wrong guess
 
 Database pages were meant to compress like the SQLite order table measured earlier, 2.07:1 with zstd level 1. A test
