@@ -53,8 +53,13 @@ public record GroupOperations(ClusterClient client, Duration timeout, Consumer<S
     }
 
     public void runJob(JobAction action, String region, GroupSelection selection, boolean force) throws IOException {
+        runJob(UUID.randomUUID().toString(), action, region, selection, force);
+    }
+
+    public void runJob(String requestId, JobAction action, String region, GroupSelection selection, boolean force)
+            throws IOException {
         ApiClient regionClient = client.getRegion(region);
-        var request = new BasicJobRequest(UUID.randomUUID().toString(), action, selection, force, 1);
+        var request = new BasicJobRequest(requestId, action, selection, force, 1);
         JobView job = regionClient.sendRequest("/v1/jobs", request, JobView.class);
         List<JobView.Result> failures = new JobRunner(regionClient, new Deadline(timeout), warningListener)
                 .awaitJob(job, _ -> {}).results().stream()

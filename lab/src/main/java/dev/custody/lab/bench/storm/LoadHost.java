@@ -13,7 +13,6 @@ import dev.custody.lab.bench.storm.workload.StormParameters;
 import dev.custody.lab.bench.storm.workload.WorkloadGenerator;
 import dev.custody.lab.bench.storm.workload.WriteSchedule;
 import dev.custody.lab.local.Polling;
-import dev.custody.model.JobAction;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -76,10 +75,9 @@ final class LoadHost implements Closeable {
     /** The link must be cut. */
     void splitGroups() throws IOException {
         List<StormGroup> groups = listGroups(splitWorkloads);
-        cluster.runJobs(JobAction.TAKEOVER, groups, _ -> SOUTH);
+        cluster.takeOverGroups(groups, _ -> SOUTH);
         // North can only survive with an epoch above that of south's takeover.
-        cluster.runJobs(
-                JobAction.TAKEOVER,
+        cluster.takeOverGroups(
                 groups.stream()
                         .filter(group -> group.survivorRegion().equals(NORTH))
                         .toList(),
@@ -127,7 +125,7 @@ final class LoadHost implements Closeable {
 
     /** The link must be cut again. Every standby takes over, and all the copies are compared with the model. */
     Verification verifyGroups(ServerLogs logs) throws IOException {
-        cluster.runJobs(JobAction.TAKEOVER, listGroups(workloads), StormGroup::getLoserRegion);
+        cluster.takeOverGroups(listGroups(workloads), StormGroup::getLoserRegion);
         timer.finishPhase("audit_takeover");
         var verifier = new StormVerifier(cluster.listBulkGateways(listGroups(workloads)), parameters, logs);
         Map<String, List<String>> backupIdsByGroup = cluster.listBackupIds(listGroups(splitWorkloads));

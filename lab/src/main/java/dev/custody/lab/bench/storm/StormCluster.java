@@ -1,5 +1,6 @@
 package dev.custody.lab.bench.storm;
 
+import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupSelection;
@@ -21,10 +22,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The API operations of a storm. Each throws unless it succeeds for every group. */
 final class StormCluster {
@@ -129,12 +132,32 @@ final class StormCluster {
         }
     }
 
+    /** Returns null before the job exists, while the region does not answer, and from a build without this route. */
+    EstimateSampler.@Nullable Progress findProgress(String region, String requestId) {
+        try {
+            return client.getRegion(region)
+                    .sendRequest("/v1/jobs/" + requestId + "/progress", null, EstimateSampler.Progress.class);
+        } catch (ApiException exception) {
+            if (exception.isUnavailable()
+                    || exception.getCode() == ApiError.Code.UNKNOWN_JOB
+                    || exception.getCode() == ApiError.Code.NOT_FOUND) {
+                return null;
+            }
+            throw exception;
+        }
+    }
+
+    void takeOverGroups(List<StormGroup> groups, Function<StormGroup, String> getRegion) throws IOException {
+        runJobs(UUID.randomUUID().toString(), JobAction.TAKEOVER, groups, getRegion);
+    }
+
     /** Runs one job in each region that {@code getRegion} names, concurrently. */
-    void runJobs(JobAction action, List<StormGroup> groups, Function<StormGroup, String> getRegion) throws IOException {
+    void runJobs(String requestId, JobAction action, List<StormGroup> groups, Function<StormGroup, String> getRegion)
+            throws IOException {
         ParallelTasks.runForEach(
                 groups.stream().collect(Collectors.groupingBy(getRegion)).entrySet(),
                 LocalCluster.REGIONS.size(),
-                entry -> operations.runJob(action, entry.getKey(), selectGroups(entry.getValue()), false));
+                entry -> operations.runJob(requestId, action, entry.getKey(), selectGroups(entry.getValue()), false));
     }
 
     /** Returns, by group name, the backups that the losing regions hold. */

@@ -11,7 +11,10 @@ import dev.custody.lab.bench.storm.workload.WorkloadGenerator;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +32,15 @@ record StormScore(
         double lastToLimitRatio,
         LinkLimit sharedLinkLimit,
         @Nullable Unsplit unsplit,
+        @Nullable Distribution estimateErrorRatio,
         long ongoingWriteBytes,
         @Nullable Distribution writeLatencySeconds,
         @Nullable Distribution referenceWriteLatencySeconds,
         RecoveryAudit audit,
         @JsonUnwrapped MachineMeter.@Nullable Readings machine) {
+    /** Closer to the end, the sampling error alone would be a large part of the remaining time. */
+    private static final double MIN_ESTIMATED_SECONDS = 5;
+
     /** The last fence lies between the two times, as NBD clients of the losing sides saw it. */
     record Fencing(double lastAcceptedSeconds, double lastRefusedSeconds) {}
 
@@ -65,11 +72,12 @@ record StormScore(
                 protection.max() / limit.lastSeconds(),
                 demand.computeSharedLimit(),
                 measureUnsplit(StormGroup.listUnsplitGroups(parameters), resync, demand),
+                measureEstimateErrors(groups, resync),
                 demand.countScheduledBytes(groups),
-                summarizeLatencies(record.servers().survivorLogs().values().stream()
+                summarizeIfPresent(record.servers().survivorLogs().values().stream()
                         .flatMapToDouble(log -> log.streamLatencySeconds(resync.commandNanos(), resync.endNanos()))
                         .toArray()),
-                summarizeLatencies(record.referenceLatencySeconds()),
+                summarizeIfPresent(record.referenceLatencySeconds()),
                 audit,
                 record.machine());
     }
@@ -102,12 +110,31 @@ record StormScore(
                 demand.countScheduledBytes(groups));
     }
 
+    /** Compares each estimate with the time until its job's last group was protected. A missing one has an error of 1. */
+    private static @Nullable Distribution measureEstimateErrors(List<StormGroup> groups, TimedResync resync) {
+        Map<String, Long> endNanosByRegion = groups.stream()
+                .collect(Collectors.toMap(
+                        StormGroup::getLoserRegion,
+                        group -> resync.getSample(group).protectedNanos(),
+                        Math::max));
+        DoubleStream.Builder errorRatios = DoubleStream.builder();
+        for (EstimateSampler.Estimate estimate : resync.estimates()) {
+            double actualSeconds =
+                    toSeconds(Objects.requireNonNull(endNanosByRegion.get(estimate.region())) - estimate.answerNanos());
+            if (actualSeconds >= MIN_ESTIMATED_SECONDS) {
+                errorRatios.add(
+                        Math.abs(Objects.requireNonNullElse(estimate.remainingSeconds(), 0.0) / actualSeconds - 1));
+            }
+        }
+        return summarizeIfPresent(errorRatios.build().toArray());
+    }
+
     private static Distribution summarizeProtection(List<Sample> samples, long startNanos) {
         return Distribution.summarizeValues(
                 samples.stream().mapToDouble(sample -> toSeconds(sample.protectedNanos() - startNanos)));
     }
 
-    private static @Nullable Distribution summarizeLatencies(double[] seconds) {
-        return seconds.length == 0 ? null : Distribution.summarizeValues(Arrays.stream(seconds));
+    private static @Nullable Distribution summarizeIfPresent(double[] values) {
+        return values.length == 0 ? null : Distribution.summarizeValues(Arrays.stream(values));
     }
 }

@@ -21,6 +21,10 @@ record StormTarget(String name, double measured, double limit, boolean met) {
                 && (score.machine() == null || score.machine().nodeKill() == null)) {
             addTimeTargets(score, targets);
         }
+        if (score.estimateErrorRatio() != null) {
+            targets.add(compareValues(
+                    "estimate_max_error_ratio", score.estimateErrorRatio().max(), 0.2));
+        }
         // Writes during the resync cross the link too, in an amount that cannot be observed from outside.
         if (score.machine() != null && score.machine().nodeKill() == null && score.writeLatencySeconds() == null) {
             targets.add(compareValues(

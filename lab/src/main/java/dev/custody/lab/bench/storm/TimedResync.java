@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 
 /**
  * The measured part of a storm, from the heal until every group is protected. The times are those of {@link StormClock}.
@@ -25,7 +26,8 @@ record TimedResync(
         long commandNanos,
         long stoodDownNanos,
         long endNanos,
-        Map<Integer, ProtectionSampler.Sample> samplesByGroupIndex) {
+        Map<Integer, ProtectionSampler.Sample> samplesByGroupIndex,
+        List<EstimateSampler.Estimate> estimates) {
     private static final Duration END_POLL_INTERVAL = Duration.ofMillis(5);
 
     /** Called just before the resync command, and as soon as every group is protected. */
@@ -45,10 +47,12 @@ record TimedResync(
         try (var unsplitSampler = new ProtectionSampler(cluster, StormGroup.listUnsplitGroups(parameters), healNanos)) {
             cluster.awaitSplits(splitGroups);
             timer.finishPhase("detect_split");
+            String requestId = UUID.randomUUID().toString();
             listener.startMeasurement();
             long commandNanos = StormClock.readNanos();
-            try (var splitSampler = new ProtectionSampler(cluster, splitGroups, commandNanos)) {
-                cluster.runJobs(JobAction.RESYNC, splitGroups, StormGroup::getLoserRegion);
+            try (var splitSampler = new ProtectionSampler(cluster, splitGroups, commandNanos);
+                    var estimateSampler = new EstimateSampler(cluster, requestId, splitGroups)) {
+                cluster.runJobs(requestId, JobAction.RESYNC, splitGroups, StormGroup::getLoserRegion);
                 long stoodDownNanos = StormClock.readNanos();
                 awaitProtection(cluster.getTimeout(), splitSampler, unsplitSampler);
                 long endNanos = StormClock.readNanos();
@@ -56,7 +60,8 @@ record TimedResync(
                 Map<Integer, ProtectionSampler.Sample> samples = new HashMap<>(splitSampler.getSamples());
                 samples.putAll(unsplitSampler.getSamples());
                 timer.finishPhase("resync");
-                return new TimedResync(healNanos, commandNanos, stoodDownNanos, endNanos, samples);
+                return new TimedResync(
+                        healNanos, commandNanos, stoodDownNanos, endNanos, samples, estimateSampler.listEstimates());
             }
         }
     }

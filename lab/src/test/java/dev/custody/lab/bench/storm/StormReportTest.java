@@ -18,6 +18,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StormReportTest {
     private static final long SECOND = 1_000_000_000;
 
+    private static final List<EstimateSampler.Estimate> ESTIMATES = List.of(
+            new EstimateSampler.Estimate("north", 102 * SECOND, 10.0),
+            new EstimateSampler.Estimate("north", 109 * SECOND, 3.0));
+
     private final WorkloadGenerator generator = StormFixtures.createGenerator(
             "--groups=1", "--write-rate=1MB", "--write-sizes=4KiB", "--written-disks=1", "--loser-write-interval=1s");
 
@@ -46,6 +50,9 @@ class StormReportTest {
                 .isEqualTo(BLOCK_BYTES
                         * DiskWrite.countDistinctBlocks(
                                 generator.generateWorkload(0).listWritesSinceFork(Side.SURVIVOR, 2)));
+        assertThat(score.estimateErrorRatio().max())
+                .as("of the estimate 8 s before the end")
+                .isEqualTo(0.25);
         assertThat(score.fencing()).isEqualTo(new StormScore.Fencing(1, 3));
         assertThat(score.writeLatencySeconds().p99())
                 .as("of the only write after the command")
@@ -63,7 +70,7 @@ class StormReportTest {
         var sample = new ProtectionSampler.Sample(109 * SECOND, 110 * SECOND, false, 0);
         var record = new StormRecord(
                 new double[] {2},
-                new TimedResync(99 * SECOND, 100 * SECOND, 101 * SECOND, 110 * SECOND, Map.of(0, sample)),
+                new TimedResync(99 * SECOND, 100 * SECOND, 101 * SECOND, 110 * SECOND, Map.of(0, sample), ESTIMATES),
                 new ServerLogs(Map.of(0, survivorLog), Map.of(0, loserLog), 110 * SECOND),
                 new Verification(List.of(), Map.of(0, standbyWriteCount), 6),
                 null);
