@@ -54,6 +54,11 @@ public final class Shard {
                 (groupId, layers, encodedState) -> new GroupReplica(groupId, layers, encodedState, services));
     }
 
+    /** Prepares the codec of log entries, so that no event loop does so during the first custody change. */
+    public static void prepareCommandCodec() {
+        GroupState.CODEC.prepareRecordTypes();
+    }
+
     /** Starts serving. Call it on the shard's event loop. */
     public void start() {
         context.regionNetwork().registerHandler(GroupMessage.class, this::handleGroupMessage);

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -27,6 +28,7 @@ public final class Cbor {
             .defaultPropertyInclusion(
                     JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
             .build();
+    private final List<Class<?>> recordTypes = new ArrayList<>();
 
     /** Creates a codec that can decode every record permitted, directly or not, by {@code sealedTypes}. */
     public Cbor(List<Class<?>> sealedTypes) {
@@ -50,8 +52,17 @@ public final class Cbor {
         }
     }
 
+    /** Builds the serializers and deserializers of all the sealed types' records, which a first use would wait for. */
+    public void prepareRecordTypes() {
+        for (Class<?> type : recordTypes) {
+            var _ = mapper.writerFor(type);
+            var _ = mapper.readerFor(type);
+        }
+    }
+
     private void registerSubtypes(Class<?> type) {
         if (!type.isSealed()) {
+            recordTypes.add(type);
             mapper.registerSubtypes(type);
             return;
         }

@@ -1,6 +1,7 @@
 package dev.custody.node;
 
 import dev.custody.api.ApiServer;
+import dev.custody.api.JobWarmUp;
 import dev.custody.config.ProductVersion;
 import dev.custody.control.AuditTrail;
 import dev.custody.control.NodeRegistration;
@@ -97,7 +98,9 @@ public final class Node {
         region.addControllerListener(new JobController(jobStore, dataPlane, dataPlane.createLoop("jobs")));
         JobPruner jobPruner = new JobPruner(region.getCurator(), jobStore);
         region.addControllerListener(jobPruner);
-        new Worker("job-pruner", Node::haltProcess).scheduleRepeatedly(JobPruner.ROUND_INTERVAL, jobPruner::runRound);
+        Worker jobWorker = new Worker("job-maintenance", Node::haltProcess);
+        jobWorker.scheduleRepeatedly(JobPruner.ROUND_INTERVAL, jobPruner::runRound);
+        jobWorker.execute(() -> JobWarmUp.runWarmUp(jobStore));
         region.startElection(Units.parseDuration(configuration.repairDelay()));
         Runtime.getRuntime()
                 .addShutdownHook(Thread.ofPlatform().name("shutdown").unstarted(() -> {

@@ -59,16 +59,9 @@ final class ResyncCommand extends JobSubmitCommand {
     int runCommand(ClusterClient cluster) {
         ApiClient region = cluster.getRegion(losingRegion);
         JobRunner.Order order = createOrder(reseed ? JobAction.RESEED : JobAction.RESYNC, false);
-        ResyncPreview preview = readPreview(cluster, order.groups());
-        if (!preview.groups().isEmpty()) {
-            output.printProgress(reseed ? preview.formatReseedText() : preview.formatText());
-        }
-        if (!changeOptions.confirmed && !changeOptions.dryRun) {
-            Confirmation.askForConfirmation("Stand down %s?".formatted(losingRegion));
-            if (!preview.hasSameCustody(readPreview(cluster, order.groups()))) {
-                throw new CommandException(
-                        "the selected groups or their custody changed after they were shown; nothing was changed. Run the command again");
-            }
+        // A confirmed script reads no preview, which would only delay the stand-down.
+        if (!changeOptions.confirmed || changeOptions.dryRun || !output.isJson()) {
+            previewAndConfirm(cluster, order);
         }
         // Repeating a request that has already succeeded reports that result, whatever has happened since.
         Set<String> previouslyDoneNames = region.findJob(order.requestId()).stream()
@@ -81,6 +74,20 @@ final class ResyncCommand extends JobSubmitCommand {
                 milestone == Milestone.STOOD_DOWN
                         ? FollowUp.NONE
                         : (job, deadline) -> awaitProtection(cluster, job, previouslyDoneNames, deadline));
+    }
+
+    private void previewAndConfirm(ClusterClient cluster, JobRunner.Order order) {
+        ResyncPreview preview = readPreview(cluster, order.groups());
+        if (!preview.groups().isEmpty()) {
+            output.printProgress(reseed ? preview.formatReseedText() : preview.formatText());
+        }
+        if (!changeOptions.confirmed && !changeOptions.dryRun) {
+            Confirmation.askForConfirmation("Stand down %s?".formatted(losingRegion));
+            if (!preview.hasSameCustody(readPreview(cluster, order.groups()))) {
+                throw new CommandException(
+                        "the selected groups or their custody changed after they were shown; nothing was changed. Run the command again");
+            }
+        }
     }
 
     /** An empty match is left to the job: a retry with {@code --split} matches nothing once the flags have cleared. */
