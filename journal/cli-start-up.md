@@ -40,6 +40,23 @@ hidden classes were still generated at run time. That best case also needs a run
 does not have; the training that a build can do (`--help`) gained nothing. Creating a cache took 7 s and 27 MB, and each
 rebuild invalidates it. A packaged distribution could train one against a local cluster.
 
+## Class archive and compile thresholds: adopted
+
+A second look, with `group list` on 4,000 groups, at a load average of 55 to 85, 3 alternating runs each:
+
+| Variant | Wall s | CPU s |
+|---|---|---|
+| The options above | 1.98 (1.87-2.16) | 3.11 |
+| Five times higher C1 thresholds alone | 1.90 (1.64-2.20) | 2.54 |
+| A dynamic class archive alone | 1.46 (1.17-1.89) | 2.27 |
+| Both (**chosen**) | 1.61 (1.27-1.78) | 1.98 |
+
+In another set of 5 runs an AOT cache took 2.65 CPU s, the dynamic archive 2.36 and neither 3.0. The AOT cache with the
+thresholds, two compiler threads and no code cache flushing took 1.73. The archive was chosen because the JVM creates and
+renews it by itself, from a real command, and needs no training step. Writing it adds about 2 s, so only `group list`
+does so, and never a `resync`. If that first `group list` fails early, the archive holds few classes until the jars
+change. picocli's classes stay outside the AOT cache, and it takes about 0.3 s before a command starts.
+
 ## HTTP client
 
 One GET from a fresh JVM, 5 runs each:

@@ -35,6 +35,8 @@ outcome, the runner just reads the log again.
 - **Jobs are never deleted.** A forgotten `--split` request would resolve to new groups if it were sent again. The records
   are gzipped instead. ZooKeeper's heap therefore grows with the job history.
 
+The last two decisions and the slot timeout were revised later: see [the fleet](fleet.md).
+
 ## Measured
 
 Single runs, 3+3 local nodes, a 40 ms link, empty groups, and a shared 32-core machine at a load average of about 20. From

@@ -1,6 +1,19 @@
 # shellcheck shell=bash
 # The launcher logic that the checkout's ./custody and the archive's bin/custody share.
 
+# Usage: add_class_archive_options CLASS_PATH ARGUMENT... Appends to the caller's jvm_options.
+# Every short command uses the archive, but only `group list` writes it, because that delays the exit by 2 s. The JVM
+# ignores an archive of other jars or another JDK.
+add_class_archive_options() {
+  local cache_home=${XDG_CACHE_HOME:-${HOME:+$HOME/.cache}} checksum
+  [[ $cache_home == /* ]] || return 0
+  checksum=$(cksum <<<"$1")
+  jvm_options+=("-XX:SharedArchiveFile=$cache_home/custody/cli-${checksum%% *}.jsa" '-Xlog:cds*=off,aot*=off')
+  if [[ " ${*:2} " == *" group list "* ]] && mkdir -p "$cache_home/custody" 2>/dev/null && [[ -w $cache_home/custody ]]; then
+    jvm_options+=(-XX:+AutoCreateSharedArchive)
+  fi
+}
+
 # Usage: exec_custody CLASS_PATH ARGUMENT... JAVA_HOME must be set.
 # CUSTODY_JAVA_OPTIONS holds further JVM options, separated by spaces. They come last, and so take precedence.
 exec_custody() {
@@ -18,6 +31,8 @@ exec_custody() {
     *)
       # A short command ends before the optimizing compiler pays off (journal/cli-start-up.md).
       jvm_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1)
+      jvm_options+=(-XX:Tier3InvocationThreshold=1000 -XX:Tier3MinInvocationThreshold=500 -XX:Tier3CompileThreshold=10000)
+      add_class_archive_options "$class_path" "$@"
       ;;
   esac
   read -r -a user_options <<<"${CUSTODY_JAVA_OPTIONS:-}"

@@ -126,8 +126,10 @@ public final class FleetCommand implements Callable<Integer> {
         try (ScopedCluster scope = ScopedCluster.start(null, options)) {
             try {
                 LocalCluster cluster = scope.getCluster();
-                return scenario.runScenario(
+                T result = scenario.runScenario(
                         cluster, new GroupOperations(cluster.createClient(), timeout, output::printWarning));
+                output.printProgress("deleting the cluster after " + result);
+                return result;
             } catch (IOException | RuntimeException failure) {
                 output.printProgress("the cluster's logs are in " + scope.keepLogs());
                 throw failure;
