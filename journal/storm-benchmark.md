@@ -30,7 +30,8 @@ The time to protection is the figure that versions are compared by. It must be i
 - **The fence is bracketed by writes.** Reads would be cheaper, but only a refused write proves the fence, and writes in
   flight at the seal also test the backup. They start at the heal, because 600 groups at 250 ms are 2,400 writes a second.
 - **The reference latency is taken before the cut**, with the mirror running. Its writes are a finite, seeded list, so
-  they join the model without being recorded.
+  they join the model without being recorded. A 12 s window on a loaded machine gave a p99 of 335 ms against 83 ms in
+  the storm. Other work or the rewrite of the freshly loaded data may have caused that; it was not isolated.
 - **An old build is measured by the new benchmark**, which starts it with its own `local up`. Running each commit's own
   benchmark would have limited comparisons to the flags of the baseline. The first attempt failed because the job request
   had gained a key, which the old API refuses; benchmarks now send only the original keys.
