@@ -174,14 +174,7 @@ final class DataPlane implements GroupClient {
 
     private Map<String, ProcessDefinition> createProcessDefinitions() {
         Map<String, ProcessDefinition> definitions = new HashMap<>();
-        configuration.drivers().forEach((name, driver) -> {
-            String stopGrace = driver.stopGrace();
-            definitions.put(
-                    name,
-                    new ProcessDefinition(
-                            driver.command(),
-                            stopGrace == null ? ProcessDefinition.DEFAULT_STOP_GRACE : Units.parseDuration(stopGrace)));
-        });
+        configuration.drivers().forEach((name, driver) -> definitions.put(name, driver.toDefinition()));
         return definitions;
     }
 

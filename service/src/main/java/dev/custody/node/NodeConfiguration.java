@@ -8,8 +8,10 @@ import dev.custody.config.YamlFiles;
 import dev.custody.control.ensemble.ZooKeeperMember;
 import dev.custody.model.Addresses;
 import dev.custody.model.Units;
+import dev.custody.servers.process.ProcessDefinition;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -53,12 +55,12 @@ public record NodeConfiguration(
     public static final String DEFAULT_LINK_RATE = "10gbit";
     private static final String DEFAULT_BIND_HOST = "127.0.0.1";
 
-    /** A server driver. {@code type} is {@code process}; {@code stopGrace} is a duration such as {@code 10s}. */
+    /** A server driver. {@code type} is {@code process} or {@code qemu}; {@code stopGrace} is a duration such as {@code 10s}. */
     public record Driver(
             String type, List<String> command, @Nullable String stopGrace) {
         public Driver {
-            if (!type.equals("process")) {
-                throw new IllegalArgumentException("type=\"%s\" is unknown; expected process".formatted(type));
+            if (!type.equals("process") && !type.equals("qemu")) {
+                throw new IllegalArgumentException("type=\"%s\" is unknown; expected process or qemu".formatted(type));
             }
             if (command.isEmpty()) {
                 throw new IllegalArgumentException("command must name a program");
@@ -66,6 +68,14 @@ public record NodeConfiguration(
             if (stopGrace != null) {
                 Units.parseDuration(stopGrace);
             }
+        }
+
+        ProcessDefinition toDefinition() {
+            var driverType = ProcessDefinition.Type.valueOf(type.toUpperCase(Locale.ROOT));
+            return new ProcessDefinition(
+                    driverType,
+                    command,
+                    stopGrace == null ? driverType.getDefaultStopGrace() : Units.parseDuration(stopGrace));
         }
     }
 

@@ -10,9 +10,8 @@ import java.util.UUID;
  * @param version the directive that started it; after a restart the host still ignores older ones
  */
 public record ServerInstance(
-        UUID instanceId,
-        String groupName,
-        String serverName,
-        String driverName,
-        long epoch,
-        DirectiveVersion version) {}
+        UUID instanceId, String groupName, String serverName, String driverName, long epoch, DirectiveVersion version) {
+    public String formatExportName(String diskName) {
+        return groupName + "/" + diskName + "@" + epoch;
+    }
+}

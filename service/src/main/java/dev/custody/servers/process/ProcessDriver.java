@@ -4,6 +4,7 @@ import dev.custody.model.ServerSpec;
 import dev.custody.servers.ServerDriver;
 import dev.custody.servers.ServerInstance;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,7 +86,7 @@ public final class ProcessDriver implements ServerDriver {
     @Override
     public Duration getStopGrace(String driverName) {
         ProcessDefinition definition = definitions.get(driverName);
-        return definition == null ? ProcessDefinition.DEFAULT_STOP_GRACE : definition.stopGrace();
+        return definition == null ? ProcessDefinition.Type.PROCESS.getDefaultStopGrace() : definition.stopGrace();
     }
 
     @Override
@@ -121,7 +122,15 @@ public final class ProcessDriver implements ServerDriver {
 
     @Override
     public void requestStop(ServerInstance instance) throws IOException {
-        signalProcesses(instance, ProcessHandle::destroy);
+        ProcessDefinition definition = definitions.get(instance.driverName());
+        ProcessRecord record = getRecord(instance);
+        if (definition != null && definition.type() == ProcessDefinition.Type.QEMU && record.isLeaderAlive()) {
+            // SIGTERM would end the machine as a power cut does, without the writes in the guest's cache.
+            QemuMonitor.pressPowerButton(
+                    Objects.requireNonNull(record.leader()).pid(), QemuArguments.formatMonitorName(instance));
+        } else {
+            signalProcesses(instance, ProcessHandle::destroy);
+        }
     }
 
     @Override
@@ -151,10 +160,12 @@ public final class ProcessDriver implements ServerDriver {
             throw new IllegalArgumentException("driver=%s is not in this node's configuration, which defines %s"
                     .formatted(instance.driverName(), new TreeSet<>(definitions.keySet())));
         }
+        List<String> command = new ArrayList<>(definition.command());
+        if (definition.type() == ProcessDefinition.Type.QEMU) {
+            command.addAll(QemuArguments.createArguments(instance, server, URI.create(gatewayUrl)));
+        }
         ProcessBuilder builder = ProcessSessions.createProcessBuilder(
-                store.wrapCommand(instance, definition.command()),
-                store.getWorkingDirectory(instance),
-                store.getLogFile(instance));
+                store.wrapCommand(instance, command), store.getWorkingDirectory(instance), store.getLogFile(instance));
         builder.environment().keySet().removeIf(name -> name.startsWith(ServerEnvironment.PREFIX));
         builder.environment().putAll(ServerEnvironment.createVariables(instance, server, region, gatewayUrl));
         return builder;

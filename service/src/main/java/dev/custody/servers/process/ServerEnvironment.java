@@ -51,7 +51,7 @@ public final class ServerEnvironment {
             variables.put("CUSTODY_DISK_" + diskIndex + "_NAME", diskName);
             variables.put(
                     getDiskUrlVariable(diskIndex),
-                    NbdUrls.formatExportUrl(gateway, instance.groupName() + "/" + diskName + "@" + instance.epoch()));
+                    NbdUrls.formatExportUrl(gateway, instance.formatExportName(diskName)));
         }
         server.parameters().forEach((name, value) -> {
             String variable = getParameterVariable(name);

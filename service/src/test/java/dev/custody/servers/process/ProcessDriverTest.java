@@ -174,7 +174,7 @@ class ProcessDriverTest {
     }
 
     private ProcessDriver openDriver(String... command) throws IOException {
-        var definition = new ProcessDefinition(List.of(command), Duration.ofSeconds(1));
+        var definition = new ProcessDefinition(ProcessDefinition.Type.PROCESS, List.of(command), Duration.ofSeconds(1));
         return ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", Map.of("test", definition));
     }
 

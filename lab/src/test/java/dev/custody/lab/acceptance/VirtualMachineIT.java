@@ -1,0 +1,111 @@
+package dev.custody.lab.acceptance;
+
+import static dev.custody.lab.local.LocalCluster.NORTH;
+import static dev.custody.lab.local.LocalCluster.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.lab.harness.TestCluster;
+import dev.custody.lab.local.ClusterOptions;
+import dev.custody.lab.local.LocalCluster;
+import dev.custody.node.NodeConfiguration.Driver;
+import dev.custody.servers.process.ManagedProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A Linux guest under the qemu driver, with disks that were imported by standard tools. */
+class VirtualMachineIT {
+    private static final Path BOOT_IMAGE = Path.of("target", "test-guest.raw").toAbsolutePath();
+    private static final String HOST = "north-1";
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster(ClusterOptions.DEFAULT
+            .withTls(true)
+            .withExtraDrivers(Map.of(
+                    "vm", new Driver("qemu", List.of("qemu-system-x86_64", "-nodefaults", "-no-reboot"), "3m"))));
+
+    private final Operator operator = new Operator(cluster, "orders");
+
+    @Test
+    void bootsSurvivesARestartOfItsNodeAndFlushesIntoTheBackup() throws Exception {
+        importDisks();
+        applyGroup("driver: vm, parameters: {memory: 128MiB, cpus: '1'},");
+        Operator.awaitCondition("the machine starts")
+                .until(() -> !listMachines(NORTH).isEmpty());
+        ManagedProcess machine = listMachines(NORTH).getFirst();
+        Path console = machine.workingDirectory().resolve("db.console");
+        waitForOrders(console, 12);
+
+        LocalCluster localCluster = cluster.getLocalCluster();
+        localCluster.killNodes(List.of(HOST));
+        long countAtKill = countOrders(console);
+        localCluster.startAllProcesses();
+        waitForOrders(console, countAtKill + 5);
+        assertThat(listMachines(NORTH)).containsExactly(machine);
+
+        operator.splitGroup(SOUTH);
+        waitForOrders(console, countOrders(console) + 5);
+        String backupId = operator.resyncGroup(NORTH);
+
+        assertThat(listMachines(NORTH)).isEmpty();
+        assertThat(listMachines(SOUTH)).hasSize(1);
+        int orderCount = (int) countOrders(console);
+        assertThat(Files.readString(console))
+                .contains("unmounted after " + orderCount)
+                .doesNotContain("write failed", "I/O error");
+        String image = operator.exportBackup(backupId).resolve("data.raw").toString();
+        cluster.runProgram("e2fsck", "-fn", image).assertSuccess();
+        cluster.runProgram("debugfs", "-R", "dump /orders orders", image).assertSuccess();
+        assertThat(Files.readAllLines(cluster.getWorkingDirectory().resolve("orders")))
+                .isEqualTo(IntStream.rangeClosed(1, orderCount)
+                        .mapToObj(number -> "order " + number)
+                        .toList());
+    }
+
+    private void importDisks() throws IOException, InterruptedException {
+        if (!Files.exists(BOOT_IMAGE)) {
+            cluster.runProgram(
+                            Path.of("../scripts/build-test-guest.sh")
+                                    .toAbsolutePath()
+                                    .toString(),
+                            BOOT_IMAGE.toString())
+                    .assertSuccess();
+        }
+        applyGroup("");
+        cluster.runProgram("nbdcopy", BOOT_IMAGE.toString(), cluster.getExportUrl(NORTH, "orders/system"))
+                .assertSuccess();
+        cluster.runProgram("mke2fs", "-q", "-t", "ext4", "data.raw", "64M").assertSuccess();
+        cluster.runProgram("nbdcopy", "data.raw", cluster.getExportUrl(NORTH, "orders/data"))
+                .assertSuccess();
+    }
+
+    private void applyGroup(String driverSettings) throws IOException {
+        Path file = cluster.writeGroupFile("""
+                groups: [{name: orders, active_region: north, servers: [{name: db, %s hosts: {north: %s},
+                  disks: [{name: system, size: 64MiB}, {name: data, size: 64MiB}]}]}]
+                """.formatted(driverSettings, HOST));
+        cluster.runCustody("group", "apply", "-f", file.toString()).assertSuccess();
+        operator.waitFor("mirrored");
+    }
+
+    private List<ManagedProcess> listMachines(String region) throws IOException {
+        return cluster.getLocalCluster().listManagedServers(region);
+    }
+
+    private static void waitForOrders(Path console, long orderCount) {
+        Operator.awaitCondition(orderCount + " orders in " + console).until(() -> countOrders(console) >= orderCount);
+    }
+
+    private static long countOrders(Path console) throws IOException {
+        return Files.exists(console)
+                ? Files.readAllLines(console).stream()
+                        .filter(line -> line.contains("accepted "))
+                        .count()
+                : 0;
+    }
+}
