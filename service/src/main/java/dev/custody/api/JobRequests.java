@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import dev.custody.api.model.GroupFileValidator;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.Json;
@@ -31,6 +32,9 @@ final class JobRequests {
             throw ApiException.createInvalidRequest("force applies only to action takeover");
         }
         checkTarget(request);
+        if (request.priority() != null) {
+            checkPriority(request.action(), request.priority());
+        }
         if (request.clientUser() != null
                 && !CLIENT_USER.matcher(request.clientUser()).matches()) {
             throw ApiException.createInvalidRequest(
@@ -39,6 +43,20 @@ final class JobRequests {
         if (request.attempt() != null && (request.attempt() < 1 || request.attempt() > MAX_ATTEMPT)) {
             throw ApiException.createInvalidRequest(
                     "attempt: %d is outside the range 1 to %d".formatted(request.attempt(), MAX_ATTEMPT));
+        }
+    }
+
+    static void checkPriority(JobAction action, int priority) {
+        checkHasTransfers(action, "priority");
+        if (priority < 1 || priority > GroupFileValidator.MAX_RANK) {
+            throw ApiException.createInvalidRequest(
+                    "priority: %d is outside the range 1 to %d".formatted(priority, GroupFileValidator.MAX_RANK));
+        }
+    }
+
+    static void checkHasTransfers(JobAction action, String subject) {
+        if (action != JobAction.RESYNC && action != JobAction.RESEED) {
+            throw ApiException.createInvalidRequest(subject + " applies only to actions resync and reseed");
         }
     }
 

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.JobList;
+import dev.custody.api.model.JobPriorityRequest;
+import dev.custody.api.model.JobProgress;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.JobView;
 import dev.custody.control.Region;
@@ -31,6 +33,7 @@ final class JobRoutes {
     private final JobStore store;
     private final JobSubmitter submitter;
     private final JobDryRun dryRun;
+    private final ResyncTransfers transfers;
 
     JobRoutes(Region region, GroupFinder finder, GroupCalls calls, JobStore store) {
         this.region = region;
@@ -38,6 +41,7 @@ final class JobRoutes {
         this.store = store;
         submitter = new JobSubmitter(store);
         dryRun = new JobDryRun(calls);
+        transfers = new ResyncTransfers(calls);
     }
 
     List<Route> listRoutes() {
@@ -53,6 +57,8 @@ final class JobRoutes {
                         call -> listJobs((int) call.getInteger("limit", DEFAULT_LIST_LIMIT, MAX_LIST_LIMIT)),
                         "limit"),
                 Route.createGet("/v1/jobs/{request_id}", this::showJob, "wait_seconds"),
+                Route.createGet("/v1/jobs/{request_id}/progress", this::showProgress),
+                Route.createChange("/v1/jobs/{request_id}/priority", "set_job_priority", this::setPriority, "dry_run"),
                 Route.createChange("/v1/jobs/{request_id}/cancel", "cancel_job", this::cancelJob));
     }
 
@@ -64,7 +70,29 @@ final class JobRoutes {
         Job job = request.dryRun()
                 ? dryRun.evaluateJob(submitter.previewJob(request.requestId(), parameters, resolveDefinition))
                 : submitter.submitJob(request.requestId(), parameters, request.attempt(), resolveDefinition);
+        if (!request.dryRun()) {
+            Integer priority = request.priority();
+            transfers.startApplyingPriority(priority == null ? job : submitter.setInitialPriority(job, priority));
+        }
         return JobViews.describeJob(region.getName(), job, request.dryRun());
+    }
+
+    private JobProgress showProgress(ApiCall call) {
+        Job job = getJob(call.getPathParameter("request_id"));
+        JobRequests.checkHasTransfers(job.definition().parameters().action(), "progress");
+        return transfers.readProgress(job, System.currentTimeMillis());
+    }
+
+    private JobProgress setPriority(ApiCall call) {
+        Integer priority = call.readBody(JobPriorityRequest.class).priority();
+        ApiCall.checkPresent("priority", priority);
+        Job job = getJob(call.getPathParameter("request_id"));
+        JobRequests.checkPriority(job.definition().parameters().action(), priority);
+        if (!call.getFlag("dry_run")) {
+            job = submitter.setPriority(job, priority);
+            transfers.applyPriority(job);
+        }
+        return transfers.readProgress(job, System.currentTimeMillis());
     }
 
     private JobView showJob(ApiCall call) {

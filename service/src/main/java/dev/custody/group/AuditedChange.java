@@ -35,7 +35,7 @@ record AuditedChange(String action, long timeMillis, String actor, String reques
                                 observation.peer().custody().requestId(),
                                 describeTransition(before, after));
             // The trail has the API request for these.
-            case GroupCommand.Create _, GroupCommand.ChangeSpec _ -> null;
+            case GroupCommand.Create _, GroupCommand.SetResyncPriority _, GroupCommand.ChangeSpec _ -> null;
             case GroupCommand.WriteBlocks _,
                     GroupCommand.ReplaceWriter _,
                     GroupCommand.CloseAttempt _,

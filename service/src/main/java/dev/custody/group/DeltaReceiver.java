@@ -4,12 +4,16 @@ import dev.custody.custody.RegionCustody;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.PeerChannel;
+import dev.custody.mirror.link.SlidingSum;
+import dev.custody.model.Blocks;
 
 /** Stages a delta's chunks in the standby's log. The disks stay at the previous snapshot until the last one commits. */
 final class DeltaReceiver implements ChunkReceiver.Target {
     private final PrimaryContext context;
     private final PeerChannel channel;
     private final ChunkReceiver chunks;
+    private final SlidingSum resyncDataBytes = new SlidingSum(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
+    private final SlidingSum resyncLinkBytes = new SlidingSum(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
 
     DeltaReceiver(PrimaryContext context, PeerChannel channel) {
         this.context = context;
@@ -21,8 +25,23 @@ final class DeltaReceiver implements ChunkReceiver.Target {
         return context.getLog().getAvailableBytes() > 0;
     }
 
+    long countResyncDataBytes(long intervalMillis) {
+        return resyncDataBytes.countRecentBytes(context.getLoop().getMonotonicMillis(), intervalMillis);
+    }
+
+    long countResyncLinkBytes(long intervalMillis) {
+        return resyncLinkBytes.countRecentBytes(context.getLoop().getMonotonicMillis(), intervalMillis);
+    }
+
     void handleChunk(String peerNode, DeltaChunk chunk) {
+        recordIfResyncing(resyncLinkBytes, chunk.payload().getByteCount());
         chunks.handleChunk(peerNode, chunk);
+    }
+
+    private void recordIfResyncing(SlidingSum sum, long byteCount) {
+        if (context.getProposed().getCustody().atFork()) {
+            sum.addBytes(context.getLoop().getMonotonicMillis(), byteCount);
+        }
     }
 
     void advance(long nowMillis) {
@@ -31,7 +50,9 @@ final class DeltaReceiver implements ChunkReceiver.Target {
 
     @Override
     public GroupCommand createCommand(DeltaChunk chunk) {
-        return new GroupCommand.StageChunk(chunk.delta(), chunk.endAddress(), chunk.completed());
+        long dataBytes = (long) chunk.payload().blocks().getDataBlockCount() * Blocks.BLOCK_BYTES;
+        recordIfResyncing(resyncDataBytes, dataBytes);
+        return new GroupCommand.StageChunk(chunk.delta(), chunk.endAddress(), dataBytes, chunk.completed());
     }
 
     @Override

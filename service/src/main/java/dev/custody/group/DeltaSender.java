@@ -2,6 +2,7 @@ package dev.custody.group;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.custody.PeerRecord;
 import dev.custody.mirror.Delta;
@@ -39,6 +40,9 @@ final class DeltaSender {
 
     /** The snapshot taken for the next transfer. */
     private @Nullable UUID preparedSnapshotId;
+
+    /** Also applies to the deltas that follow the resync's own, until the group is protected. */
+    private @Nullable Integer resyncPriority;
 
     private long transferStartMillis;
     private long transferBytes;
@@ -120,6 +124,9 @@ final class DeltaSender {
             closeTransfer();
             forgetPreviousTransfer();
             return;
+        }
+        if (report.record().atFork() || (resyncPriority != null && isProtected(report))) {
+            resyncPriority = report.resyncPriority();
         }
         Retained staged = context.getCommitted().getChain().findSnapshot(report.stagedTargetId());
         if (transfer != null) {
@@ -255,23 +262,27 @@ final class DeltaSender {
                         computePrecedence(report),
                         context.getLayers(),
                         exception -> damage.reportDamage(target.layerId(), exception));
+        transfer.deductStagedBytes(startAddress == 0 ? 0 : report.stagedBytes());
         transferStartMillis = context.getLoop().getMonotonicMillis();
         transferBytes = getRemainingBytes();
     }
 
-    /** A group that only reports its lag is never in enforcement, so its age tells whether it is protected. */
     private Precedence computePrecedence(PeerReport report) {
-        GroupSpec spec = getSpec();
-        boolean isResync = report.record().atFork();
-        long slackMillis = spec.rpoMillis() - ageMillis.getAsLong();
-        boolean isProtected = spec.rpoPolicy() == GroupSpec.RpoPolicy.REPORT
-                ? slackMillis >= 0
-                        && !isResync
-                        && !requireNonNull(findBase()).snapshot().isInitial()
-                : context.getProposed().isEnforcing();
-        return isProtected
-                ? Precedence.createProtected(slackMillis)
-                : Precedence.createUnprotected(spec.priority(), isResync);
+        return isProtected(report)
+                ? Precedence.createProtected(getSpec().rpoMillis() - ageMillis.getAsLong())
+                : Precedence.createUnprotected(
+                        requireNonNullElse(resyncPriority, getSpec().priority()),
+                        report.record().atFork());
+    }
+
+    /** A group that only reports its lag is never in enforcement, so its age decides. */
+    private boolean isProtected(PeerReport report) {
+        if (getSpec().rpoPolicy() == GroupSpec.RpoPolicy.ENFORCE) {
+            return context.getProposed().isEnforcing();
+        }
+        return ageMillis.getAsLong() <= getSpec().rpoMillis()
+                && !report.record().atFork()
+                && !requireNonNull(findBase()).snapshot().isInitial();
     }
 
     /** Returns the standby's snapshot, or null if no delta can start from it. */

@@ -90,13 +90,18 @@ sealed interface GroupCommand {
 
     record ArmTakeover(boolean armed) implements GroupCommand {}
 
+    record SetResyncPriority(String requestId, int priority, int version) implements GroupCommand {}
+
     record SetEnforcement(boolean enforcing) implements GroupCommand {}
 
     record TakeSnapshot(UUID snapshotId, long timeMillis) implements GroupCommand {}
 
     /** Stages the entry's blocks and, with {@code completed}, commits the delta. */
     record StageChunk(
-            Delta delta, long endAddress, @Nullable Snapshot completed) implements GroupCommand {}
+            Delta delta,
+            long endAddress,
+            long dataBytes,
+            @Nullable Snapshot completed) implements GroupCommand {}
 
     /** The audit trail durably holds the group's changes up to {@code logIndex}. */
     record ConfirmAudit(long logIndex) implements GroupCommand {}

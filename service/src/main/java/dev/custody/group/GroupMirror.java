@@ -30,7 +30,11 @@ final class GroupMirror {
     private static final int MAX_UNANSWERED_QUERY_COUNT = 16;
 
     /** The part of the local report whose change the peer is told of at once. */
-    private record Announcement(CustodyRecord custody, boolean isProtected, boolean hasSpace) {}
+    private record Announcement(
+            CustodyRecord custody,
+            boolean isProtected,
+            boolean hasSpace,
+            @Nullable Integer resyncPriority) {}
 
     private final PrimaryContext context;
     private final WriteTimes writeTimes;
@@ -94,6 +98,15 @@ final class GroupMirror {
         return sender;
     }
 
+    DeltaReceiver getReceiver() {
+        return receiver;
+    }
+
+    /** Returns an upper bound on what the peer would have to send to this region, by its last report. */
+    long getPeerUnmirroredBytes() {
+        return peerReport == null ? 0 : peerReport.unmirroredBytes();
+    }
+
     boolean canSendDeltas() {
         return sender.canMirror(peerReport);
     }
@@ -106,7 +119,8 @@ final class GroupMirror {
         Announcement current = new Announcement(
                 context.getCommitted().getCustody().current(),
                 computeProtection() == Protection.PROTECTED,
-                receiver.hasSpace());
+                receiver.hasSpace(),
+                findResyncPriority());
         if (!current.equals(announcement)) {
             announcement = current;
             channel.exchangeReports();
@@ -286,9 +300,18 @@ final class GroupMirror {
                 computeProtection(),
                 staging == null ? null : staging.delta().targetId(),
                 staging == null ? 0 : staging.endAddress(),
+                staging != null && state.getCustody().atFork()
+                        ? state.getResync().getReceivedBytes()
+                        : 0,
+                findResyncPriority(),
                 receiver.hasSpace(),
                 estimateDataBytes(chain.getOldest().layerId()),
                 estimateDataBytes(Layers.EMPTY));
+    }
+
+    private @Nullable Integer findResyncPriority() {
+        GroupState state = context.getCommitted();
+        return ResyncRequests.isResyncing(state) ? state.getResync().findPriority() : null;
     }
 
     private long estimateDataBytes(long baseLayerId) {

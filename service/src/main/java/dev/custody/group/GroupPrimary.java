@@ -16,6 +16,7 @@ final class GroupPrimary {
     private final LagControl lag;
     private final ServerControl servers;
     private final CustodyCommands commands;
+    private final ResyncRequests resyncs;
     private final SpecChanges specs;
     private final Divergence divergence;
     private final SnapshotDigests digests;
@@ -37,6 +38,7 @@ final class GroupPrimary {
         this.writer = new DiskWriter(context, lag);
         this.servers = new ServerControl(context);
         this.commands = new CustodyCommands(context, mirror, servers);
+        this.resyncs = new ResyncRequests(context, mirror);
         this.specs = new SpecChanges(context);
         this.divergence = new Divergence(context);
         this.digests = new SnapshotDigests(context);
@@ -99,6 +101,9 @@ final class GroupPrimary {
                 log.runUnderLease(() -> respond.accept(describer.buildDetail(detail.afterBackupId())));
             case GroupRequest.ApplySpec apply -> specs.applySpec(apply, respond);
             case GroupRequest.AbortAttempt abort -> commands.abortAttempt(abort, respond);
+            case GroupRequest.PrioritizeResync priority -> resyncs.setPriority(priority, respond);
+            case GroupRequest.GetResyncProgress progress ->
+                log.runUnderLease(() -> respond.accept(resyncs.describeProgress(progress)));
             case GroupRequest.DiffWithFork _ -> divergence.diffWithFork(respond);
             case GroupRequest.PinSnapshot pin -> digests.pinSnapshot(pin, respond);
             case GroupRequest.DigestRange range -> digests.digestRange(range, respond);

@@ -78,6 +78,23 @@ public sealed interface GroupReply {
 
     record Digest(@Nullable DiskError error, byte[] sha256, long endOffset, long dataBytes) implements GroupReply {}
 
+    record Acknowledged() implements GroupReply {}
+
+    /**
+     * The delta of one resync. Only {@code recentLinkBytes} counts bytes after compression.
+     *
+     * @param begun whether the request is the group's latest resync; if not, {@code totalBytes} is that of a future one
+     */
+    record ResyncProgress(
+            boolean begun,
+            boolean complete,
+            long totalBytes,
+            long receivedBytes,
+            long recentDataBytes,
+            long recentLinkBytes,
+            long ceilingBytesPerSecond)
+            implements GroupReply {}
+
     record Command(CommandResult result) implements GroupReply {}
 
     /** {@code message} explains an error to the NBD client. {@code writerSessionId} is 0 if the disk has no writer. */

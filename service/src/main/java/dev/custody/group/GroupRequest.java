@@ -79,6 +79,19 @@ public sealed interface GroupRequest<R extends GroupReply> {
     record AbortAttempt(String requestId, int attemptNumber, long requestRecordCount)
             implements GroupRequest<GroupReply.Command> {}
 
+    /**
+     * Gives a job's resync a link priority in place of the group's own, before or after its stand-down.
+     *
+     * @param version rises with each change of the job's priority, so that a delayed request does not undo a later one
+     */
+    record PrioritizeResync(String requestId, int priority, int version)
+            implements GroupRequest<GroupReply.Acknowledged> {}
+
+    /** Asks the losing side how much of a resync's delta it has received, in all and in the last {@code intervalMillis}. */
+    record GetResyncProgress(String requestId, long intervalMillis) implements GroupRequest<GroupReply.ResyncProgress> {
+        public static final long MAX_INTERVAL_MILLIS = 30_000;
+    }
+
     /** Attaches to a live disk or, with {@code backupId}, a backup's. {@code epoch} is that of GROUP/DISK@EPOCH. */
     record Attach(
             String diskName, @Nullable Long epoch, @Nullable String backupId)

@@ -53,6 +53,7 @@ final class GroupState {
     private final List<CloneOrigin> formerOrigins = new ArrayList<>();
     private final List<HistoryEvent> creations = new ArrayList<>();
     private final SnapshotChain chain = new SnapshotChain();
+    private final ResyncState resync = new ResyncState();
     private final RequestTable requests = new RequestTable();
     private final Map<Integer, Writer> writers = new TreeMap<>();
     private final BackupTable backups = new BackupTable();
@@ -114,6 +115,10 @@ final class GroupState {
 
     SnapshotChain getChain() {
         return chain;
+    }
+
+    ResyncState getResync() {
+        return resync;
     }
 
     RequestTable getRequests() {
@@ -281,6 +286,7 @@ final class GroupState {
             case GroupCommand.BeginStandDown(RequestTable.Entry request, Demotion demotion) -> {
                 requests.putEntry(request);
                 custody = custody.beginDemotion(demotion);
+                resync.beginResync(demotion.requestId());
             }
             case GroupCommand.Seal seal -> applySeal(seal, editor);
             case GroupCommand.CloseAttempt(RequestTable.Entry request) -> requests.putEntry(request);
@@ -293,7 +299,11 @@ final class GroupState {
                 chain.freezeHead(snapshotId, custody.current().epoch(), timeMillis);
                 chain.openHead(index, editor);
             }
+            case GroupCommand.SetResyncPriority priority -> resync.setPriority(priority);
             case GroupCommand.StageChunk chunk -> {
+                if (custody.atFork()) {
+                    resync.recordChunk(chain.getStagedAddress(chunk.delta()) == 0, chunk.dataBytes());
+                }
                 chain.stageChunk(index, chunk.delta(), chunk.endAddress(), chunk.completed(), editor);
                 if (chunk.completed() != null) {
                     custody = custody.follow(chunk.delta().epoch(), false);

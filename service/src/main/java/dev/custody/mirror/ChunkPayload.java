@@ -34,7 +34,7 @@ public record ChunkPayload(BlockBatch blocks, byte @Nullable [] zstdFrame) {
         return zstdFrame != null;
     }
 
-    int getByteCount() {
+    public int getByteCount() {
         return zstdFrame == null ? blocks.getBytes().length : zstdFrame.length;
     }
 

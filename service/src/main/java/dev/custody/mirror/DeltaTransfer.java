@@ -91,6 +91,12 @@ public final class DeltaTransfer implements Flow {
         return isBlockedByDamage;
     }
 
+    /** Corrects the estimates of a resumed transfer by the data below its start address. */
+    public void deductStagedBytes(long dataBytes) {
+        remainingBlockCount = Math.max(0, remainingBlockCount - dataBytes / BLOCK_BYTES);
+        unsentBytes = Math.max(0, unsentBytes - dataBytes);
+    }
+
     /** Takes effect with the shard's next report. */
     public void setPrecedence(Precedence newPrecedence) {
         precedence = newPrecedence;

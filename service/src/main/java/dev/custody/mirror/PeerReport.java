@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * A primary's committed view of a group, as sent to the peer region. Only {@code record} is logged there.
  *
  * @param stagedTargetId the snapshot whose delta is staged below {@code stagedAddress}
+ * @param stagedBytes the data staged so far, during a resync; otherwise 0
+ * @param resyncPriority the priority that an operator gave the resync that is under way
  * @param hasSpace whether a standby has room for more of a delta
  * @param unmirroredBytes an upper bound on the data that the sender would have to mirror
  * @param storedBytes the same for a full copy
@@ -18,6 +20,8 @@ public record PeerReport(
         Protection protection,
         @Nullable UUID stagedTargetId,
         long stagedAddress,
+        long stagedBytes,
+        @Nullable Integer resyncPriority,
         boolean hasSpace,
         long unmirroredBytes,
         long storedBytes) {}

@@ -357,6 +357,32 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/JobView'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/jobs/{request_id}/progress:
+    get:
+      operationId: getJobProgress
+      summary: The bytes, rate and remaining time of a resync's transfers, which outlast the job
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/JobProgress'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/jobs/{request_id}/priority:
+    post:
+      operationId: setJobPriority
+      summary: Change the link priority of a resync's transfers. After status 503, send it again
+      parameters:
+        - $ref: '#/components/parameters/RequestId'
+        - $ref: '#/components/parameters/DryRun'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/JobPriorityRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/JobProgress'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/jobs/{request_id}/cancel:
     post:
       operationId: cancelJob
@@ -758,6 +784,30 @@ components:
           description: Retries interrupted and peer_unreachable groups if it is absent or exceeds the job's attempt
           type: integer
         target: {$ref: '#/components/schemas/JobTarget'}
+        priority:
+          description: For a resync or reseed, the link priority in place of each group's own. A known job keeps the one that it has
+          type: [integer, 'null']
+    JobPriorityRequest:
+      type: object
+      additionalProperties: false
+      required: [priority]
+      properties:
+        priority: {type: integer, minimum: 1, maximum: 1000000, description: 1 goes first}
+    JobProgress:
+      type: object
+      description: Covers the groups that are queued, running or done. Rates are averages over the last 1 to 30 seconds
+      properties:
+        request_id: {type: string}
+        priority: {type: [integer, 'null'], description: Null if each group has its own}
+        group_count: {type: integer}
+        completed_group_count: {type: integer, description: The groups that hold the survivor's delta}
+        unavailable_group_count: {type: integer, description: The groups that did not answer and are left out of the bytes}
+        total_bytes: {type: integer, format: int64, description: Uncompressed; an upper bound until all groups are complete}
+        transferred_bytes: {type: integer, format: int64}
+        bytes_per_second: {type: integer, format: int64}
+        link_bytes_per_second: {type: integer, format: int64, description: After compression}
+        link_utilization: {type: number, description: That rate as a fraction of link_rate}
+        remaining_seconds: {type: [number, 'null'], description: Null while nothing arrives or a group is unavailable}
     JobView:
       type: object
       properties:

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.control.PeerDirectoryMessage;
 import dev.custody.control.RegionIdentity;
 import dev.custody.group.GroupMessage;
+import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.MirrorMessage;
@@ -115,6 +116,10 @@ final class MessageFuzzTest {
                                         false),
                                 Layout.create(spec)),
                         new MirrorMessage.CopyAnswer(id, id, MirrorMessage.CopyAnswer.State.STAGING, 0),
+                        new GroupMessage.Call(id, 1, new GroupRequest.PrioritizeResync("r", 1, 1)),
+                        new GroupMessage.Call(id, 1, new GroupRequest.GetResyncProgress("r", 1)),
+                        new GroupMessage.Response(1, new GroupReply.Acknowledged()),
+                        new GroupMessage.Response(1, new GroupReply.ResyncProgress(true, false, 2, 1, 1, 1, 1)),
                         new ReplicationMessage.RepairRequest(id, range),
                         new ReplicationMessage.RepairRefusal(id, range),
                         new ReplicationMessage.RepairBlocks(id, range, 1, blocks),

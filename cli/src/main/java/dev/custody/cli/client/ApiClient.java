@@ -12,6 +12,8 @@ import dev.custody.api.model.GroupHistory;
 import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobList;
+import dev.custody.api.model.JobPriorityRequest;
+import dev.custody.api.model.JobProgress;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.NodeList;
@@ -154,6 +156,15 @@ public final class ApiClient {
     public JobView pollJob(String requestId, Duration maxWait) {
         return sendRequest(
                 formatJobPath(requestId) + "?wait_seconds=" + maxWait.toMillis() / 1000.0, null, JobView.class);
+    }
+
+    public JobProgress getJobProgress(String requestId) {
+        return sendRequest(formatJobPath(requestId) + "/progress", null, JobProgress.class);
+    }
+
+    public JobProgress setJobPriority(String requestId, int priority, boolean dryRun) {
+        String path = formatJobPath(requestId) + "/priority?dry_run=" + dryRun;
+        return retryDuringElection(() -> sendRequest(path, new JobPriorityRequest(priority), JobProgress.class));
     }
 
     public JobView cancelJob(String requestId) {

@@ -7,6 +7,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Submits jobs to one region and waits for them, through failures of its nodes. */
 public final class JobRunner {
@@ -17,13 +18,28 @@ public final class JobRunner {
             GroupSelection groups,
             boolean force,
             boolean dryRun,
-            JobTarget target) {
+            JobTarget target,
+            @Nullable Integer priority) {
+        public Order(
+                String requestId,
+                JobAction action,
+                GroupSelection groups,
+                boolean force,
+                boolean dryRun,
+                JobTarget target) {
+            this(requestId, action, groups, force, dryRun, target, null);
+        }
+
         public Order(String requestId, JobAction action, GroupSelection groups, boolean force, boolean dryRun) {
             this(requestId, action, groups, force, dryRun, JobTarget.NONE);
         }
 
         public Order asDryRun() {
-            return new Order(requestId, action, groups, force, true, target);
+            return new Order(requestId, action, groups, force, true, target, priority);
+        }
+
+        public Order withPriority(@Nullable Integer newPriority) {
+            return new Order(requestId, action, groups, force, dryRun, target, newPriority);
         }
     }
 
@@ -55,7 +71,8 @@ public final class JobRunner {
                 order.dryRun(),
                 System.getProperty("user.name"),
                 attempt,
-                order.target());
+                order.target(),
+                order.priority());
         return retrier.retryRequest(() -> region.submitJob(request));
     }
 

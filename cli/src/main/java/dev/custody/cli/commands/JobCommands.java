@@ -5,6 +5,13 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "job",
-        description = "Follow and cancel takeovers, releases and resyncs.",
-        subcommands = {JobListCommand.class, JobShowCommand.class, JobWatchCommand.class, JobCancelCommand.class})
+        description = "Follow, prioritize and cancel takeovers, releases and resyncs.",
+        subcommands = {
+            JobListCommand.class,
+            JobShowCommand.class,
+            JobWatchCommand.class,
+            JobProgressCommand.class,
+            JobPriorityCommand.class,
+            JobCancelCommand.class
+        })
 final class JobCommands implements Interruptible {}

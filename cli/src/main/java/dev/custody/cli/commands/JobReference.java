@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 
 /** The arguments that identify a job. Each region has its own jobs, so one request ID can name two. */
 final class JobReference {
-    @Parameters(paramLabel = "REQUEST_ID", description = "The job's request ID.")
+    @Parameters(index = "0", paramLabel = "REQUEST_ID", description = "The job's request ID.")
     private String requestId;
 
     @Mixin

@@ -3,6 +3,7 @@ package dev.custody.cli.commands;
 import dev.custody.cli.Output;
 import dev.custody.cli.client.Deadline;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /** Prints progress as plain lines, few enough for a log file. An operation that ends within a second prints none. */
 final class ProgressPrinter {
@@ -19,11 +20,20 @@ final class ProgressPrinter {
     }
 
     void printProgress(String line) {
+        printProgress(line, () -> "");
+    }
+
+    /** {@code readSuffix} is called only if the line may be printed, so it may make a request. */
+    void printProgress(String prefix, Supplier<String> readSuffix) {
         Duration elapsed = stopwatch.getElapsed();
         long changeIntervalMillis =
                 Math.clamp(elapsed.toMillis() / 10, MIN_INTERVAL.toMillis(), MAX_INTERVAL.toMillis());
-        long intervalMillis = line.equals(lastLine) ? MAX_INTERVAL.toMillis() : changeIntervalMillis;
-        if (elapsed.minus(lastPrintTime).toMillis() >= intervalMillis) {
+        long silentMillis = elapsed.minus(lastPrintTime).toMillis();
+        if (silentMillis < changeIntervalMillis) {
+            return;
+        }
+        String line = prefix + readSuffix.get();
+        if (!line.equals(lastLine) || silentMillis >= MAX_INTERVAL.toMillis()) {
             output.printProgress("[%ds] %s".formatted(elapsed.toSeconds(), line));
             lastPrintTime = elapsed;
             lastLine = line;

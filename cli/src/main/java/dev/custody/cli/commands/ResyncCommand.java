@@ -7,6 +7,7 @@ import dev.custody.api.model.JobView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.GroupCondition;
@@ -19,6 +20,7 @@ import dev.custody.model.NameLists;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -55,10 +57,16 @@ final class ResyncCommand extends JobSubmitCommand {
                     "Keep the region's entire state as the backup, and copy the other in full. For regions without a common snapshot, or a standby that failed group verify.")
     private boolean reseed;
 
+    @Option(
+            names = "--priority",
+            paramLabel = "N",
+            description = "The transfers' priority on the link; 1 goes first. Default: each group's own.")
+    private @Nullable Integer priority;
+
     @Override
     int runCommand(ClusterClient cluster) {
         ApiClient region = cluster.getRegion(losingRegion);
-        JobRunner.Order order = createOrder(reseed ? JobAction.RESEED : JobAction.RESYNC, false);
+        JobRunner.Order order = createOrder(reseed ? JobAction.RESEED : JobAction.RESYNC, false).withPriority(priority);
         // A confirmed script reads no preview, which would only delay the stand-down.
         if (!changeOptions.confirmed || changeOptions.dryRun || !output.isJson()) {
             previewAndConfirm(cluster, order);
@@ -109,12 +117,24 @@ final class ResyncCommand extends JobSubmitCommand {
                 .awaitGroups(
                         GroupSelection.selectNames(groupNames),
                         group -> GroupCondition.PROTECTED.isMetBy(group) || hasLaterTakeover(group),
-                        current -> progress.printProgress(GroupTable.formatSummary(current)));
+                        current -> progress.printProgress(
+                                GroupTable.formatSummary(current), () -> readTransfers(cluster, job)));
         output.printProgress("%s after %s"
                 .formatted(
                         GroupTable.formatSummary(groups),
                         Formats.formatSeconds(deadline.getElapsed().toMillis() / 1000.0)));
         return checkProtection(groups, previouslyDoneNames);
+    }
+
+    /** Protection is judged in the surviving region, so the wait goes on while the losing one does not answer. */
+    private String readTransfers(ClusterClient cluster, JobView job) {
+        try {
+            return "; "
+                    + new TransferReport(cluster.getRegion(losingRegion).getJobProgress(job.requestId()))
+                            .formatSummary();
+        } catch (ApiException _) {
+            return "; no progress from " + losingRegion;
+        }
     }
 
     private int checkProtection(List<MergedGroup> groups, Set<String> previouslyDoneNames) {

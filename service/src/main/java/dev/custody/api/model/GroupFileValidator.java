@@ -31,7 +31,7 @@ public final class GroupFileValidator {
     private static final int MAX_ENTRY_COUNT = 64;
     private static final int MAX_VALUE_LENGTH = 1024;
     private static final int MAX_SPEC_TEXT_LENGTH = 256 * 1024;
-    private static final int MAX_RANK = 1_000_000;
+    public static final int MAX_RANK = 1_000_000;
     private static final int SECTOR_BYTES = 512;
     private static final int DEFAULT_PRIORITY = 5;
     private static final int DEFAULT_BOOT_ORDER = 1;

@@ -2,6 +2,7 @@ package dev.custody.api.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param attempt if it exceeds the job's {@link JobView#attempt}, or is null, the job's {@code interrupted} and
  *     {@code peer_unreachable} groups are retried. Send 1 for a new request and the job's attempt plus 1 for a retry;
  *     resending either after a node failure then starts no further attempt.
+ * @param priority for a resync or reseed: its transfers' priority on the link, in place of each group's own
  */
 public record JobRequest(
         String requestId,
@@ -28,7 +30,8 @@ public record JobRequest(
         boolean dryRun,
         @Nullable String clientUser,
         @Nullable Integer attempt,
-        JobTarget target) {
+        JobTarget target,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer priority) {
     public JobRequest {
         target = requireNonNullElse(target, JobTarget.NONE);
     }
@@ -41,6 +44,6 @@ public record JobRequest(
             boolean dryRun,
             @Nullable String clientUser,
             @Nullable Integer attempt) {
-        this(requestId, action, groups, force, dryRun, clientUser, attempt, JobTarget.NONE);
+        this(requestId, action, groups, force, dryRun, clientUser, attempt, JobTarget.NONE, null);
     }
 }

@@ -7,6 +7,7 @@ import dev.custody.group.GroupRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable state of a job after the first {@code eventCount} events of its log.
@@ -14,13 +15,22 @@ import java.util.List;
  * @param attempt 1, or the number of the last retry
  * @param groups in the order of {@link JobDefinition#groups}
  */
-public record Job(JobDefinition definition, int eventCount, int attempt, List<GroupProgress> groups) {
+public record Job(
+        JobDefinition definition,
+        int eventCount,
+        int attempt,
+        List<GroupProgress> groups,
+        @Nullable Priority priority) {
+    /** {@code version} is the index of the event that set it. */
+    public record Priority(int value, int version) {}
+
     public static Job createInitial(JobDefinition definition) {
         return new Job(
                 definition,
                 0,
                 1,
-                definition.groups().stream().map(GroupProgress::createInitial).toList());
+                definition.groups().stream().map(GroupProgress::createInitial).toList(),
+                null);
     }
 
     public String getRequestId() {
@@ -38,7 +48,9 @@ public record Job(JobDefinition definition, int eventCount, int attempt, List<Gr
     public Job applyEvent(JobEvent event) {
         List<GroupProgress> updated = new ArrayList<>(groups);
         int nextAttempt = attempt;
+        Priority nextPriority = priority;
         switch (event) {
+            case JobEvent.SetPriority change -> nextPriority = new Priority(change.priority(), eventCount);
             case JobEvent.Progress progress -> applyProgress(progress, updated);
             case JobEvent.Cancel _ -> updated.replaceAll(GroupProgress::applyCancel);
             case JobEvent.Retry retry -> {
@@ -46,7 +58,7 @@ public record Job(JobDefinition definition, int eventCount, int attempt, List<Gr
                 updated.replaceAll(group -> group.applyRetry(retry.attempt()));
             }
         }
-        return new Job(definition, eventCount + 1, nextAttempt, Collections.unmodifiableList(updated));
+        return new Job(definition, eventCount + 1, nextAttempt, Collections.unmodifiableList(updated), nextPriority);
     }
 
     /** Creates the command for the group's current attempt, which carries the custody that the job has recorded. */
@@ -73,6 +85,13 @@ public record Job(JobDefinition definition, int eventCount, int attempt, List<Gr
                         definition.parameters().action(),
                         definition.parameters().target());
         };
+    }
+
+    /** Returns null if the job has no priority of its own. */
+    public GroupRequest.@Nullable PrioritizeResync createPriorityRequest() {
+        return priority == null
+                ? null
+                : new GroupRequest.PrioritizeResync(getRequestId(), priority.value(), priority.version());
     }
 
     GroupRequest.AbortAttempt createAbort(int groupIndex) {

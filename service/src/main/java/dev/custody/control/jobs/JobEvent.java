@@ -16,6 +16,9 @@ public sealed interface JobEvent {
     /** Cancels the queued groups, and has the controller abort the running ones. */
     record Cancel() implements JobEvent {}
 
+    /** Gives the transfers of a resync one priority in place of their groups' own. */
+    record SetPriority(int priority) implements JobEvent {}
+
     record Dispatch(int groupIndex, long term) {}
 
     record Completion(int groupIndex, CommandResult result) {}

@@ -57,6 +57,18 @@ public final class JobSubmitter {
                         current.groups().stream().anyMatch(group -> !group.isFinished() && !group.cancelRequested()));
     }
 
+    /** Does nothing if the job has a priority, so that a resent submission does not undo a later change. */
+    public Job setInitialPriority(Job job, int priority) {
+        return appendWhile(job, new JobEvent.SetPriority(priority), current -> current.priority() == null);
+    }
+
+    public Job setPriority(Job job, int priority) {
+        return appendWhile(
+                job,
+                new JobEvent.SetPriority(priority),
+                current -> current.priority() == null || current.priority().value() != priority);
+    }
+
     private Job createJob(String requestId, JobParameters parameters, Supplier<JobDefinition> resolveDefinition) {
         try {
             store.createJob(resolveDefinition.get());

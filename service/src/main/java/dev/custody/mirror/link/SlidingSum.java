@@ -5,10 +5,13 @@ import java.util.Deque;
 
 /** Sums the byte counts that were added during the last {@code intervalMillis}. */
 public final class SlidingSum {
+    /** Bounds the memory, at the cost of dating a count this fraction of the interval too early. */
+    private static final int MAX_SAMPLE_COUNT = 1000;
+
     private record Sample(long timeMillis, long byteCount) {}
 
     private final long intervalMillis;
-    private final Deque<Sample> samples = new ArrayDeque<>();
+    private final Deque<Sample> samples = new ArrayDeque<>(0);
     private long sumBytes;
 
     public SlidingSum(long intervalMillis) {
@@ -17,15 +20,27 @@ public final class SlidingSum {
 
     public void addBytes(long nowMillis, long byteCount) {
         removeExpiredSamples(nowMillis);
-        if (byteCount != 0) {
+        sumBytes += byteCount;
+        if (!samples.isEmpty() && nowMillis - samples.getLast().timeMillis() <= intervalMillis / MAX_SAMPLE_COUNT) {
+            Sample last = samples.removeLast();
+            samples.addLast(new Sample(last.timeMillis(), last.byteCount() + byteCount));
+        } else {
             samples.addLast(new Sample(nowMillis, byteCount));
-            sumBytes += byteCount;
         }
     }
 
     public long getBytes(long nowMillis) {
         removeExpiredSamples(nowMillis);
         return sumBytes;
+    }
+
+    /** Returns the part of the sum that was added during the last {@code recentMillis}. */
+    public long countRecentBytes(long nowMillis, long recentMillis) {
+        removeExpiredSamples(nowMillis);
+        return samples.stream()
+                .filter(sample -> sample.timeMillis() > nowMillis - recentMillis)
+                .mapToLong(Sample::byteCount)
+                .sum();
     }
 
     public long getBytesPerSecond(long nowMillis) {
