@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.DeltaTransfer;
-import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
+import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.MirrorMessage.CopyAnswer;
 import dev.custody.mirror.MirrorMessage.CopyOffer;
 import dev.custody.mirror.PeerChannel;
@@ -96,9 +96,9 @@ final class BackupCopySender {
         }
     }
 
-    void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
+    void handleFeedback(ChunkFeedback feedback) {
         if (transfer != null) {
-            transfer.handleAcknowledgement(acknowledgement);
+            transfer.handleFeedback(feedback);
         }
     }
 

@@ -3,6 +3,8 @@ package dev.custody.group;
 import dev.custody.mirror.ChunkSequencer;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
+import dev.custody.mirror.MirrorMessage.ChunkFeedback;
+import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 
 /** Logs the chunks of one transfer in address order, and acknowledges what has committed. */
@@ -44,6 +46,9 @@ final class ChunkReceiver {
                 context.publish(() -> target.sendState(peerNode, delta));
                 return;
             }
+            // After admission, so that a store that is behind slows the senders as a slow link would.
+            sendFeedback(
+                    peerNode, new ChunkReceipt(chunk.groupId(), delta.targetId(), chunk.round(), chunk.endAddress()));
             boolean gap = !sequencer.offerChunk(chunk, target.getStagedAddress(delta));
             if (stageChunks(delta)) {
                 context.getLog().runAfterCommit(() -> target.sendState(peerNode, delta));
@@ -51,10 +56,12 @@ final class ChunkReceiver {
             }
             var acknowledgement = new ChunkAcknowledgement(
                     chunk.groupId(), delta.targetId(), chunk.round(), target.getStagedAddress(delta), gap);
-            context.getLog()
-                    .runAfterCommit(
-                            () -> context.getShard().context().linkNetwork().send(peerNode, acknowledgement));
+            context.getLog().runAfterCommit(() -> sendFeedback(peerNode, acknowledgement));
         });
+    }
+
+    private void sendFeedback(String peerNode, ChunkFeedback feedback) {
+        context.getShard().context().linkNetwork().send(peerNode, feedback);
     }
 
     /** Logs the chunks that continue the staged address, and returns whether they complete the delta. */

@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.custody.custody.PeerRecord;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.DeltaTransfer;
-import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
+import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.Snapshot;
@@ -95,9 +95,9 @@ final class DeltaSender {
                 Math.max(previousTransferMillis, nowMillis - transferStartMillis + 1));
     }
 
-    void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
+    void handleFeedback(ChunkFeedback feedback) {
         if (transfer != null) {
-            transfer.handleAcknowledgement(acknowledgement);
+            transfer.handleFeedback(feedback);
         }
     }
 

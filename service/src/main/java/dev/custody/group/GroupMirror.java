@@ -8,7 +8,7 @@ import dev.custody.custody.PeerRecord;
 import dev.custody.custody.RegionCustody;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.MirrorMessage;
-import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
+import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.MirrorMessage.CustodyAnswer;
 import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
@@ -81,9 +81,9 @@ final class GroupMirror {
             }
             case DeltaChunk chunk when chunk.delta().isBackupCopy() -> copyReceiver.handleChunk(peerNode, chunk);
             case DeltaChunk chunk -> receiver.handleChunk(peerNode, chunk);
-            case ChunkAcknowledgement acknowledgement -> {
-                sender.handleAcknowledgement(acknowledgement);
-                copySender.handleAcknowledgement(acknowledgement);
+            case ChunkFeedback feedback -> {
+                sender.handleFeedback(feedback);
+                copySender.handleFeedback(feedback);
             }
             case MirrorMessage.CopyOffer offer -> copyReceiver.handleOffer(peerNode, offer);
             case MirrorMessage.CopyAnswer answer -> copySender.handleAnswer(peerNode, answer);

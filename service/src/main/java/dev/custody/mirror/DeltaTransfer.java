@@ -4,6 +4,8 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
 
 import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
+import dev.custody.mirror.MirrorMessage.ChunkFeedback;
+import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.SendWindow.SentChunk;
 import dev.custody.mirror.link.Flow;
@@ -102,18 +104,12 @@ public final class DeltaTransfer implements Flow {
         precedence = newPrecedence;
     }
 
-    public void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
-        if (!acknowledgement.targetId().equals(plan.delta().targetId()) || acknowledgement.round() != round) {
-            return;
-        }
-        long stagedAddress = acknowledgement.stagedAddress();
-        remainingBlockCount = Math.max(0, remainingBlockCount - window.acknowledgeChunks(stagedAddress));
-        if (acknowledgement.gap() || stagedAddress > source.getNextAddress()) {
-            abandonChunks();
-            round++;
-            roundStartAddress = stagedAddress;
-            source = openSource(stagedAddress);
-            unsentBytes = Math.max(unsentBytes, getRemainingBytes());
+    public void handleFeedback(ChunkFeedback feedback) {
+        if (feedback.targetId().equals(plan.delta().targetId()) && feedback.round() == round) {
+            switch (feedback) {
+                case ChunkReceipt receipt -> window.recordReceipt(receipt.endAddress());
+                case ChunkAcknowledgement acknowledgement -> handleAcknowledgement(acknowledgement);
+            }
         }
     }
 
@@ -194,6 +190,18 @@ public final class DeltaTransfer implements Flow {
         int estimatedBytes = (int) Math.min(maxBytes, getUnsentBytes());
         source.requestChunk(trafficClass, maxBytes, estimatedBytes);
         return estimatedBytes;
+    }
+
+    private void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
+        long stagedAddress = acknowledgement.stagedAddress();
+        remainingBlockCount = Math.max(0, remainingBlockCount - window.acknowledgeChunks(stagedAddress));
+        if (acknowledgement.gap() || stagedAddress > source.getNextAddress()) {
+            abandonChunks();
+            round++;
+            roundStartAddress = stagedAddress;
+            source = openSource(stagedAddress);
+            unsentBytes = Math.max(unsentBytes, getRemainingBytes());
+        }
     }
 
     private ChunkSource openSource(long startAddress) {

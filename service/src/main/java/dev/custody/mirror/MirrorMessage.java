@@ -79,7 +79,17 @@ public sealed interface MirrorMessage extends Message {
         }
     }
 
+    /** What the receiver of a transfer tells its sender about chunks. */
+    sealed interface ChunkFeedback extends MirrorMessage {
+        UUID targetId();
+
+        long round();
+    }
+
+    /** The chunk that ends at {@code endAddress} has left the link. Only an acknowledgement says that it is stored. */
+    record ChunkReceipt(UUID groupId, UUID targetId, long round, long endAddress) implements ChunkFeedback {}
+
     /** The blocks below {@code stagedAddress} are committed. {@code gap} means that the sender must continue from there. */
     record ChunkAcknowledgement(UUID groupId, UUID targetId, long round, long stagedAddress, boolean gap)
-            implements MirrorMessage {}
+            implements ChunkFeedback {}
 }

@@ -5,9 +5,14 @@ import dev.custody.mirror.link.SlidingSum;
 import dev.custody.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One transfer's unacknowledged chunks, and how much more it may send. */
+/**
+ * One transfer's unacknowledged chunks, and how much more it may send. A chunk occupies this window until the standby has
+ * committed it, but the region's only until its receipt, so that slow commits are not taken for a slow link.
+ */
 final class SendWindow {
     /**
      * What a transfer may have in flight beyond its bandwidth-delay product. It bounds what a crash makes it resend,
@@ -25,9 +30,10 @@ final class SendWindow {
     private final FlowScheduler scheduler;
     private final PeerPath path;
     private final Deque<SentChunk> chunks = new ArrayDeque<>();
+    private final Map<Long, SentChunk> unreceivedChunksByEndAddress = new HashMap<>();
     private final SlidingSum acknowledgements = new SlidingSum(RATE_INTERVAL_MILLIS);
     private long unacknowledgedBytes;
-    private long chargedBytes;
+    private long unreceivedBytes;
     private long progressMillis;
     private long minLatencyMillis = Long.MAX_VALUE;
     private long windowBytes = MAX_QUEUED_BYTES;
@@ -52,9 +58,9 @@ final class SendWindow {
         return isStalled() ? 0 : Math.min(windowBytes - unacknowledgedBytes, path.getAvailableBytes());
     }
 
-    /** A stalled transfer's chunks are lost or wait in its standby, and must not keep other transfers off the link. */
+    /** A stalled transfer's chunks are lost or wait for admission, and must not keep other transfers off the link. */
     long getInFlightBytes() {
-        return isStalled() ? 0 : chargedBytes;
+        return isStalled() ? 0 : unreceivedBytes;
     }
 
     void addChunk(SentChunk chunk) {
@@ -62,7 +68,17 @@ final class SendWindow {
             progressMillis = chunk.sendMillis();
         }
         chunks.addLast(chunk);
-        countChunk(chunk, 1);
+        addUnacknowledgedBytes(chunk.byteCount());
+        unreceivedChunksByEndAddress.put(chunk.endAddress(), chunk);
+        unreceivedBytes += chunk.chargedBytes();
+    }
+
+    void recordReceipt(long endAddress) {
+        SentChunk chunk = unreceivedChunksByEndAddress.remove(endAddress);
+        if (chunk != null) {
+            unreceivedBytes -= chunk.chargedBytes();
+            scheduler.recordDelivery(chunk.chargedBytes());
+        }
     }
 
     /** Removes the chunks below {@code stagedAddress}, and returns their number of data blocks. */
@@ -71,20 +87,23 @@ final class SendWindow {
         long dataBlockCount = 0;
         while (!chunks.isEmpty() && chunks.getFirst().endAddress() <= stagedAddress) {
             SentChunk chunk = chunks.removeFirst();
-            countChunk(chunk, -1);
+            addUnacknowledgedBytes(-chunk.byteCount());
+            recordReceipt(chunk.endAddress());
             dataBlockCount += chunk.dataBlockCount();
             progressMillis = nowMillis;
             minLatencyMillis = Math.min(minLatencyMillis, nowMillis - chunk.sendMillis());
             acknowledgements.addBytes(nowMillis, chunk.byteCount());
             windowBytes = MAX_QUEUED_BYTES + acknowledgements.getBytesPerSecond(nowMillis) * minLatencyMillis / 1000;
             path.recordLatency(nowMillis - chunk.sendMillis());
-            scheduler.recordDelivery(chunk.chargedBytes());
+            scheduler.handleFlowChange();
         }
         return dataBlockCount;
     }
 
     void abandonChunks() {
-        chunks.forEach(chunk -> countChunk(chunk, -1));
+        addUnacknowledgedBytes(-unacknowledgedBytes);
+        unreceivedChunksByEndAddress.clear();
+        unreceivedBytes = 0;
         chunks.clear();
         scheduler.handleFlowChange();
     }
@@ -93,9 +112,8 @@ final class SendWindow {
         return !chunks.isEmpty() && loop.getMonotonicMillis() - progressMillis > path.getStallTimeoutMillis();
     }
 
-    private void countChunk(SentChunk chunk, int sign) {
-        unacknowledgedBytes += (long) sign * chunk.byteCount();
-        chargedBytes += (long) sign * chunk.chargedBytes();
-        path.addUnacknowledgedBytes((long) sign * chunk.byteCount());
+    private void addUnacknowledgedBytes(long byteCount) {
+        unacknowledgedBytes += byteCount;
+        path.addUnacknowledgedBytes(byteCount);
     }
 }

@@ -5,6 +5,8 @@ import static dev.custody.model.Blocks.END_ADDRESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
+import dev.custody.mirror.MirrorMessage.ChunkFeedback;
+import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.mirror.link.LinkCoordinator;
@@ -136,8 +138,7 @@ class DeltaTransferTest {
                         Precedence.createUnprotected(5, true),
                         layers,
                         reportedDamage::add);
-        senderLink.registerHandler(
-                ChunkAcknowledgement.class, (_, acknowledgement) -> transfer.handleAcknowledgement(acknowledgement));
+        senderLink.registerHandler(ChunkFeedback.class, (_, feedback) -> transfer.handleFeedback(feedback));
         loop.schedule(
                 Duration.ofSeconds(1),
                 () -> loop.scheduleRepeatedly(
@@ -145,6 +146,7 @@ class DeltaTransferTest {
     }
 
     private void stageChunk(DeltaChunk chunk) {
+        receiverLink.send("north-1", new ChunkReceipt(GROUP_ID, TARGET.id(), chunk.round(), chunk.endAddress()));
         boolean gap = !sequencer.offerChunk(chunk, stagedAddress);
         for (DeltaChunk next = sequencer.pollChunk(stagedAddress);
                 next != null;
