@@ -66,7 +66,8 @@ final class ResyncCommand extends JobSubmitCommand {
     @Override
     int runCommand(ClusterClient cluster) {
         ApiClient region = cluster.getRegion(losingRegion);
-        JobRunner.Order order = createOrder(reseed ? JobAction.RESEED : JobAction.RESYNC, false).withPriority(priority);
+        JobRunner.Order order =
+                createOrder(reseed ? JobAction.RESEED : JobAction.RESYNC, false).withPriority(priority);
         // A confirmed script reads no preview, which would only delay the stand-down.
         if (!changeOptions.confirmed || changeOptions.dryRun || !output.isJson()) {
             previewAndConfirm(cluster, order);

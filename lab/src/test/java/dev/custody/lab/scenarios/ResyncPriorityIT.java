@@ -66,8 +66,8 @@ class ResyncPriorityIT {
     }
 
     private void assertPrecedes(String firstId, String secondId) {
-        // What was already in flight arrives in the previous order.
-        JobProgress firstBefore = waitForBytes(firstId, readProgress(firstId).transferredBytes() + 2 * MIB);
+        // Up to 2.5 MiB is in flight in the previous order, and shares the link with what follows.
+        JobProgress firstBefore = waitForBytes(firstId, readProgress(firstId).transferredBytes() + 5 * MIB);
         JobProgress secondBefore = readProgress(secondId);
 
         JobProgress first = waitForBytes(firstId, firstBefore.transferredBytes() + 4 * MIB);
@@ -80,7 +80,9 @@ class ResyncPriorityIT {
                         withinPercentage(1));
         assertThat(first.linkUtilization()).isPositive();
         waitForBytes(secondId, secondBefore.transferredBytes() + 1);
-        assertThat(readProgress(firstId).completedGroupCount()).as("the other is not starved").isZero();
+        assertThat(readProgress(firstId).completedGroupCount())
+                .as("the other is not starved")
+                .isZero();
     }
 
     private JobProgress waitForBytes(String requestId, long byteCount) {
