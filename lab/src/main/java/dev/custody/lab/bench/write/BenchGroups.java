@@ -13,6 +13,7 @@ import dev.custody.lab.bench.GroupOperations;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.model.JobAction;
+import dev.custody.model.Protection;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -94,6 +95,12 @@ final class BenchGroups {
 
     void awaitMirrored() {
         operations.awaitGroups(GroupSelection.ALL, GroupCondition.MIRRORED);
+    }
+
+    /** Until the active region notices a cut, it takes the link for congested and slows its writers. */
+    void awaitCutNoticed() {
+        operations.awaitGroups(
+                GroupSelection.ALL, "cut off", group -> group.protection() == Protection.PEER_UNREACHABLE);
     }
 
     void awaitSplit() {

@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** The state of the groups while the rows run. The benchmark goes through them in this order. */
 enum Condition {
-    /** The link is cut during each run, and the mirror catches up after it. */
+    /** The link is cut during each run that writes, and the mirror catches up after it. */
     DEFERRED,
     MIRRORING,
     /** The link is cut, and both regions are active. */

@@ -23,6 +23,10 @@ enum Row {
     KILL,
     FREEZE;
 
+    boolean isReadOnly() {
+        return name().endsWith("_READ");
+    }
+
     @Override
     public String toString() {
         return name().toLowerCase(Locale.ROOT);

@@ -71,15 +71,22 @@ final class WriteBenchmark {
         fio.fillDisks(urls, parameters.diskBytes());
         if (parameters.warmUpSeconds() > 0) {
             progressListener.accept("warming up");
+            cutLink();
             fio.runJobs(RowRunner.RANDOM_WRITE, urls, Duration.ofSeconds(parameters.warmUpSeconds()));
             fio.runJobs(RowRunner.RANDOM_READ, urls, Duration.ofSeconds(Math.ceilDiv(parameters.warmUpSeconds(), 4)));
+            link.healLink();
         }
+    }
+
+    private void cutLink() throws IOException {
+        link.cutLink();
+        groups.awaitCutNoticed();
     }
 
     private void enterCondition(Condition condition) throws IOException {
         if (condition == Condition.SPLIT) {
             groups.awaitMirrored();
-            link.cutLink();
+            cutLink();
             groups.runJob(JobAction.TAKEOVER, SOUTH);
         } else if (condition == Condition.BACKUPS) {
             progressListener.accept("creating %d backups of each group".formatted(parameters.backupCount()));
@@ -109,8 +116,9 @@ final class WriteBenchmark {
         if (condition != Condition.SPLIT) {
             groups.awaitMirrored();
         }
-        if (condition == Condition.DEFERRED) {
-            link.cutLink();
+        boolean defersMirror = condition == Condition.DEFERRED && !row.isReadOnly();
+        if (defersMirror) {
+            cutLink();
         }
         for (RunResult result : new RowRunner(cluster, groups, fio, parameters, trace, condition).runRow(row)) {
             results.add(result);
@@ -121,7 +129,7 @@ final class WriteBenchmark {
                     (row + " " + result.variant()).strip(),
                     result.client().iops()));
         }
-        if (condition == Condition.DEFERRED) {
+        if (defersMirror) {
             link.healLink();
         }
     }
