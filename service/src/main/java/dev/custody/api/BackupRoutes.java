@@ -1,6 +1,7 @@
 package dev.custody.api;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.BackupChanges;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupSelection;
@@ -44,6 +45,7 @@ final class BackupRoutes {
                 Route.createGet(
                         "/v1/backups/{id}",
                         call -> BackupView.describeBackup(getBackup(call.getPathParameter("id")), region.getName())),
+                Route.createGet("/v1/backups/{id}/disks/{disk}/changes", this::listChanges, "offset"),
                 Route.createRawGet(
                         "/v1/backups/{id}/disks/{disk}/content", Role.OPERATOR, this::serveContent, "offset"));
     }
@@ -85,6 +87,24 @@ final class BackupRoutes {
                         ApiError.Code.UNKNOWN_BACKUP,
                         "region %s has no backup \"%s\"; see `custody backup list`"
                                 .formatted(region.getName(), backupId)));
+    }
+
+    private BackupChanges listChanges(ApiCall call) {
+        Backup backup = getBackup(call.getPathParameter("id"));
+        Attachment attachment = attachDisk(backup, call.getPathParameter("disk"));
+        var request =
+                new GroupRequest.ListBackupChanges(attachment, call.getInteger("offset", 0, attachment.sizeBytes()));
+        GroupReply.Allocation changes = calls.callGroup(backup.group(), request, GroupCalls.COMMAND_TIMEOUT);
+        if (changes.error() != null) {
+            throw new ApiException(
+                    ApiError.Code.INTERNAL_ERROR,
+                    "backup \"%s\" cannot be read: %s".formatted(backup.id(), changes.error()));
+        }
+        return new BackupChanges(
+                changes.dataRanges().stream()
+                        .map(range -> new BackupChanges.Range(range.offset(), range.length()))
+                        .toList(),
+                changes.endOffset());
     }
 
     private void serveContent(Context context) throws IOException {

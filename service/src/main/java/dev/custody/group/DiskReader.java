@@ -119,6 +119,26 @@ final class DiskReader {
     }
 
     void listAllocation(GroupRequest.ListAllocation request, Consumer<? super Allocation> respond) {
+        listRanges(Layers.EMPTY, request, respond);
+    }
+
+    void listBackupChanges(GroupRequest.ListBackupChanges request, Consumer<? super Allocation> respond) {
+        Attachment attachment = request.attachment();
+        StoredBackup backup =
+                attachment.backupId() == null ? null : context.getCommitted().findBackup(attachment.backupId());
+        if (backup == null) {
+            respond.accept(new Allocation(DiskError.UNKNOWN_BACKUP, List.of(), 0));
+        } else {
+            listRanges(
+                    backup.forkLayerId(),
+                    new GroupRequest.ListAllocation(
+                            attachment, request.offset(), attachment.sizeBytes() - request.offset()),
+                    respond);
+        }
+    }
+
+    private void listRanges(
+            long baseLayerId, GroupRequest.ListAllocation request, Consumer<? super Allocation> respond) {
         Consumer<DiskError> fail = error -> respond.accept(new Allocation(error, List.of(), 0));
         DiskError error = checkAccess(context.getCommitted(), request.attachment(), request.offset(), request.length());
         if (error != null) {
@@ -128,7 +148,11 @@ final class DiskReader {
         } else {
             context.getLayers()
                     .listChangesInBackground(
-                            createQuery(request.attachment(), request.offset(), request.offset() + request.length()),
+                            createQuery(
+                                    baseLayerId,
+                                    request.attachment(),
+                                    request.offset(),
+                                    request.offset() + request.length()),
                             slice -> respond.accept(toAllocation(request, slice)),
                             damage -> reportDamage(damage, fail));
         }
@@ -144,7 +168,7 @@ final class DiskReader {
         }
         context.getLayers()
                 .readChangesInBackground(
-                        createQuery(attachment, request.offset(), attachment.sizeBytes()),
+                        createQuery(Layers.EMPTY, attachment, request.offset(), attachment.sizeBytes()),
                         _ -> {},
                         slice -> respond.accept(new AllocatedData(
                                 null,
@@ -167,9 +191,9 @@ final class DiskReader {
         return new Allocation(null, ranges, Math.min(endOffset, Blocks.toOffset(diskNumber, slice.endAddress())));
     }
 
-    private Layers.Query createQuery(Attachment attachment, long offset, long endOffset) {
+    private Layers.Query createQuery(long baseLayerId, Attachment attachment, long offset, long endOffset) {
         return new Layers.Query(
-                Layers.EMPTY,
+                baseLayerId,
                 findLayerId(attachment),
                 Blocks.toAddress(attachment.diskNumber(), offset),
                 Blocks.toEndAddress(attachment.diskNumber(), endOffset),

@@ -92,6 +92,8 @@ final class GroupPrimary {
             case GroupRequest.Attach attach -> log.runUnderLease(() -> respond.accept(reader.attach(attach)));
             case GroupRequest.Read read -> log.runUnderLease(() -> reader.read(read, respond));
             case GroupRequest.ListAllocation list -> log.runUnderLease(() -> reader.listAllocation(list, respond));
+            case GroupRequest.ListBackupChanges list ->
+                log.runUnderLease(() -> reader.listBackupChanges(list, respond));
             case GroupRequest.ReadAllocated read -> log.runUnderLease(() -> reader.readAllocated(read, respond));
             case GroupRequest.GetStatus _ ->
                 log.runUnderLease(() -> respond.accept(describer.buildStatus(divergence.countDivergedBytes())));

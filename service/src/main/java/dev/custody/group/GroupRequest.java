@@ -118,6 +118,9 @@ public sealed interface GroupRequest<R extends GroupReply> {
     record ListAllocation(Attachment attachment, long offset, long length)
             implements GroupRequest<GroupReply.Allocation> {}
 
+    /** Like {@link ListAllocation}, for the ranges of a backup's disk that were written since its fork. */
+    record ListBackupChanges(Attachment attachment, long offset) implements GroupRequest<GroupReply.Allocation> {}
+
     /** Reads about 1 MiB of the data blocks at or after the block-aligned {@code offset}, skipping holes. */
     record ReadAllocated(Attachment attachment, long offset) implements GroupRequest<GroupReply.AllocatedData> {}
 }

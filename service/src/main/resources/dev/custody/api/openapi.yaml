@@ -428,6 +428,20 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/BackupView'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/backups/{id}/disks/{disk}/changes:
+    get:
+      operationId: listBackupChanges
+      summary: One page of the ranges of a backup's disk that were written since the fork
+      description: In a copy from the other region, the list also holds the ranges that this region wrote.
+      parameters:
+        - $ref: '#/components/parameters/BackupId'
+        - $ref: '#/components/parameters/DiskName'
+        - $ref: '#/components/parameters/Offset'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/BackupChanges'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/backups/{id}/disks/{disk}/content:
     get:
       operationId: downloadBackupDisk
@@ -579,6 +593,19 @@ components:
         region: {type: string}
         backups: {type: array, items: {$ref: '#/components/schemas/BackupView'}}
         unavailable_groups: {type: array, items: {type: string}}
+    BackupChanges:
+      type: object
+      properties:
+        ranges: {type: array, items: {$ref: '#/components/schemas/BackupChanges.Range'}}
+        next_offset_bytes:
+          description: The offset of the next page; the disk's size on the last
+          type: integer
+          format: int64
+    BackupChanges.Range:
+      type: object
+      properties:
+        offset_bytes: {type: integer, format: int64}
+        length_bytes: {type: integer, format: int64}
     BackupView:
       type: object
       properties:

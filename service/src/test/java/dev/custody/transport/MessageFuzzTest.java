@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.PeerDirectoryMessage;
 import dev.custody.control.RegionIdentity;
+import dev.custody.group.Attachment;
 import dev.custody.group.GroupMessage;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
@@ -94,6 +95,8 @@ final class MessageFuzzTest {
                         new GroupMessage.Call(
                                 id, 1, new GroupRequest.CreateClone("r", "o", "g", "b", Layout.create(spec), false)),
                         new GroupMessage.Call(id, 1, new GroupRequest.ReleaseOrigin("r")),
+                        new GroupMessage.Call(
+                                id, 1, new GroupRequest.ListBackupChanges(new Attachment(0, 512, 0, "b"), 0)),
                         new MirrorMessage.CopyOffer(
                                 id,
                                 id,

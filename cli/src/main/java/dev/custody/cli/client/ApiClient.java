@@ -2,6 +2,7 @@ package dev.custody.cli.client;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
+import dev.custody.api.model.BackupChanges;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.DigestRequest;
@@ -138,6 +139,14 @@ public final class ApiClient {
 
     public Optional<BackupView> findBackup(String backupId) {
         return findResource(formatBackupPath(backupId), BackupView.class);
+    }
+
+    BackupChanges listBackupChanges(String backupId, String diskName, long offset) {
+        return sendRequest(
+                "%s/disks/%s/changes?offset=%s"
+                        .formatted(formatBackupPath(backupId), Names.checkName("disk", diskName), offset),
+                null,
+                BackupChanges.class);
     }
 
     public JobView submitJob(JobRequest request) {

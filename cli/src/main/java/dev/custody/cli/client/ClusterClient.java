@@ -158,13 +158,14 @@ public final class ClusterClient {
         return queryRegions(client -> client.queryBackups(selection));
     }
 
-    /** Returns the backup's label by the name of a region that holds it. */
+    /** Returns the backup's label by the name of a region that holds it, preferring the original to a copy. */
     public Map.Entry<String, BackupView> locateBackup(String backupId) {
         return findInRegions("backup " + backupId, client -> client.findBackup(backupId))
                 .responses()
                 .entrySet()
-                .iterator()
-                .next();
+                .stream()
+                .max(Comparator.comparing(entry -> entry.getValue().isOriginal()))
+                .orElseThrow();
     }
 
     /** Introduces each region to the other. Repeating it, also after a failure halfway, is harmless. */

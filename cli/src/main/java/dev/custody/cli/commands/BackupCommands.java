@@ -9,6 +9,8 @@ import picocli.CommandLine.Command;
         subcommands = {
             BackupListCommand.class,
             BackupShowCommand.class,
+            BackupChangesCommand.class,
+            BackupVerifyCommand.class,
             BackupExportCommand.class,
             BackupRestoreCommand.class,
             BackupCopyCommand.class,

@@ -15,6 +15,7 @@ import dev.custody.config.InvalidFileException;
 import dev.custody.config.YamlFiles;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,6 +31,9 @@ final class GroupApplyCommand extends ClusterCommand {
             description = "The group file, in YAML or JSON.")
     private Path groupFile;
 
+    @Option(names = "--region", paramLabel = "REGION", description = "Change only this region's side of a split group.")
+    private @Nullable String regionName;
+
     @Mixin
     private ChangeOptions changeOptions;
 
@@ -37,7 +41,7 @@ final class GroupApplyCommand extends ClusterCommand {
     int runCommand(ClusterClient cluster) {
         String requestId = changeOptions.getRequestId();
         List<GroupApplier.Result> results = new GroupApplier(
-                        cluster, changeOptions.startDeadline(), output::printWarning)
+                        cluster.restrictToRegion(regionName), changeOptions.startDeadline(), output::printWarning)
                 .applyFile(readValidFile(cluster), changeOptions.dryRun);
         OutcomeReport report = new OutcomeReport(results.stream()
                 .map(result ->

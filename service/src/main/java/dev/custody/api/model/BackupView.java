@@ -1,5 +1,6 @@
 package dev.custody.api.model;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import java.util.List;
@@ -30,6 +31,11 @@ public record BackupView(
         Backup.Cause cause,
         boolean held,
         String storedIn) {
+    @JsonIgnore
+    public boolean isOriginal() {
+        return storedIn.equals(region);
+    }
+
     public static BackupView describeBackup(Backup backup, String regionName) {
         return new BackupView(
                 backup.id(),

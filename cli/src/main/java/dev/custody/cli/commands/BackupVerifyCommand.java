@@ -1,0 +1,70 @@
+package dev.custody.cli.commands;
+
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.Table;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.BackupInspector;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.model.DiskSpec;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "verify", description = "Read every block of a backup and its copy, and check it against its checksum.")
+final class BackupVerifyCommand extends ClusterCommand {
+    record Document(String id, boolean intact, List<Disk> disks) {}
+
+    /** Exactly one of {@code dataBytes} and {@code error} is null. */
+    record Disk(
+            String region,
+            String name,
+            @Nullable Long dataBytes,
+            @Nullable String error) {}
+
+    @Parameters(paramLabel = "ID", description = "The backup's ID.")
+    private String backupId;
+
+    @Mixin
+    private RegionFilter regionFilter;
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        List<Disk> disks = reportFailures(regionFilter
+                        .restrictClient(cluster)
+                        .findInRegions("backup " + backupId, region -> region.findBackup(backupId)))
+                .responses()
+                .values()
+                .stream()
+                .flatMap(backup -> backup.spec().listDisks().stream()
+                        .map(disk -> verifyDisk(cluster.getRegion(backup.storedIn()), disk)))
+                .toList();
+        boolean intact = disks.stream().allMatch(disk -> disk.error() == null);
+        Table table = new Table("REGION", "DISK", "DATA", "RESULT");
+        disks.forEach(disk -> table.addRow(
+                disk.region(),
+                disk.name(),
+                Formats.formatBytes(disk.dataBytes()),
+                Objects.requireNonNullElse(disk.error(), "intact")));
+        output.printResult(new Document(backupId, intact, disks), table::formatRows);
+        return intact ? ExitCode.DONE : ExitCode.ERROR;
+    }
+
+    private Disk verifyDisk(ApiClient region, DiskSpec disk) {
+        ProgressPrinter progress = new ProgressPrinter(output);
+        try {
+            long dataBytes = new BackupInspector(region, backupId)
+                    .verifyDisk(
+                            disk,
+                            output::printWarning,
+                            byteCount -> progress.printProgress("%s in %s: %s verified"
+                                    .formatted(disk.name(), region.getRegionName(), Formats.formatBytes(byteCount))));
+            return new Disk(region.getRegionName(), disk.name(), dataBytes, null);
+        } catch (IOException exception) {
+            return new Disk(region.getRegionName(), disk.name(), null, exception.getMessage());
+        }
+    }
+}
