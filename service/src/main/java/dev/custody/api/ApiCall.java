@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The validated input of one request. Every method throws {@link ApiException} for bad input. */
 final class ApiCall {
-    static final int MAX_BODY_BYTES = 32 << 20;
     private static final Pattern DECIMAL = Pattern.compile("\\d{1,18}(\\.\\d{1,9})?");
     private static final Pattern INTEGER = Pattern.compile("\\d{1,18}");
 
@@ -114,15 +113,15 @@ final class ApiCall {
     }
 
     private byte[] readBodyBytes() throws IOException {
-        if (context.req().getContentLengthLong() <= MAX_BODY_BYTES) {
-            byte[] body = context.req().getInputStream().readNBytes(MAX_BODY_BYTES + 1);
-            if (body.length <= MAX_BODY_BYTES) {
+        if (context.req().getContentLengthLong() <= Json.MAX_REQUEST_BYTES) {
+            byte[] body = context.req().getInputStream().readNBytes(Json.MAX_REQUEST_BYTES + 1);
+            if (body.length <= Json.MAX_REQUEST_BYTES) {
                 return body;
             }
         }
         throw new ApiException(
                 ApiError.Code.REQUEST_TOO_LARGE,
-                "request body exceeds the limit of " + Units.formatBytes(MAX_BODY_BYTES));
+                "request body exceeds the limit of " + Units.formatBytes(Json.MAX_REQUEST_BYTES));
     }
 
     private String getQueryParameter(String name, String defaultValue) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupList;
+import dev.custody.api.model.Json;
 import dev.custody.api.model.Readiness;
 import dev.custody.api.model.RegionView;
 import java.io.ByteArrayInputStream;
@@ -81,7 +82,7 @@ class ApiServerTest {
     @Test
     void refusesOversizedChunkedBody() {
         HttpRequest.BodyPublisher body = HttpRequest.BodyPublishers.ofInputStream(
-                () -> new ByteArrayInputStream(new byte[ApiCall.MAX_BODY_BYTES + 1]));
+                () -> new ByteArrayInputStream(new byte[Json.MAX_REQUEST_BYTES + 1]));
 
         assertThat(api.sendBody("POST", "/v1/groups/apply", body).statusCode()).isEqualTo(413);
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.Json;
+import dev.custody.model.Units;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -88,16 +89,29 @@ final class NodeEndpoint {
         }
         connection.setRequestProperty("Accept", "*/*");
         if (body != null) {
+            byte[] bodyBytes = encodeBody(body);
             connection.setDoOutput(true);
             connection.setRequestProperty("Content-Type", "application/json");
             try (OutputStream request = connection.getOutputStream()) {
-                request.write(Json.MAPPER.writeValueAsBytes(body));
+                request.write(bodyBytes);
             }
         }
         if (connection.getResponseCode() / 100 != 2) {
             throw readError(connection);
         }
         return connection.getInputStream();
+    }
+
+    /** A node closes the connection of an oversized request, so its error response would be lost to a failed write. */
+    private static byte[] encodeBody(Object body) throws JsonProcessingException {
+        byte[] bytes = Json.MAPPER.writeValueAsBytes(body);
+        if (bytes.length > Json.MAX_REQUEST_BYTES) {
+            throw new ApiException(
+                    ApiError.Code.REQUEST_TOO_LARGE,
+                    "the request has %d bytes as JSON, above the limit of %s, and was not sent; divide its groups among several files or commands"
+                            .formatted(bytes.length, Units.formatBytes(Json.MAX_REQUEST_BYTES)));
+        }
+        return bytes;
     }
 
     private static ApiException readError(HttpURLConnection connection) throws IOException {

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobView;
+import dev.custody.api.model.Json;
 import dev.custody.cli.FakeNode;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
@@ -84,6 +86,17 @@ class NodeFailoverTest {
         }
 
         assertThat(client.findJob(REQUEST_ID)).contains(INTERRUPTED_JOB);
+    }
+
+    @Test
+    void refusesOversizedRequestWithoutTryingEachNode() {
+        var group = new GroupFile.Group("x".repeat(Json.MAX_REQUEST_BYTES), null, null, null, null, null, null);
+
+        assertThatThrownBy(() -> client.applyGroups(new GroupFile(List.of(group)), true))
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        exception -> assertThat(exception.getCode()).isEqualTo(ApiError.Code.REQUEST_TOO_LARGE))
+                .hasMessageContaining("was not sent");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.custody.api.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.custody.model.GroupSpec;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record GroupFile(@Nullable List<Group> groups) {
     /** {@code activeRegion} matters only at creation. {@code rpo} and {@code autoTakeover} are durations such as {@code 60s}. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Group(
             @Nullable String name,
             @Nullable String activeRegion,
@@ -33,6 +35,7 @@ public record GroupFile(@Nullable List<Group> groups) {
     }
 
     /** {@code hosts} names the node that runs the server, by region. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Server(
             @Nullable String name,
             @Nullable Integer bootOrder,

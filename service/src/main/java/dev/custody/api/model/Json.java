@@ -10,6 +10,8 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 
 /** The API's JSON conventions: snake_case keys, lower-case enums, and no unknown or duplicate keys. */
 public final class Json {
+    public static final int MAX_REQUEST_BYTES = 32 << 20;
+
     public static final ObjectMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)

@@ -3,7 +3,6 @@ package dev.custody.lab.bench.fleet;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 
-import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
@@ -30,9 +29,6 @@ import java.util.stream.IntStream;
 final class FleetRun {
     private static final int LISTING_RUN_COUNT = 5;
     private static final int NBD_CONCURRENCY = 64;
-
-    /** Keeps a group file within the API's limit on a request body. */
-    private static final int GROUPS_PER_FILE = 10_000;
 
     /** Enough to reach nearly every shard of every node. */
     private static final int PROBED_GROUP_COUNT = 48;
@@ -109,10 +105,7 @@ final class FleetRun {
     }
 
     private void createGroups() throws IOException {
-        List<GroupFile.Group> groups = fleet.defineGroups();
-        for (int startIndex = 0; startIndex < groups.size(); startIndex += GROUPS_PER_FILE) {
-            operations.applyGroups(groups.subList(startIndex, Math.min(groups.size(), startIndex + GROUPS_PER_FILE)));
-        }
+        operations.applyGroups(fleet.defineGroups());
         operations.awaitGroups(GroupSelection.ALL, GroupCondition.PROTECTED);
     }
 
