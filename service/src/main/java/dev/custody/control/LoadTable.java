@@ -56,7 +56,7 @@ final class LoadTable {
         List<String> replicas = orderByPrimaryCount(chosen);
         countReplicas(replicas, 1);
         return new Placement(
-                Names.deriveGroupId(groupName), groupName, 0, replicas.getFirst(), replicas, 0, null, List.of());
+                Names.deriveGroupId(groupName), groupName, 0, replicas.getFirst(), replicas, 0, 0, null, List.of());
     }
 
     /**

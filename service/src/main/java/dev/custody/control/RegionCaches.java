@@ -96,15 +96,6 @@ record RegionCaches(
     }
 
     private static Placement decodePlacement(byte[] data, int version) {
-        Placement stored = CBOR.decode(data, Placement.class);
-        return new Placement(
-                stored.groupId(),
-                stored.groupName(),
-                version,
-                stored.homeNode(),
-                stored.replicas(),
-                stored.term(),
-                stored.primary(),
-                stored.inSync());
+        return CBOR.decode(data, Placement.class).withVersion(version);
     }
 }

@@ -127,16 +127,14 @@ final class ReplicaPlanner {
         String successor = placement.replicas().getFirst();
         return nodesByName.containsKey(placement.homeNode()) || isLost(successor)
                 ? placement
-                : updatePlacement(placement, successor, placement.replicas());
+                : placement.withReplicas(successor, placement.replicas());
     }
 
     private Placement balancePrimaries(Placement placement) {
         List<String> reordered = loads.orderByPrimaryCount(placement.replicas());
         boolean imbalanced = (loads.getPrimaryCount(reordered.getFirst()) + 1) * IMBALANCE_FACTOR
                 < loads.getPrimaryCount(placement.replicas().getFirst());
-        return imbalanced && isSettled(placement)
-                ? updatePlacement(placement, placement.homeNode(), reordered)
-                : placement;
+        return imbalanced && isSettled(placement) ? placement.withReplicas(placement.homeNode(), reordered) : placement;
     }
 
     /** Replaces the most loaded source that has an eligible target. */
@@ -149,8 +147,7 @@ final class ReplicaPlanner {
                 List<String> replicas = new ArrayList<>(placement.replicas());
                 Collections.replaceAll(replicas, source, target);
                 boolean wasPreferredPrimary = placement.replicas().getFirst().equals(source);
-                return updatePlacement(
-                        placement,
+                return placement.withReplicas(
                         placement.homeNode(),
                         wasPreferredPrimary ? loads.orderByPrimaryCount(replicas) : List.copyOf(replicas));
             }
@@ -229,17 +226,5 @@ final class ReplicaPlanner {
 
     private static Set<String> listInSyncNames(Placement placement) {
         return placement.inSync().stream().map(NodeId::name).collect(toSet());
-    }
-
-    private static Placement updatePlacement(Placement placement, String homeNode, List<String> replicas) {
-        return new Placement(
-                placement.groupId(),
-                placement.groupName(),
-                placement.version(),
-                homeNode,
-                replicas,
-                placement.term(),
-                placement.primary(),
-                placement.inSync());
     }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The layout of the configuration store. Values are CBOR, so the names of record components are part of the format. */
 final class Znodes {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
     static final Cbor CBOR = new Cbor(List.of());
 
     /** Has one child, {@link #REGION_STATE}, with a {@link RegionState}. */

@@ -42,7 +42,7 @@ record AttemptRun(
             answerFromTable.run();
         } else if (context.getProposed().getRequests().hasExpired(attempt.requestId(), attempt.requestRecordCount())) {
             publishResult(CommandResults.createExpired(attempt.requestId(), getEpoch()));
-        } else if (attempt.term() != context.getLog().getTerm()) {
+        } else if (!context.continuesTerm(attempt.term())) {
             finish(CommandResults.createInterrupted(attempt.requestId(), getEpoch()), GroupCommand.CloseAttempt::new);
         } else {
             return false;

@@ -35,7 +35,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * is returned instead.
      *
      * @param number starts at 1, and rises when an interrupted or {@code peer_unreachable} group is retried
-     * @param term the group's term when the attempt was dispatched; a later primary aborts the attempt
+     * @param term the group's term when the attempt was dispatched; the attempt is aborted if a failover has followed
      * @param expectedEpoch the local epoch when the request was first submitted
      * @param requestRecordCount that of the group's status at the same time
      */

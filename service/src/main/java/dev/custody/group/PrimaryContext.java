@@ -50,6 +50,11 @@ final class PrimaryContext {
         return placement.homeNode();
     }
 
+    /** Returns whether this is the primary of {@code term}, or has succeeded it through handovers alone. */
+    boolean continuesTerm(long term) {
+        return placement.failoverTerm() <= term && term <= log.getTerm();
+    }
+
     ReplicatedLog getLog() {
         return log;
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param homeNode the default host of the group's servers; it changes only when that node is removed
  * @param replicas the nodes that should hold the group, preferred primary first; only the controller changes it
  * @param term 0 until the first primary is chosen; only replication changes it, {@code primary} and {@code inSync}
+ * @param failoverTerm the latest term that did not begin with a handover by the running primary
  */
 public record Placement(
         UUID groupId,
@@ -19,5 +20,15 @@ public record Placement(
         String homeNode,
         List<String> replicas,
         long term,
+        long failoverTerm,
         @Nullable NodeId primary,
-        List<NodeId> inSync) {}
+        List<NodeId> inSync) {
+    public Placement withVersion(int newVersion) {
+        return new Placement(groupId, groupName, newVersion, homeNode, replicas, term, failoverTerm, primary, inSync);
+    }
+
+    public Placement withReplicas(String newHomeNode, List<String> newReplicas) {
+        return new Placement(
+                groupId, groupName, version, newHomeNode, newReplicas, term, failoverTerm, primary, inSync);
+    }
+}

@@ -170,7 +170,7 @@ final class FollowerSet {
     private @Nullable Placement planPlacement(Placement placement, boolean mayAdmitJoiners) {
         NodeId successor = chooseSuccessor(placement);
         if (successor != null) {
-            return Placements.replaceTerm(placement, placement.term() + 1, successor, placement.inSync());
+            return Placements.handOver(placement, successor);
         }
         if (shouldAbdicate(placement)) {
             return Placements.replaceInSync(

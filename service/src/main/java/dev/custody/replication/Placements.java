@@ -50,10 +50,21 @@ final class Placements {
     }
 
     static Placement replaceInSync(Placement placement, List<NodeId> inSync) {
-        return replaceTerm(placement, placement.term(), placement.primary(), inSync);
+        return replaceTerms(placement, placement.term(), placement.failoverTerm(), placement.primary(), inSync);
     }
 
+    /** Starts the next term at the request of the running primary. */
+    static Placement handOver(Placement placement, NodeId successor) {
+        return replaceTerms(placement, placement.term() + 1, placement.failoverTerm(), successor, placement.inSync());
+    }
+
+    /** Starts {@code term} without the previous primary's consent. */
     static Placement replaceTerm(Placement placement, long term, @Nullable NodeId primary, List<NodeId> inSync) {
+        return replaceTerms(placement, term, term, primary, inSync);
+    }
+
+    private static Placement replaceTerms(
+            Placement placement, long term, long failoverTerm, @Nullable NodeId primary, List<NodeId> inSync) {
         return new Placement(
                 placement.groupId(),
                 placement.groupName(),
@@ -61,6 +72,7 @@ final class Placements {
                 placement.homeNode(),
                 placement.replicas(),
                 term,
+                failoverTerm,
                 primary,
                 inSync.stream().sorted(orderByPreference(placement)).toList());
     }

@@ -202,6 +202,7 @@ final class FakeRegion implements Region, GroupClient {
                         "north-1",
                         List.of("north-1", "north-2"),
                         1,
+                        1,
                         node,
                         List.of(node, NodeId.createUnverified("north-2")));
     }

@@ -250,6 +250,7 @@ class ReplicaPlannerTest {
                         change.homeNode(),
                         change.replicas(),
                         1,
+                        1,
                         inSync.getFirst(),
                         inSync));
     }

@@ -212,6 +212,7 @@ class ZooKeeperRegionTest {
                 placement.homeNode(),
                 placement.replicas(),
                 term,
+                term,
                 primary,
                 List.of(primary));
     }

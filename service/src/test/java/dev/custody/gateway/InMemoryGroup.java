@@ -42,7 +42,8 @@ public final class InMemoryGroup {
     /** Returns a catalog that lists {@code groupNames} and never changes. */
     public static Catalog createCatalog(List<String> groupNames) {
         List<Placement> placements = groupNames.stream()
-                .map(name -> new Placement(Names.deriveGroupId(name), name, 0, "a", List.of("a"), 1, null, List.of()))
+                .map(name ->
+                        new Placement(Names.deriveGroupId(name), name, 0, "a", List.of("a"), 1, 1, null, List.of()))
                 .toList();
         return new Catalog() {
             @Override

@@ -42,7 +42,7 @@ public final class CatalogStore {
     public UUID createPlacement(String groupName, List<String> replicas) {
         UUID groupId = Names.deriveGroupId(groupName);
         if (!placements.containsKey(groupId)) {
-            storePlacement(new Placement(groupId, groupName, 0, replicas.getFirst(), replicas, 0, null, List.of()));
+            storePlacement(new Placement(groupId, groupName, 0, replicas.getFirst(), replicas, 0, 0, null, List.of()));
         }
         return groupId;
     }
@@ -95,15 +95,7 @@ public final class CatalogStore {
     }
 
     private static Placement copyPlacement(Placement source, int version, List<String> replicas) {
-        return new Placement(
-                source.groupId(),
-                source.groupName(),
-                version,
-                source.homeNode(),
-                replicas,
-                source.term(),
-                source.primary(),
-                source.inSync());
+        return source.withVersion(version).withReplicas(source.homeNode(), replicas);
     }
 
     private final class View implements Catalog {

@@ -1,0 +1,73 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.GroupReply.Status;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import dev.custody.simulation.CatalogStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** A dispatched attempt is interrupted by the failure of its primary, but not by a planned change of primary. */
+class PrimaryChangeTest {
+    private static final UUID GROUP_ID = Names.deriveGroupId(GROUP_NAME);
+
+    private final PairFixture pair = new PairFixture();
+    private final Status statusAtDispatch = pair.north.awaitStatus(GROUP_NAME);
+
+    @Test
+    void attemptActsAfterHandovers() {
+        handOverPrimary();
+        handOverPrimary();
+
+        assertThat(sendRelease()).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void attemptIsInterruptedByFailoverBetweenHandovers() {
+        handOverPrimary();
+        SimulatedNode primary = pair.findPrimary(pair.north);
+        primary.crash();
+        pair.north.awaitStatus(GROUP_NAME);
+        primary.start();
+        pair.north.awaitFullReplication();
+        handOverPrimary();
+
+        assertThat(sendRelease()).isEqualTo(Outcome.INTERRUPTED);
+    }
+
+    /** Changes the preferred primary, as the rebalancer does, and waits until that node serves. */
+    private void handOverPrimary() {
+        CatalogStore catalog = pair.north.region().getCatalog();
+        List<String> replicas = new ArrayList<>(catalog.getPlacement(GROUP_ID).replicas());
+        Collections.rotate(
+                replicas, -replicas.indexOf(pair.findPrimary(pair.north).getName()) - 1);
+        catalog.setReplicas(GROUP_ID, replicas);
+        pair.scheduler.runUntil(
+                "the primary is " + replicas.getFirst(),
+                () -> pair.findPrimary(pair.north).getName().equals(replicas.getFirst()),
+                Site.RECOVERY_TIMEOUT);
+        pair.north.awaitStatus(GROUP_NAME);
+    }
+
+    private Outcome sendRelease() {
+        var attempt = new GroupRequest.Attempt(
+                "release",
+                1,
+                statusAtDispatch.term(),
+                statusAtDispatch.epoch(),
+                statusAtDispatch.requestRecordCount(),
+                "operator",
+                false);
+        return pair.north
+                .awaitReply(GROUP_NAME, new GroupRequest.Release(attempt))
+                .result()
+                .outcome();
+    }
+}
