@@ -34,7 +34,9 @@ public final class ApiSamples {
                 peer,
                 5,
                 Map.of(),
-                List.of());
+                List.of(),
+                null,
+                null);
         return new GroupView(name, "node-1", List.of("node-1"), List.of("node-1"), 1, status);
     }
 

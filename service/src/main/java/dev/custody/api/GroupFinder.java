@@ -40,6 +40,13 @@ final class GroupFinder {
             return status == null || condition.test(status.state());
         }
 
+        boolean followsActivePeer() {
+            return status != null
+                    && status.state() == CustodyState.STANDBY
+                    && status.peer() != null
+                    && status.peer().state() == CustodyState.ACTIVE;
+        }
+
         GroupReply.Status requireStatus() {
             if (status == null) {
                 throw ApiException.createUnavailable(getName());
@@ -123,12 +130,21 @@ final class GroupFinder {
 
         return switch (action) {
             case TAKEOVER, RELEASE, RESYNC, RESEED -> selectGroups(selection, false, JOB_SELECTION);
+            case FAILOVER ->
+                selectGroups(selection, false, JOB_SELECTION).stream()
+                        .filter(group -> !group.followsActivePeer())
+                        .toList();
             case PAUSE_MIRROR, RESUME_MIRROR, DELETE_GROUP ->
                 selectByState(selection, state -> state != CustodyState.STANDBY);
             case START_DRILL -> selectByState(selection, state -> state == CustodyState.STANDBY);
             case STOP_DRILL -> selectDrills(selection, JOB_SELECTION);
             default -> filterGroups(selection, false, JOB_SELECTION, _ -> true);
         };
+    }
+
+    /** Includes deleted groups, whose rows are refused like any other whose custody has changed. */
+    List<FoundGroup> selectPlannedGroups(GroupSelection selection) {
+        return filterGroups(selection, false, JOB_SELECTION, _ -> true);
     }
 
     private List<FoundGroup> selectByState(GroupSelection selection, Predicate<CustodyState> condition) {

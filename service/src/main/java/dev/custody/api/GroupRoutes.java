@@ -16,6 +16,7 @@ import dev.custody.model.Placement;
 import dev.custody.security.Role;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 
 /** Applying, listing and inspecting groups. */
 final class GroupRoutes {
@@ -54,7 +55,13 @@ final class GroupRoutes {
     private GroupList describeGroups(List<GroupFinder.FoundGroup> groups) {
         return new GroupList(
                 region.getName(),
-                groups.stream().map(GroupRoutes::describeGroup).toList());
+                groups.stream().map(GroupRoutes::describeGroup).toList(),
+                groups.stream()
+                        .map(GroupFinder.FoundGroup::status)
+                        .filter(Objects::nonNull)
+                        .map(GroupReply.Status::linkBytesPerSecond)
+                        .findFirst()
+                        .orElse(null));
     }
 
     private GroupDetail showGroup(String groupName) {
@@ -138,6 +145,8 @@ final class GroupRoutes {
                         : new GroupView.Peer(peer.reachable(), peer.state(), peer.epoch(), peer.protection()),
                 status.priority(),
                 status.labels(),
-                status.runningServers());
+                status.runningServers(),
+                status.forkTimeMillis(),
+                status.lastWriteTimeMillis());
     }
 }

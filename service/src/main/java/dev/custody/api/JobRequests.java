@@ -1,9 +1,12 @@
 package dev.custody.api;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.api.model.GroupFileValidator;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.Json;
+import dev.custody.api.model.PlanRow;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.model.Digests;
 import dev.custody.model.JobAction;
@@ -25,9 +28,14 @@ final class JobRequests {
     static void checkRequest(JobRequest request) {
         ApiCall.checkPresent("request_id", request.requestId());
         ApiCall.checkPresent("action", request.action());
-        ApiCall.checkPresent("groups", request.groups());
+
         checkRequestId(request.requestId());
-        GroupFinder.checkSelection(request.groups());
+        if (request.plan() == null) {
+            ApiCall.checkPresent("groups", request.groups());
+            GroupFinder.checkSelection(requireNonNull(request.groups()));
+        } else {
+            PlanSteps.checkPlan(request, request.plan());
+        }
         if (request.force() && request.action() != JobAction.TAKEOVER) {
             throw ApiException.createInvalidRequest("force applies only to action takeover");
         }
@@ -65,8 +73,10 @@ final class JobRequests {
     }
 
     static JobParameters deriveParameters(JobRequest request) {
-        return new JobParameters(
-                request.action(), request.force(), digestSelection(request.groups()), request.target());
+        String digest = request.plan() == null
+                ? digestSelection(requireNonNull(request.groups()))
+                : PlanRow.digestRows(request.plan());
+        return new JobParameters(request.action(), request.force(), digest, request.target());
     }
 
     private static void checkTarget(JobRequest request) {
@@ -80,7 +90,8 @@ final class JobRequests {
         if (backupId != null) {
             String groupName =
                     Names.findGroupOfBackup(ApiException.validateInput(() -> Names.checkId("backup", backupId)));
-            if (groupName == null || !request.groups().equals(GroupSelection.selectNames(List.of(groupName)))) {
+            if (groupName == null
+                    || !GroupSelection.selectNames(List.of(groupName)).equals(request.groups())) {
                 throw ApiException.createInvalidRequest(
                         "groups must name exactly the group of backup \"%s\"".formatted(backupId));
             }

@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.api.model.ApiError;
@@ -8,17 +9,21 @@ import dev.custody.api.model.JobPriorityRequest;
 import dev.custody.api.model.JobProgress;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.JobView;
+import dev.custody.api.model.PlanRow;
 import dev.custody.control.Region;
 import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobDefinition;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.JobSubmitter;
+import dev.custody.model.PlannedCustody;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Submitting, watching and cancelling jobs. */
 final class JobRoutes {
@@ -105,16 +110,31 @@ final class JobRoutes {
         return JobViews.describeJob(region.getName(), job, false);
     }
 
-    /** The controller dispatches groups in this order: by priority, then by name. */
     private List<JobDefinition.Group> resolveGroups(JobRequest request) {
-        return finder.selectForAction(request.action(), request.groups()).stream()
-                .sorted(Comparator.comparingInt(JobRoutes::getPriority))
+        List<PlanRow> plan = request.plan();
+        if (plan == null) {
+            return describeGroups(
+                    finder.selectForAction(request.action(), requireNonNull(request.groups())).stream(), Map.of());
+        }
+        Map<String, PlannedCustody> preconditions = PlanSteps.listPreconditions(request, plan, region.getName());
+        // Every row is looked up, so that the first job already fails if a later one would find an unknown name.
+        return describeGroups(
+                finder.selectPlannedGroups(PlanRow.selectGroups(plan)).stream()
+                        .filter(group -> preconditions.containsKey(group.getName())),
+                preconditions);
+    }
+
+    /** The controller dispatches groups in this order: by priority, then by name. */
+    private static List<JobDefinition.Group> describeGroups(
+            Stream<GroupFinder.FoundGroup> groups, Map<String, PlannedCustody> preconditions) {
+        return groups.sorted(Comparator.comparingInt(JobRoutes::getPriority))
                 .map(group -> group.status() == null
                         ? new JobDefinition.Group(group.getName(), null, 0)
                         : new JobDefinition.Group(
                                 group.getName(),
                                 group.status().epoch(),
-                                group.status().requestRecordCount()))
+                                group.status().requestRecordCount(),
+                                preconditions.get(group.getName())))
                 .toList();
     }
 

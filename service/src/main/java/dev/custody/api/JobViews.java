@@ -55,6 +55,7 @@ final class JobViews {
                 result.reason(),
                 result.backupId(),
                 group.epoch() == null ? null : result.epoch(),
-                result.message());
+                result.message(),
+                result.downtimeMillis() == null ? null : result.downtimeMillis() / 1000.0);
     }
 }

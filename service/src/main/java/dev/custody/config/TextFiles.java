@@ -43,7 +43,7 @@ public final class TextFiles {
         }
     }
 
-    static byte[] readBytes(Path file, int maxBytes) {
+    public static byte[] readBytes(Path file, int maxBytes) {
         try (InputStream input = Files.newInputStream(file)) {
             byte[] content = input.readNBytes(maxBytes + 1);
             if (content.length > maxBytes) {

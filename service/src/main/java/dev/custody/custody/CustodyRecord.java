@@ -1,6 +1,7 @@
 package dev.custody.custody;
 
 import dev.custody.model.CustodyState;
+import dev.custody.model.PlannedCustody;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -10,17 +11,28 @@ import org.jspecify.annotations.Nullable;
  * @param epoch 0 before the group's creation or first snapshot; for a standby, that of the custody it follows
  * @param takeoverId random, so that equal epochs cannot hide different takeovers
  * @param recoveredFrom the snapshot from which the region last went from standby to active
+ * @param failoverOperator set only in the release of a planned failover, which asks the peer to take over
  */
 public record CustodyRecord(
         CustodyState state,
         long epoch,
         UUID takeoverId,
         @Nullable UUID recoveredFrom,
-        String requestId) {
+        String requestId,
+        @Nullable String failoverOperator) {
     static final CustodyRecord UNCREATED = createStandby(0);
+
+    public CustodyRecord(
+            CustodyState state, long epoch, UUID takeoverId, @Nullable UUID recoveredFrom, String requestId) {
+        this(state, epoch, takeoverId, recoveredFrom, requestId, null);
+    }
 
     static CustodyRecord createStandby(long epoch) {
         return new CustodyRecord(CustodyState.STANDBY, epoch, new UUID(0, 0), null, "");
+    }
+
+    PlannedCustody.Side toSide() {
+        return new PlannedCustody.Side(state, epoch);
     }
 
     public boolean isActive() {

@@ -15,7 +15,6 @@ import static dev.custody.model.RefusalReason.STAND_DOWN_IN_PROGRESS;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Units;
-import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -172,6 +171,6 @@ public record CustodyRules(String groupName, RegionPair regions) {
     }
 
     private static String describe(CustodyRecord custody) {
-        return custody.state().name().toLowerCase(Locale.ROOT) + " at epoch " + custody.epoch();
+        return custody.toSide().formatText();
     }
 }

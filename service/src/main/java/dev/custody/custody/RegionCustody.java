@@ -27,7 +27,11 @@ public record RegionCustody(
 
     /** Returns the region's next epoch: above every epoch held or seen, and never one that the peer could issue. */
     public long computeNextEpoch(boolean issuesOddEpochs) {
-        long epoch = Math.max(current.epoch(), getPeerEpoch()) + 1;
+        return computeEpochAbove(Math.max(current.epoch(), getPeerEpoch()), issuesOddEpochs);
+    }
+
+    static long computeEpochAbove(long highestEpoch, boolean issuesOddEpochs) {
+        long epoch = highestEpoch + 1;
         return (epoch % 2 == 1) == issuesOddEpochs ? epoch : epoch + 1;
     }
 
@@ -78,8 +82,17 @@ public record RegionCustody(
     }
 
     public RegionCustody release(String requestId) {
+        return release(requestId, null);
+    }
+
+    public RegionCustody release(String requestId, @Nullable String failoverOperator) {
         CustodyRecord released = new CustodyRecord(
-                CustodyState.RELEASED, current.epoch(), current.takeoverId(), current.recoveredFrom(), requestId);
+                CustodyState.RELEASED,
+                current.epoch(),
+                current.takeoverId(),
+                current.recoveredFrom(),
+                requestId,
+                failoverOperator);
         return new RegionCustody(released, splitBrainRisk, 0, heldEpochs, null, false, peer);
     }
 

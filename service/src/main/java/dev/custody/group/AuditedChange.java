@@ -11,7 +11,9 @@ record AuditedChange(String action, long timeMillis, String actor, String reques
     static @Nullable AuditedChange describeCommand(GroupCommand command, CustodyRecord before, CustodyRecord after) {
         return switch (command) {
             case GroupCommand.TakeOver takeOver -> describeRequest("takeover", takeOver.request(), before, after);
-            case GroupCommand.Release release -> describeRequest("release", release.request(), before, after);
+            case GroupCommand.Release release ->
+                describeRequest(
+                        release.request().action().name().toLowerCase(Locale.ROOT), release.request(), before, after);
             case GroupCommand.BeginStandDown begin ->
                 describeRequest("begin_stand_down", begin.request(), before, after);
             case GroupCommand.Seal seal -> describeRequest("stand_down", seal.request(), before, after);

@@ -76,7 +76,7 @@ record ChangeRules(PrimaryContext context) {
     }
 
     @Nullable
-    Refusal checkRestoreInPlace(long expectedEpoch) {
+    Refusal checkUnflaggedOwnership(long expectedEpoch) {
         Refusal refusal = checkOwnership(expectedEpoch);
         return refusal != null ? refusal : checkNotFlagged();
     }

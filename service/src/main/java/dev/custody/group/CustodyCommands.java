@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.custody.CustodyRules;
 import dev.custody.custody.Demotion;
 import dev.custody.custody.PeerRecord;
+import dev.custody.custody.PlanRules;
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.GroupRequest.Attempt;
@@ -51,7 +52,9 @@ final class CustodyCommands {
         if (run.answerIfClosed()) {
             return;
         }
-        if (getCustody().current().isStandby() && !request.force() && mirror.isLinkUp()) {
+        if (request.planned() != null) {
+            takeOverAsPlanned(run, new PlanRules(context.getRules(), request.planned()));
+        } else if (getCustody().current().isStandby() && !request.force() && mirror.isLinkUp()) {
             mirror.readFreshReport(TAKEOVER_PROBE_TIMEOUT, report -> {
                 if (!run.answerIfClosed()) {
                     decideTakeover(run, report == null ? null : report.record(), false);
@@ -135,6 +138,16 @@ final class CustodyCommands {
         }
     }
 
+    private void takeOverAsPlanned(AttemptRun run, PlanRules plan) {
+        mirror.readFreshReport(STAND_DOWN_CHECK_TIMEOUT, report -> {
+            if (!run.answerIfClosed()
+                    && !run.refuseIfPresent(plan.checkLocal(getCustody().current()), null)
+                    && !run.refuseIfPresent(plan.checkPeer(report == null ? null : report.record()), null)) {
+                decideTakeover(run, null, false);
+            }
+        });
+    }
+
     private void decideTakeover(AttemptRun run, @Nullable PeerRecord reachablePeer, boolean force) {
         RegionCustody custody = getCustody();
         Snapshot newest = context.getProposed().getChain().getNewest().snapshot();
@@ -166,7 +179,10 @@ final class CustodyCommands {
     private boolean isStandDownAllowedLocally(AttemptRun run, GroupRequest.StandDown request) {
         boolean reseedsSnapshot =
                 request.reseed() && context.getProposed().getChain().getLayout() != null;
+        PlanRules plan = findPlanRules(request);
         return !run.answerIfClosed()
+                && (plan == null
+                        || !run.refuseIfPresent(plan.checkLocal(getCustody().current()), null))
                 && !run.refuseIfPresent(
                         context.getRules()
                                 .checkStandDownLocally(
@@ -177,7 +193,13 @@ final class CustodyCommands {
 
     private void decideStandDown(AttemptRun run, GroupRequest.StandDown request, PeerReport report) {
         CustodyRules rules = context.getRules();
-        PeerRecord peer = report.record();
+        PlanRules plan = findPlanRules(request);
+        PeerRecord peer =
+                plan != null && run.attempt().dryRun() ? plan.assumeTakeover(report.record()) : report.record();
+        // The peer's takeover ID is not recorded yet, because the plan's own takeover may still replace it.
+        if (plan != null && run.refuseIfPresent(plan.checkPeer(peer), null)) {
+            return;
+        }
         UUID peerTakeoverId = peer.custody().takeoverId();
         UUID forkSnapshotId = request.reseed()
                 ? Snapshot.INITIAL.id()
@@ -251,6 +273,10 @@ final class CustodyCommands {
         context.propose(new GroupCommand.Seal(finished, context.getRegions().localRegion()), SnapshotChain.ERASURE);
     }
 
+    private @Nullable PlanRules findPlanRules(GroupRequest.StandDown request) {
+        return request.planned() == null ? null : new PlanRules(context.getRules(), request.planned());
+    }
+
     private long countUnreservedBytes() {
         return Math.max(
                 0,
@@ -294,7 +320,7 @@ final class CustodyCommands {
         return context.getProposed().getCustody();
     }
 
-    private static String describeUnstopped(List<String> serverNames) {
+    static String describeUnstopped(List<String> serverNames) {
         return serverNames.isEmpty() ? "" : "; fenced but not stopped: " + String.join(", ", serverNames);
     }
 }

@@ -268,6 +268,10 @@ final class DeltaSender {
     }
 
     private Precedence computePrecedence(PeerReport report) {
+        if (context.getCommitted().getCustody().current().failoverOperator() != null) {
+            // The group's servers are down until its final snapshot has arrived.
+            return Precedence.createProtected(0);
+        }
         return isProtected(report)
                 ? Precedence.createProtected(getSpec().rpoMillis() - ageMillis.getAsLong())
                 : Precedence.createUnprotected(

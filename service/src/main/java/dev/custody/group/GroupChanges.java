@@ -54,7 +54,7 @@ final class GroupChanges {
                     clones.restoreAsGroup(run, getBackup(target), target);
                 }
             }
-            case TAKEOVER, RELEASE, RESYNC, RESEED ->
+            case TAKEOVER, RELEASE, RESYNC, RESEED, FAILOVER ->
                 throw new IllegalArgumentException("action=%s has its own request type".formatted(action));
         }
     }
@@ -110,7 +110,7 @@ final class GroupChanges {
         Supplier<@Nullable Refusal> check = () -> Stream.of(
                         rules.checkBackupExists(backupId),
                         rules.checkBackupHasDisks(backup),
-                        rules.checkRestoreInPlace(run.attempt().expectedEpoch()))
+                        rules.checkUnflaggedOwnership(run.attempt().expectedEpoch()))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);

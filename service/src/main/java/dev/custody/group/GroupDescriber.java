@@ -40,7 +40,12 @@ record GroupDescriber(PrimaryContext context, GroupMirror mirror, Divergence div
                 context.getShard().context().servers().listRunningServers(context.getGroupId()),
                 state.listBackups().size(),
                 state.getRequests().getRecordCount(),
-                state.isDeleted());
+                state.isDeleted(),
+                fork == null || fork.snapshot().isInitial()
+                        ? null
+                        : fork.snapshot().timeMillis(),
+                state.findLastWriteMillis(),
+                context.getShard().transfers().getLinkStatus().ceilingBytesPerSecond());
     }
 
     GroupReply.Detail buildDetail(@Nullable String afterBackupId) {

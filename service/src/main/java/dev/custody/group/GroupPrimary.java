@@ -2,6 +2,7 @@ package dev.custody.group;
 
 import dev.custody.group.GroupMessage.Call;
 import dev.custody.mirror.MirrorMessage;
+import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicatedLog;
@@ -17,6 +18,8 @@ final class GroupPrimary {
     private final ServerControl servers;
     private final CustodyCommands commands;
     private final ResyncRequests resyncs;
+    private final FailoverSource failoverSource;
+    private final FailoverTarget failoverTarget;
     private final SpecChanges specs;
     private final Divergence divergence;
     private final SnapshotDigests digests;
@@ -39,6 +42,8 @@ final class GroupPrimary {
         this.servers = new ServerControl(context);
         this.commands = new CustodyCommands(context, mirror, servers);
         this.resyncs = new ResyncRequests(context, mirror);
+        this.failoverSource = new FailoverSource(context, mirror, servers);
+        this.failoverTarget = new FailoverTarget(context, mirror);
         this.specs = new SpecChanges(context);
         this.divergence = new Divergence(context);
         this.digests = new SnapshotDigests(context);
@@ -112,6 +117,10 @@ final class GroupPrimary {
             case GroupRequest.TakeOver takeOver -> commands.takeOver(takeOver, respond);
             case GroupRequest.Release release -> commands.release(release, respond);
             case GroupRequest.StandDown standDown -> commands.standDown(standDown, respond);
+            case GroupRequest.Change change
+            when change.action() == JobAction.FAILOVER ->
+                failoverSource.startFailover(
+                        commands.createRun(change.attempt(), RequestTable.Action.FAILOVER, respond));
             case GroupRequest.Change change ->
                 changes.runChange(
                         commands.createRun(
@@ -150,6 +159,8 @@ final class GroupPrimary {
         }
         lag.advance(nowMillis);
         servers.advance(nowMillis, mirror.isPeerReachable());
+        failoverSource.advance();
+        failoverTarget.advance();
         commands.advance();
         automaticTakeover.advance(nowMillis);
         audit.advance();

@@ -30,6 +30,8 @@ public sealed interface GroupReply {
      * @param remainingBytes the data of the current delta that the standby has not confirmed
      * @param runningServers the managed servers last reported as running
      * @param requestRecordCount how many records the request table has ever received
+     * @param lastWriteTimeMillis null if there has been no write since the region was last standby
+     * @param linkBytesPerSecond the configured ceiling of the region's sending direction
      */
     record Status(
             String name,
@@ -50,7 +52,10 @@ public sealed interface GroupReply {
             List<String> runningServers,
             int backupCount,
             long requestRecordCount,
-            boolean deleted)
+            boolean deleted,
+            @Nullable Long forkTimeMillis,
+            @Nullable Long lastWriteTimeMillis,
+            long linkBytesPerSecond)
             implements GroupReply {}
 
     /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first. */

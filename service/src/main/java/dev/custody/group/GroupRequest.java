@@ -4,6 +4,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.PlannedCustody;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,14 @@ public sealed interface GroupRequest<R extends GroupReply> {
             String operator,
             boolean dryRun) {}
 
-    record TakeOver(Attempt attempt, boolean force) implements GroupRequest<GroupReply.Command> {}
+    /** With {@code planned}, it needs an answer from the peer, and both regions' custody must be as planned. */
+    record TakeOver(
+            Attempt attempt, boolean force, @Nullable PlannedCustody planned)
+            implements GroupRequest<GroupReply.Command> {
+        public TakeOver(Attempt attempt, boolean force) {
+            this(attempt, force, null);
+        }
+    }
 
     /** Answers after the release and, while the peer is a reachable standby, after it holds the final snapshot. */
     record Release(Attempt attempt) implements GroupRequest<GroupReply.Command> {}
@@ -58,8 +66,15 @@ public sealed interface GroupRequest<R extends GroupReply> {
      *
      * @param reseed uses the empty initial snapshot as the fork, and also applies to a standby
      */
-    record StandDown(Attempt attempt, @Nullable UUID expectedPeerTakeoverId, boolean reseed)
-            implements GroupRequest<GroupReply.Command> {}
+    record StandDown(
+            Attempt attempt,
+            @Nullable UUID expectedPeerTakeoverId,
+            boolean reseed,
+            @Nullable PlannedCustody planned) implements GroupRequest<GroupReply.Command> {
+        public StandDown(Attempt attempt, @Nullable UUID expectedPeerTakeoverId, boolean reseed) {
+            this(attempt, expectedPeerTakeoverId, reseed, null);
+        }
+    }
 
     /** Any action that has no request type of its own. */
     record Change(Attempt attempt, JobAction action, JobTarget target) implements GroupRequest<GroupReply.Command> {}

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupState {
     static final Cbor CODEC = new Cbor(List.of(GroupCommand.class));
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     /** A disk's only writing session, and the sequence number of its last write. */
     record Writer(long sessionId, long sequence) {
@@ -45,6 +45,7 @@ final class GroupState {
 
     private int formatVersion = FORMAT_VERSION;
     private long logIndex;
+    private long lastWriteMillis = SnapshotChain.NEVER;
     private boolean enforcing;
     private boolean paused;
     private boolean takeoverArmed;
@@ -76,6 +77,12 @@ final class GroupState {
 
     long getLogIndex() {
         return logIndex;
+    }
+
+    /** Returns the time of the last write since the region was last standby, or null if there is none. */
+    @Nullable
+    Long findLastWriteMillis() {
+        return lastWriteMillis == SnapshotChain.NEVER || custody.current().isStandby() ? null : lastWriteMillis;
     }
 
     /** Returns whether writes wait rather than take the lag past the recovery point objective. */
@@ -217,6 +224,7 @@ final class GroupState {
         switch (command) {
             case GroupCommand.WriteBlocks(int diskNumber, long sequence, long timeMillis) -> {
                 writers.put(diskNumber, new Writer(getWriter(diskNumber).sessionId(), sequence));
+                lastWriteMillis = timeMillis;
                 chain.writeHead(timeMillis, editor);
             }
             case GroupCommand.ReplaceWriter(int diskNumber, long sessionId) ->
@@ -272,6 +280,9 @@ final class GroupState {
             case GroupCommand.ChangeSpec(GroupSpec spec, long timeMillis) -> chain.changeSpec(spec, timeMillis);
             case GroupCommand.TakeOver(RequestTable.Entry request, UUID takeoverId) -> {
                 requests.putEntry(request);
+                if (custody.current().isStandby()) {
+                    lastWriteMillis = SnapshotChain.NEVER;
+                }
                 if (!custody.current().isActive()) {
                     chain.openHead(index, editor);
                 }
@@ -338,7 +349,8 @@ final class GroupState {
         requests.putEntry(request);
         paused = false;
         chain.freezeHead(finalSnapshotId, custody.current().epoch(), request.timeMillis());
-        custody = custody.release(request.requestId());
+        custody = custody.release(
+                request.requestId(), request.action() == RequestTable.Action.FAILOVER ? request.operator() : null);
     }
 
     private void applyDeletion(GroupCommand.DeleteGroup deletion, LayerEditor editor) {

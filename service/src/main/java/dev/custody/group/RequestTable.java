@@ -23,6 +23,7 @@ final class RequestTable {
         TAKEOVER,
         RELEASE,
         STAND_DOWN,
+        FAILOVER,
         PAUSE_MIRROR,
         RESUME_MIRROR,
         DELETE_GROUP,
@@ -78,6 +79,15 @@ final class RequestTable {
         return entries.get(requestId);
     }
 
+    @Nullable
+    String findRunningRequestId(Action action) {
+        return entries.values().stream()
+                .filter(entry -> entry.action() == action && entry.result().outcome() == Outcome.RUNNING)
+                .map(Entry::requestId)
+                .findFirst()
+                .orElse(null);
+    }
+
     void putEntry(Entry entry) {
         // Removed first, so that iteration follows the order of the latest attempts.
         entries.remove(entry.requestId());
@@ -86,7 +96,8 @@ final class RequestTable {
         if (entries.size() > MAX_ENTRY_COUNT) {
             dropOldestFinishedEntry();
         }
-        if (entry.result().outcome() == Outcome.DONE) {
+        // A failover changes custody at its release, whether or not the peer then takes over.
+        if (entry.result().outcome() == (entry.action() == Action.FAILOVER ? Outcome.RUNNING : Outcome.DONE)) {
             recordCustodyChange(entry);
         }
     }

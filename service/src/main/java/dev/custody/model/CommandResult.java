@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param message what happened or, for a refusal, its cause and the next command to run
  * @param epoch the local epoch after the command
  * @param peerTakeoverId the peer's custody as seen by a stand-down's check, which a retry must present
+ * @param downtimeMillis of a failover: from the order to stop the servers until the peer is known to be active
  */
 public record CommandResult(
         Outcome outcome,
@@ -17,4 +18,23 @@ public record CommandResult(
         String message,
         long epoch,
         @Nullable UUID peerTakeoverId,
-        @Nullable String backupId) {}
+        @Nullable String backupId,
+        @Nullable Long downtimeMillis) {
+    public CommandResult(
+            Outcome outcome,
+            @Nullable RefusalReason reason,
+            String message,
+            long epoch,
+            @Nullable UUID peerTakeoverId,
+            @Nullable String backupId) {
+        this(outcome, reason, message, epoch, peerTakeoverId, backupId, null);
+    }
+
+    public CommandResult withMessage(String newMessage) {
+        return new CommandResult(outcome, reason, newMessage, epoch, peerTakeoverId, backupId, downtimeMillis);
+    }
+
+    public CommandResult withDowntime(long newDowntimeMillis) {
+        return new CommandResult(outcome, reason, message, epoch, peerTakeoverId, backupId, newDowntimeMillis);
+    }
+}

@@ -8,6 +8,8 @@ public enum JobAction {
     RESYNC,
     /** A resync that keeps the region's entire state as the backup, and is followed by a full copy. */
     RESEED,
+    /** Hands custody to the peer region without losing a write. A group is done when this region is its standby. */
+    FAILOVER,
     PAUSE_MIRROR,
     RESUME_MIRROR,
     /** Erases the group's disks in both regions. Its backups stay. */

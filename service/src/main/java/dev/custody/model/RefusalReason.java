@@ -21,5 +21,12 @@ public enum RefusalReason {
     RESTORE_IN_PROGRESS,
     UNKNOWN_BACKUP,
     BACKUP_HELD,
-    BACKUP_IN_USE
+    BACKUP_IN_USE,
+    NOT_PROTECTED,
+    TAKEOVER_PENDING;
+
+    /** Returns whether repeating the request with the same ID evaluates the group again. */
+    public boolean isRetryable() {
+        return this == PEER_UNREACHABLE || this == TAKEOVER_PENDING;
+    }
 }

@@ -551,11 +551,11 @@ components:
       enum: [no_newer_custody, peer_unreachable, no_common_snapshot, epoch_changed, request_id_conflict,
              insufficient_space, already_standby, not_active, no_complete_snapshot, peer_active, resync_incomplete,
              stand_down_in_progress, invalid_spec_change, not_standby, split_brain_risk, group_exists,
-             restore_in_progress, unknown_backup, backup_held, backup_in_use]
+             restore_in_progress, unknown_backup, backup_held, backup_in_use, not_protected, takeover_pending]
     JobAction:
       type: string
-      enum: [takeover, release, resync, reseed, pause_mirror, resume_mirror, delete_group, start_drill, stop_drill,
-             hold_backup, unhold_backup, delete_backup, copy_backup, restore_in_place, restore_as_group]
+      enum: [takeover, release, resync, reseed, failover, pause_mirror, resume_mirror, delete_group, start_drill,
+             stop_drill, hold_backup, unhold_backup, delete_backup, copy_backup, restore_in_place, restore_as_group]
     JobTarget:
       type: object
       additionalProperties: false
@@ -724,6 +724,10 @@ components:
       properties:
         region: {type: string}
         groups: {type: array, items: {$ref: '#/components/schemas/GroupView'}}
+        link_bytes_per_second:
+          description: The ceiling at which this region sends to the other; null if no group answered
+          type: [integer, 'null']
+          format: int64
     GroupSelection:
       type: object
       additionalProperties: false
@@ -770,6 +774,11 @@ components:
         priority: {type: [integer, 'null']}
         labels: {type: object, additionalProperties: {type: string}}
         running_servers: {type: array, items: {type: string}}
+        fork_time_millis: {type: [integer, 'null'], format: int64}
+        last_write_time_millis:
+          description: Null if there has been no write since the region was last standby
+          type: [integer, 'null']
+          format: int64
     GroupView.Peer:
       type: object
       properties:
@@ -795,11 +804,11 @@ components:
     JobRequest:
       type: object
       additionalProperties: false
-      required: [request_id, action, groups]
+      required: [request_id, action]
       properties:
         request_id: {$ref: '#/components/schemas/RequestId'}
         action: {$ref: '#/components/schemas/JobAction'}
-        groups: {$ref: '#/components/schemas/GroupSelection'}
+        groups: {oneOf: [{$ref: '#/components/schemas/GroupSelection'}, {type: 'null'}]}
         force:
           description: For a takeover only
           type: boolean
@@ -814,6 +823,30 @@ components:
         priority:
           description: For a resync or reseed, the link priority in place of each group's own. A known job keeps the one that it has
           type: [integer, 'null']
+        plan:
+          description: >-
+            In place of groups. Send the same rows to both regions, first as takeover with request_id ID:takeover and,
+            once both jobs have finished, as resync with request_id ID. Each job takes the rows that have its step
+          type: [array, 'null']
+          items: {$ref: '#/components/schemas/PlanRow'}
+    PlanRow:
+      type: object
+      additionalProperties: false
+      required: [group, keep, regions]
+      properties:
+        group: {$ref: '#/components/schemas/Name'}
+        keep: {type: string, description: The surviving region}
+        regions:
+          description: Both regions' custody when the survivor was chosen. The row is refused if either has changed
+          type: object
+          additionalProperties: {$ref: '#/components/schemas/PlannedCustody.Side'}
+    PlannedCustody.Side:
+      type: object
+      additionalProperties: false
+      required: [state, epoch]
+      properties:
+        state: {$ref: '#/components/schemas/CustodyState'}
+        epoch: {type: integer, format: int64}
     JobPriorityRequest:
       type: object
       additionalProperties: false
@@ -859,6 +892,9 @@ components:
         backup_id: {type: [string, 'null']}
         epoch: {type: [integer, 'null'], format: int64}
         message: {type: string}
+        downtime_seconds:
+          description: Of a failover that is done, from the order to stop the servers until the peer was known to be active
+          type: [number, 'null']
     GroupRecoveryRequest:
       type: object
       additionalProperties: false

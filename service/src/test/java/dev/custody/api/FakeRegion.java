@@ -87,7 +87,10 @@ final class FakeRegion implements Region, GroupClient {
                 List.of(),
                 group.backups.size(),
                 0,
-                false);
+                false,
+                null,
+                null,
+                1);
     }
 
     /** Each page holds one backup. */

@@ -8,6 +8,7 @@ import dev.custody.api.model.JobList;
 import dev.custody.api.model.JobView;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -18,6 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class JobRoutesTest {
     private static final String RESYNC = "{'request_id': 'r1', 'action': 'resync', 'groups': %s}";
+
+    private static final String PLAN_STEP = "{'request_id': '%s', 'action': '%s', 'plan': %s}";
 
     @AutoClose
     private final ApiFixture api = new ApiFixture();
@@ -37,6 +40,61 @@ class JobRoutesTest {
         assertThat(api.post("/v1/jobs", RESYNC.formatted("{'split': true}"), JobView.class))
                 .isEqualTo(job);
         assertThat(api.get("/v1/jobs/r1?wait_seconds=0.05", JobView.class)).isEqualTo(job);
+    }
+
+    @Test
+    void givesEachStepOfAPlanOnlyTheRowsThatNeedItInThisRegion() {
+        api.createGroups("c");
+        String plan = "[%s, %s, %s]"
+                .formatted(formatRow("a", "north", 1), formatRow("b", "north", 3), formatRow("c", "south", 1));
+
+        JobView takeover = api.post("/v1/jobs", PLAN_STEP.formatted("p:takeover", "takeover", plan), JobView.class);
+        JobView resync = api.post("/v1/jobs", PLAN_STEP.formatted("p", "resync", plan), JobView.class);
+
+        assertThat(takeover.results()).extracting(JobView.Result::group).containsExactly("a");
+        assertThat(resync.results()).extracting(JobView.Result::group).containsExactly("c");
+        api.expectError(
+                "POST",
+                "/v1/jobs",
+                PLAN_STEP.formatted("p", "resync", plan.replace("3", "5")),
+                ApiError.Code.REQUEST_ID_CONFLICT);
+    }
+
+    @Test
+    void rejectsMalformedPlans() {
+        String row = formatRow("a", "north", 1);
+        for (String rows : List.of(
+                "",
+                "null",
+                "{}",
+                row + "," + row,
+                formatRow("a", "east", 1),
+                formatRow("a", "north", 0),
+                row.replace("active", "standby"),
+                row.replace("north", "east"))) {
+            api.expectError(
+                    "POST",
+                    "/v1/jobs",
+                    PLAN_STEP.formatted("p", "resync", "[" + rows + "]"),
+                    ApiError.Code.INVALID_REQUEST);
+        }
+        for (String action : List.of("takeover", "release")) {
+            api.expectError(
+                    "POST",
+                    "/v1/jobs",
+                    PLAN_STEP.formatted("p", action, "[" + row + "]"),
+                    ApiError.Code.INVALID_REQUEST);
+        }
+        api.expectError(
+                "POST",
+                "/v1/jobs",
+                PLAN_STEP.formatted("p", "resync", "[" + formatRow("x", "north", 1) + "]"),
+                ApiError.Code.UNKNOWN_GROUP);
+    }
+
+    private static String formatRow(String groupName, String survivor, long northEpoch) {
+        return "{'group': '%s', 'keep': '%s', 'regions': {'north': {'state': 'active', 'epoch': %d}, 'south': {'state': 'active', 'epoch': 2}}}"
+                .formatted(groupName, survivor, northEpoch);
     }
 
     @Test

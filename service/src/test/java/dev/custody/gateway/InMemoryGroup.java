@@ -204,7 +204,10 @@ public final class InMemoryGroup {
                 List.of(),
                 1,
                 0,
-                false);
+                false,
+                null,
+                null,
+                1);
         return new GroupReply.Detail(status, spec, List.of(), List.of(backup), false);
     }
 }

@@ -110,7 +110,7 @@ final class DiskClient {
         String context = "%s in %s at epoch %d holds %s"
                 .formatted(oracle.getGroupName(), region.getName(), status.epoch(), found);
         long releaseCount = detail.history().stream()
-                .filter(event -> event.action().equals("release"))
+                .filter(event -> List.of("release", "failover").contains(event.action()))
                 .count();
         boolean followsRelease = releaseCount > knownReleaseCount;
         if (detail.backups().size() > knownBackupCount) {

@@ -11,6 +11,7 @@ import dev.custody.group.GroupReply.Detail;
 import dev.custody.group.GroupReply.HistoryEvent;
 import dev.custody.group.GroupReply.Status;
 import dev.custody.model.Backup;
+import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.simulation.Scheduler;
@@ -63,18 +64,29 @@ final class Operator {
         }
     }
 
+    CommandResult getResult(int jobIndex) {
+        return getJob(jobs.get(jobIndex)).groups().getFirst().result();
+    }
+
+    CommandResult getLatestResult() {
+        return getResult(jobs.size() - 1);
+    }
+
     boolean isIdle() {
         return region.getJobStore().listUnfinishedJobs().isEmpty();
     }
 
-    /** Checks that exactly the requests reported as done have changed the group, each once. */
+    /** Checks that exactly the requests reported as done have changed the group, each once. A failover that fails has released it too, and the peer region's failovers appear as takeovers. */
     void checkResults(Detail detail) {
         Status status = detail.status();
         List<String> doneRequestIds = new ArrayList<>();
         List<String> reportedBackupIds = new ArrayList<>();
         for (JobDefinition definition : jobs) {
             GroupProgress progress = getJob(definition).groups().getFirst();
-            if (definition.groups().getFirst().name().equals(status.name()) && progress.getOutcome() == Outcome.DONE) {
+            boolean hasActed = progress.getOutcome() == Outcome.DONE
+                    || (progress.getOutcome() == Outcome.FAILED
+                            && definition.parameters().action() == JobAction.FAILOVER);
+            if (definition.groups().getFirst().name().equals(status.name()) && hasActed) {
                 doneRequestIds.add(definition.requestId());
                 if (Set.of(JobAction.RESYNC, JobAction.RESEED)
                         .contains(definition.parameters().action())) {
@@ -82,12 +94,16 @@ final class Operator {
                 }
             }
         }
-        assertThat(detail.history().stream().map(HistoryEvent::requestId).filter(requestId -> !requestId.isEmpty()))
+        assertThat(detail.history().stream().map(HistoryEvent::requestId).filter(this::isOwnRequest))
                 .as("requests that changed %s in %s", status.name(), region.getName())
                 .containsExactlyInAnyOrderElementsOf(doneRequestIds);
         assertThat(detail.backups().stream().map(Backup::id))
                 .as("backups of %s in %s", status.name(), region.getName())
                 .containsExactlyInAnyOrderElementsOf(reportedBackupIds);
+    }
+
+    private boolean isOwnRequest(String requestId) {
+        return !requestId.isEmpty() && !requestId.startsWith(region.getName().equals("north") ? "south-" : "north-");
     }
 
     private void submitDefinition(JobDefinition definition) {

@@ -151,7 +151,7 @@ final class Simulation implements SeededRun {
     private void runRandomStep() {
         Site site = chooseSite();
         String groupName = chooseGroup();
-        switch (random.nextInt(15)) {
+        switch (random.nextInt(17)) {
             case 0 -> deployment.cutLink();
             case 1, 2 -> deployment.healLink();
             case 3, 4, 5 -> submitWhenAnswered(site, groupName, JobAction.TAKEOVER);
@@ -159,6 +159,7 @@ final class Simulation implements SeededRun {
             case 7, 8 -> submitWhenAnswered(site, groupName, JobAction.RESYNC);
             case 9, 10 -> sites.forEach(each -> submitWhenAnswered(each, groupName, JobAction.RESYNC));
             case 13 -> submitWhenAnswered(site, groupName, JobAction.RESEED);
+            case 15, 16 -> sites.forEach(each -> submitWhenAnswered(each, groupName, JobAction.FAILOVER));
             case 11, 12 -> site.operator().retryOrCancelJob();
             default -> site.clients().get(groupName).disconnect();
         }

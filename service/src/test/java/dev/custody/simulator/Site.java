@@ -58,8 +58,8 @@ record Site(
         scheduler.runUntil(
                 "the audit trail of %s in %s holds %s".formatted(groupName, region.getName(), expected),
                 () -> region.listAuditEvents(groupName).stream()
-                        .filter(event ->
-                                List.of("takeover", "release", "stand_down").contains(event.action()))
+                        .filter(event -> List.of("takeover", "release", "failover", "stand_down")
+                                .contains(event.action()))
                         .map(event -> event.action() + " " + event.requestId())
                         .collect(Collectors.toSet())
                         .equals(expected),
@@ -118,7 +118,7 @@ record Site(
         for (Backup backup : awaitDetail(group.getGroupName()).backups()) {
             versions.put(
                     backup.id(),
-                    group.identifyImage(readBackup(group.getGroupName(), backup.id()), "backup " + backup.id()));
+                    group.identifyImage(readImage(group.getGroupName(), backup.id()), "backup " + backup.id()));
         }
         for (ExpectedBackup expected : clients.get(group.getGroupName()).listExpectedBackups()) {
             Version found = versions.get(expected.backupId());
@@ -132,7 +132,8 @@ record Site(
         }
     }
 
-    private byte[] readBackup(String groupName, String backupId) {
+    /** Reads a backup or, if {@code backupId} is null, the live disks. */
+    byte[] readImage(String groupName, String backupId) {
         CompletableFuture<byte[]> image = new CompletableFuture<>();
         DiskSet disks = new DiskSet(
                 region.chooseNode().getProcess(),

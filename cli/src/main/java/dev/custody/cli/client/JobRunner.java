@@ -3,9 +3,11 @@ package dev.custody.cli.client;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.JobView;
+import dev.custody.api.model.PlanRow;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,8 @@ public final class JobRunner {
             boolean force,
             boolean dryRun,
             JobTarget target,
-            @Nullable Integer priority) {
+            @Nullable Integer priority,
+            @Nullable List<PlanRow> plan) {
         public Order(
                 String requestId,
                 JobAction action,
@@ -27,7 +30,7 @@ public final class JobRunner {
                 boolean force,
                 boolean dryRun,
                 JobTarget target) {
-            this(requestId, action, groups, force, dryRun, target, null);
+            this(requestId, action, groups, force, dryRun, target, null, null);
         }
 
         public Order(String requestId, JobAction action, GroupSelection groups, boolean force, boolean dryRun) {
@@ -35,11 +38,16 @@ public final class JobRunner {
         }
 
         public Order asDryRun() {
-            return new Order(requestId, action, groups, force, true, target, priority);
+            return new Order(requestId, action, groups, force, true, target, priority, plan);
         }
 
         public Order withPriority(@Nullable Integer newPriority) {
-            return new Order(requestId, action, groups, force, dryRun, target, newPriority);
+            return new Order(requestId, action, groups, force, dryRun, target, newPriority, plan);
+        }
+
+        /** Returns the order for one step of a resync plan. */
+        public static Order createPlanStep(String requestId, JobAction action, List<PlanRow> rows, boolean dryRun) {
+            return new Order(requestId, action, PlanRow.selectGroups(rows), false, dryRun, JobTarget.NONE, null, rows);
         }
     }
 
@@ -66,13 +74,14 @@ public final class JobRunner {
         JobRequest request = new JobRequest(
                 order.requestId(),
                 order.action(),
-                order.groups(),
+                order.plan() == null ? order.groups() : null,
                 order.force(),
                 order.dryRun(),
                 System.getProperty("user.name"),
                 attempt,
                 order.target(),
-                order.priority());
+                order.priority(),
+                order.plan());
         return retrier.retryRequest(() -> region.submitJob(request));
     }
 

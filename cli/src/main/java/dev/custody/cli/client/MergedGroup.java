@@ -37,7 +37,9 @@ public record MergedGroup(
             @Nullable String primary,
             List<String> replicas,
             List<String> inSyncReplicas,
-            List<String> runningServers) {}
+            List<String> runningServers,
+            @Nullable Long forkTimeMillis,
+            @Nullable Long lastWriteTimeMillis) {}
 
     /** {@code viewsByRegion} has an entry for every region that was asked. */
     public static MergedGroup mergeViews(String name, Map<String, @Nullable GroupView> viewsByRegion) {
@@ -103,6 +105,8 @@ public record MergedGroup(
                 view.primary(),
                 view.replicas(),
                 view.inSyncReplicas(),
-                status.runningServers());
+                status.runningServers(),
+                status.forkTimeMillis(),
+                status.lastWriteTimeMillis());
     }
 }

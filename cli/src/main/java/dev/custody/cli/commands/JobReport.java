@@ -9,7 +9,6 @@ import dev.custody.cli.Output;
 import dev.custody.cli.Table;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
-import dev.custody.model.RefusalReason;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -68,8 +67,8 @@ record JobReport(JobView job) {
             return "The job continues. To follow it: custody job watch " + job.requestId();
         }
         boolean retryable = job.results().stream()
-                .anyMatch(result ->
-                        result.outcome() == Outcome.INTERRUPTED || result.reason() == RefusalReason.PEER_UNREACHABLE);
+                .anyMatch(result -> result.outcome() == Outcome.INTERRUPTED
+                        || (result.reason() != null && result.reason().isRetryable()));
         if (retryable && !job.dryRun()) {
             return "To retry, repeat the command with --request-id " + job.requestId();
         }

@@ -37,8 +37,8 @@ final class FakeCluster implements AutoCloseable {
     }
 
     void setGroups(List<GroupView> northViews, List<GroupView> southViews) {
-        north.setHandler("/v1/groups/query", _ -> new GroupList("north", northViews));
-        south.setHandler("/v1/groups/query", _ -> new GroupList("south", southViews));
+        north.setHandler("/v1/groups/query", _ -> new GroupList("north", northViews, 1024L));
+        south.setHandler("/v1/groups/query", _ -> new GroupList("south", southViews, 1024L));
     }
 
     /** Runs {@code commandLine}, split at spaces, followed by {@code extraArguments}. */

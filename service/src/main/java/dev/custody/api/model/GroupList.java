@@ -1,9 +1,13 @@
 package dev.custody.api.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The response of {@code GET /v1/groups} and {@code POST /v1/groups/query}, sorted by name. It includes every
  * unavailable group that might match the selection.
+ *
+ * @param linkBytesPerSecond the ceiling at which this region sends to the other; null if no group answered
  */
-public record GroupList(String region, List<GroupView> groups) {}
+public record GroupList(
+        String region, List<GroupView> groups, @Nullable Long linkBytesPerSecond) {}

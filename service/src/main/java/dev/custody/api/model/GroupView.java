@@ -27,6 +27,7 @@ public record GroupView(
      * @param remainingBytes the data of the current delta that the standby has not confirmed
      * @param peer the last record seen from the peer region
      * @param priority null, and {@code labels} empty, until the group's definition has reached this region
+     * @param lastWriteTimeMillis null if there has been no write since the region was last standby
      */
     public record Status(
             CustodyState state,
@@ -41,7 +42,9 @@ public record GroupView(
             @Nullable Peer peer,
             @Nullable Integer priority,
             Map<String, String> labels,
-            List<String> runningServers) {}
+            List<String> runningServers,
+            @Nullable Long forkTimeMillis,
+            @Nullable Long lastWriteTimeMillis) {}
 
     public record Peer(boolean reachable, CustodyState state, long epoch, Protection protection) {}
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,17 +22,19 @@ import org.jspecify.annotations.Nullable;
  *     {@code peer_unreachable} groups are retried. Send 1 for a new request and the job's attempt plus 1 for a retry;
  *     resending either after a node failure then starts no further attempt.
  * @param priority for a resync or reseed: its transfers' priority on the link, in place of each group's own
+ * @param plan takes the place of {@code groups} for a step of a resync plan
  */
 public record JobRequest(
         String requestId,
         JobAction action,
-        GroupSelection groups,
+        @Nullable GroupSelection groups,
         boolean force,
         boolean dryRun,
         @Nullable String clientUser,
         @Nullable Integer attempt,
         JobTarget target,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer priority) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer priority,
+        @Nullable List<PlanRow> plan) {
     public JobRequest {
         target = requireNonNullElse(target, JobTarget.NONE);
     }
@@ -44,6 +47,6 @@ public record JobRequest(
             boolean dryRun,
             @Nullable String clientUser,
             @Nullable Integer attempt) {
-        this(requestId, action, groups, force, dryRun, clientUser, attempt, JobTarget.NONE, null);
+        this(requestId, action, groups, force, dryRun, clientUser, attempt, JobTarget.NONE, null, null);
     }
 }

@@ -50,12 +50,39 @@ public record JobView(
                         .toList());
     }
 
-    /** {@code epoch} is the local epoch after the command or, until then, at submission; null if it is unknown. */
+    public JobView withoutDoneResults() {
+        return new JobView(
+                requestId,
+                region,
+                action,
+                force,
+                dryRun,
+                operator,
+                submitTimeMillis,
+                attempt,
+                finished,
+                results.stream()
+                        .filter(result -> result.outcome() != Outcome.DONE)
+                        .toList());
+    }
+
+    /** {@code epoch} is the local epoch after the command or, until then, at submission; null if it is unknown. {@code downtimeSeconds} is set when a failover is done. */
     public record Result(
             String group,
             Outcome outcome,
             @Nullable RefusalReason reason,
             @Nullable String backupId,
             @Nullable Long epoch,
-            String message) {}
+            String message,
+            @Nullable Double downtimeSeconds) {
+        public Result(
+                String group,
+                Outcome outcome,
+                @Nullable RefusalReason reason,
+                @Nullable String backupId,
+                @Nullable Long epoch,
+                String message) {
+            this(group, outcome, reason, backupId, epoch, message, null);
+        }
+    }
 }

@@ -2,7 +2,6 @@ package dev.custody.control.jobs;
 
 import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
-import dev.custody.model.RefusalReason;
 
 /**
  * The state of one group in a job. The transitions are QUEUED to RUNNING to a result, QUEUED to CANCELLED, and from a
@@ -37,7 +36,9 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
 
     boolean isRetryable() {
         return getOutcome() == Outcome.INTERRUPTED
-                || (getOutcome() == Outcome.REFUSED && result.reason() == RefusalReason.PEER_UNREACHABLE);
+                || (getOutcome() == Outcome.REFUSED
+                        && result.reason() != null
+                        && result.reason().isRetryable());
     }
 
     GroupProgress applyDispatch(int controllerGeneration, long groupTerm) {
@@ -55,7 +56,8 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
                         answer.message(),
                         answer.epoch(),
                         result.peerTakeoverId() == null ? answer.peerTakeoverId() : result.peerTakeoverId(),
-                        answer.backupId());
+                        answer.backupId(),
+                        answer.downtimeMillis());
         return new GroupProgress(attempt, generation, term, false, merged);
     }
 

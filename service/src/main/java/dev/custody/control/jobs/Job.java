@@ -75,9 +75,10 @@ public record Job(
                 dryRun);
         return switch (definition.parameters().action()) {
             case TAKEOVER ->
-                new GroupRequest.TakeOver(current, definition.parameters().force());
+                new GroupRequest.TakeOver(current, definition.parameters().force(), submitted.planned());
             case RELEASE -> new GroupRequest.Release(current);
-            case RESYNC -> new GroupRequest.StandDown(current, group.result().peerTakeoverId(), false);
+            case RESYNC ->
+                new GroupRequest.StandDown(current, group.result().peerTakeoverId(), false, submitted.planned());
             case RESEED -> new GroupRequest.StandDown(current, group.result().peerTakeoverId(), true);
             default ->
                 new GroupRequest.Change(

@@ -302,8 +302,7 @@ final class JobRunner {
         String message = result.message().length() <= MAX_MESSAGE_LENGTH
                 ? result.message()
                 : result.message().substring(0, MAX_MESSAGE_LENGTH) + "...";
-        task.answer = new CommandResult(
-                result.outcome(), result.reason(), message, result.epoch(), result.peerTakeoverId(), result.backupId());
+        task.answer = result.withMessage(message);
         task.phase = Phase.ANSWERED;
     }
 }

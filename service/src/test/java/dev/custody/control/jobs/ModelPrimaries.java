@@ -124,7 +124,10 @@ final class ModelPrimaries implements GroupClient {
                         List.of(),
                         0,
                         0,
-                        false);
+                        false,
+                        null,
+                        null,
+                        1);
             case GroupRequest.StandDown command -> standDown(primary, command);
             case GroupRequest.AbortAttempt abort -> {
                 primary.abortedAttempt = Math.max(primary.abortedAttempt, abort.attemptNumber());

@@ -98,7 +98,21 @@ final class HistoryBuilder {
             Double lagSeconds,
             GroupView.Peer peer) {
         var status = new GroupView.Status(
-                state, epoch, false, protection, lagSeconds, lagSeconds, 0, 0, null, peer, 5, Map.of(), List.of());
+                state,
+                epoch,
+                false,
+                protection,
+                lagSeconds,
+                lagSeconds,
+                0,
+                0,
+                null,
+                peer,
+                5,
+                Map.of(),
+                List.of(),
+                null,
+                null);
         addEvent(new StatusSample(GROUP, region, advanceTime(), status));
     }
 
