@@ -66,6 +66,14 @@ public final class ClusterClient {
         return client;
     }
 
+    public ApiClient getPeerOf(String regionName) {
+        String knownName = getRegion(regionName).getRegionName();
+        return regions.values().stream()
+                .filter(client -> !client.getRegionName().equals(knownName))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Returns a client that asks only {@code regionName}, or this one if that is null. */
     public ClusterClient restrictToRegion(@Nullable String regionName) {
         return regionName == null ? this : new ClusterClient(List.of(getRegion(regionName)));

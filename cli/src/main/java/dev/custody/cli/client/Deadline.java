@@ -23,6 +23,11 @@ public final class Deadline {
         return getElapsed().compareTo(timeout) >= 0;
     }
 
+    /** Returns a deadline that starts now, and expires after {@code duration} or with this one. */
+    public Deadline limitTo(Duration duration) {
+        return new Deadline(limitDuration(duration));
+    }
+
     /** Returns {@code duration}, or the remaining time if that is shorter. */
     Duration limitDuration(Duration duration) {
         return Duration.ofMillis(Math.clamp(timeout.minus(getElapsed()).toMillis(), 0, duration.toMillis()));

@@ -1,5 +1,6 @@
 package dev.custody.cli.commands;
 
+import dev.custody.cli.Output;
 import dev.custody.cli.client.Deadline;
 import dev.custody.model.Names;
 import java.time.Duration;
@@ -32,12 +33,19 @@ final class ChangeOptions {
             description = "Stop waiting after this long, such as 10m; the request continues. Default: no limit.")
     private @Nullable Duration timeout;
 
-    /** Generates the ID on the first call if none was given. */
+    private final String generatedRequestId = UUID.randomUUID().toString();
+
     String getRequestId() {
-        if (requestId == null) {
-            requestId = UUID.randomUUID().toString();
-        }
-        return Names.checkId("request", requestId);
+        return getRequestIdOrElse(generatedRequestId);
+    }
+
+    String getRequestIdOrElse(String defaultRequestId) {
+        return Names.checkId("request", requestId == null ? defaultRequestId : requestId);
+    }
+
+    /** A confirmed script reads no preview, which would only delay the change. */
+    boolean needsPreview(Output output) {
+        return !confirmed || dryRun || !output.isJson();
     }
 
     Deadline startDeadline() {

@@ -35,12 +35,24 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
 
     @Override
     public final Integer call() throws IOException {
+        checkParentHasNoArguments();
         if (configurationFile == null || configurationFile.toString().isEmpty()) {
             throw new CommandException(
                     ExitCode.USAGE,
                     "no client configuration: pass --config FILE or set CUSTODY_CONFIG (custody local up writes DIR/client.yaml)");
         }
         return runCommand(ClusterClient.createFromFile(configurationFile, findChangeRequestId()));
+    }
+
+    /** Only the last command runs, so the first option in {@code resync --dry-run apply FILE} would be ignored. */
+    private void checkParentHasNoArguments() {
+        CommandSpec parent = command.parent();
+        if (!parent.commandLine().getParseResult().matchedArgs().isEmpty()) {
+            throw new CommandException(
+                    ExitCode.USAGE,
+                    "arguments go after `%s`; a group named %s goes after --"
+                            .formatted(command.qualifiedName(), command.name()));
+        }
     }
 
     private @Nullable String findChangeRequestId() {

@@ -3,6 +3,7 @@ package dev.custody.cli.commands;
 import static java.util.stream.Collectors.joining;
 
 import dev.custody.model.Units;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
@@ -31,6 +32,12 @@ final class Formats {
         }
         // Rounded up, so that only a lag of exactly 0 is shown as 0.
         return seconds == 0 ? "0s" : String.format(Locale.ROOT, "%.1fs", Math.ceil(seconds * 10) / 10);
+    }
+
+    /** Returns text such as {@code 1m8s}. */
+    static String formatDuration(double seconds) {
+        String isoText = Duration.ofSeconds((long) Math.ceil(seconds)).toString();
+        return isoText.substring("PT".length()).toLowerCase(Locale.ROOT);
     }
 
     static String formatTime(long timeMillis) {

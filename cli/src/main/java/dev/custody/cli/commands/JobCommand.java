@@ -19,6 +19,7 @@ import dev.custody.model.RefusalReason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import picocli.CommandLine.Mixin;
 
 /** A command that makes its change by running a job, in one region or under one request ID in both. */
@@ -48,8 +49,14 @@ abstract class JobCommand extends ClusterCommand {
 
     /** Submits {@code order}, waits unless told not to, prints the result and returns the exit code. */
     final int runJobs(List<ApiClient> regions, JobRunner.Order order, FollowUp followUp) {
+        return reportErrors(
+                regions, order, () -> runAndReport(regions, order, changeOptions.startDeadline(), followUp));
+    }
+
+    /** Returns the exit code of {@code steps}, or reports how they were interrupted or came into conflict. */
+    final int reportErrors(List<ApiClient> regions, JobRunner.Order order, IntSupplier steps) {
         try {
-            return submitAndAwait(regions, order, followUp);
+            return steps.getAsInt();
         } catch (IncompleteException exception) {
             throw new CommandException(
                     ExitCode.INCOMPLETE,
@@ -67,17 +74,21 @@ abstract class JobCommand extends ClusterCommand {
         }
     }
 
-    private int submitAndAwait(List<ApiClient> regions, JobRunner.Order order, FollowUp followUp) {
-        Deadline deadline = changeOptions.startDeadline();
+    /** Submits to every region before it waits for any, and returns their jobs as one. */
+    final JobView submitJobs(List<ApiClient> regions, JobRunner.Order order, Deadline deadline, boolean shouldWait) {
         List<JobRunner> runners = regions.stream()
                 .map(region -> new JobRunner(region, deadline, output::printWarning))
                 .toList();
         List<JobView> jobs = new ArrayList<>();
         runners.forEach(runner -> jobs.add(runner.submitJob(order)));
-        for (int index = 0; index < jobs.size() && !changeOptions.noWait; index++) {
+        for (int index = 0; index < jobs.size() && shouldWait; index++) {
             jobs.set(index, runners.get(index).awaitJob(jobs.get(index), JobReport.createProgressListener(output)));
         }
-        JobView job = JobView.mergeJobs(jobs);
+        return JobView.mergeJobs(jobs);
+    }
+
+    final int runAndReport(List<ApiClient> regions, JobRunner.Order order, Deadline deadline, FollowUp followUp) {
+        JobView job = submitJobs(regions, order, deadline, !changeOptions.noWait);
         JobReport report = new JobReport(job);
         report.printResult(output);
         int exitCode = report.computeExitCode();

@@ -10,6 +10,7 @@ import dev.custody.cli.Table;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** A job as the commands print it. */
@@ -44,7 +45,25 @@ record JobReport(JobView job) {
     }
 
     private String formatText() {
-        return formatDoneResults() + createOutcomeReport().formatProblems() + formatSummary() + "\n" + formatNextStep();
+        return formatDoneResults() + formatOutcomes() + "\n" + formatDowntime() + formatNextStep();
+    }
+
+    String formatOutcomes() {
+        return createOutcomeReport().formatProblems() + formatSummary();
+    }
+
+    private String formatDowntime() {
+        List<Double> seconds = job.results().stream()
+                .map(JobView.Result::downtimeSeconds)
+                .filter(Objects::nonNull)
+                .sorted()
+                .toList();
+        return seconds.isEmpty()
+                ? ""
+                : "Downtime until the servers could start again: median %s, longest %s.%n"
+                        .formatted(
+                                Formats.formatSeconds(seconds.get(seconds.size() / 2)),
+                                Formats.formatSeconds(seconds.getLast()));
     }
 
     private String formatDoneResults() {

@@ -17,10 +17,7 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
     /** {@code groups} is the result of {@link ClusterClient#queryGroups} for {@code selection}. */
     static ResyncPreview createPreview(
             ClusterClient cluster, String losingRegion, GroupSelection selection, List<MergedGroup> groups) {
-        String survivingRegion = cluster.listRegionNames().stream()
-                .filter(name -> !name.equals(losingRegion))
-                .findFirst()
-                .orElseThrow();
+        String survivingRegion = cluster.getPeerOf(losingRegion).getRegionName();
         // The job resolves --split by the losing region's own flags.
         List<MergedGroup> selectedGroups = groups.stream()
                 .filter(group -> !selection.split() || group.mayBeFlaggedIn(losingRegion))

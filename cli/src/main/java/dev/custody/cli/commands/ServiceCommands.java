@@ -14,6 +14,7 @@ public final class ServiceCommands implements CommandProvider {
                 CredentialCommands.class,
                 DeploymentCommands.class,
                 DrillCommands.class,
+                FailoverCommand.class,
                 GroupCommands.class,
                 JobCommands.class,
                 MirrorCommands.class,

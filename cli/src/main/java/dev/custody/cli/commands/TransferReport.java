@@ -4,8 +4,6 @@ import static dev.custody.cli.commands.Formats.formatBytes;
 import static dev.custody.cli.commands.Formats.formatCount;
 
 import dev.custody.api.model.JobProgress;
-import java.time.Duration;
-import java.util.Locale;
 
 /** The progress of a resync's transfers as the commands print it. */
 record TransferReport(JobProgress progress) {
@@ -33,11 +31,6 @@ record TransferReport(JobProgress progress) {
                         bytes,
                         formatBytes(progress.bytesPerSecond()),
                         Math.round(100 * progress.linkUtilization()),
-                        seconds == null ? "" : ", about " + formatDuration(seconds) + " left");
-    }
-
-    private static String formatDuration(double seconds) {
-        String isoText = Duration.ofSeconds((long) Math.ceil(seconds)).toString();
-        return isoText.substring("PT".length()).toLowerCase(Locale.ROOT);
+                        seconds == null ? "" : ", about " + Formats.formatDuration(seconds) + " left");
     }
 }

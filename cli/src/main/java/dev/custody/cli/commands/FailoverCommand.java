@@ -1,0 +1,81 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.commands.Formats.formatCount;
+
+import dev.custody.api.model.JobView;
+import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ApiException;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.JobRunner;
+import dev.custody.model.JobAction;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "failover", description = "Move groups to the other region without losing a write, and reprotect them.")
+final class FailoverCommand extends JobSubmitCommand {
+    @Option(names = "--to", required = true, paramLabel = "REGION", description = "The region that becomes active.")
+    private String targetRegion;
+
+    @Option(
+            names = "--partial",
+            description = "Move the groups that are ready even if others are refused. Default: then move none.")
+    private boolean partial;
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        ApiClient source = cluster.getPeerOf(targetRegion);
+        List<ApiClient> regions = List.of(source);
+        JobRunner.Order order = createOrder(JobAction.FAILOVER, false);
+        return reportErrors(regions, order, () -> {
+            // A repeated request is not checked as a whole again, because it must finish the groups that it has begun.
+            if (!isKnownRequest(source, order) && !changeOptions.dryRun) {
+                JobReport preview =
+                        new JobReport(submitJobs(regions, order.asDryRun(), changeOptions.startDeadline(), true));
+                if (preview.computeExitCode() != ExitCode.DONE && !partial) {
+                    return reportRefusal(preview);
+                }
+                confirmFailover(
+                        source.getRegionName(), preview.listDoneResults().size());
+            }
+            var wait = new ProtectionWait(cluster, output, order.requestId(), regions, _ -> source.getRegionName());
+            return runAndReport(regions, order, changeOptions.startDeadline(), wait.createFollowUp());
+        });
+    }
+
+    private boolean isKnownRequest(ApiClient source, JobRunner.Order order) {
+        try {
+            return source.findJob(order.requestId()).isPresent();
+        } catch (ApiException exception) {
+            if (!exception.isUnavailable()) {
+                throw exception;
+            }
+            throw new CommandException(
+                    "%s. A planned failover needs both regions; if %s is lost: custody takeover GROUPS --region %s"
+                            .formatted(exception.getMessage(), source.getRegionName(), targetRegion));
+        }
+    }
+
+    private int reportRefusal(JobReport preview) {
+        JobView problems = preview.job().withoutDoneResults();
+        new JobReport(problems).printResult(output);
+        output.printProgress("No server was stopped. To move the groups that are ready (%d): add --partial"
+                .formatted(preview.listDoneResults().size()));
+        return preview.computeExitCode();
+    }
+
+    private void confirmFailover(String sourceRegion, int groupCount) {
+        if (groupCount == 0) {
+            output.printProgress(
+                    "No selected group is ready to move from %s to %s.".formatted(sourceRegion, targetRegion));
+            return;
+        }
+        confirmChange("Stop the servers of %s in %s, and start them in %s?"
+                .formatted(formatCount(groupCount, "group"), sourceRegion, targetRegion));
+        output.printProgress(
+                "A group that stays running is waiting for %s. Unless it is active there, take it back with: custody takeover GROUP --region %s"
+                        .formatted(targetRegion, sourceRegion));
+    }
+}

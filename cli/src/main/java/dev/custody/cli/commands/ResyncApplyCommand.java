@@ -1,0 +1,101 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.commands.Formats.formatCount;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
+import dev.custody.api.model.JobView;
+import dev.custody.api.model.PlanRow;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.Deadline;
+import dev.custody.cli.client.JobRunner;
+import dev.custody.cli.plan.PlanEstimate;
+import dev.custody.cli.plan.PlanEstimate.Choice;
+import dev.custody.cli.plan.PlanReader;
+import dev.custody.cli.plan.ResyncPlan;
+import dev.custody.cli.plan.SplitGroup;
+import dev.custody.model.JobAction;
+import dev.custody.model.Names;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "apply", description = "Carry out a plan: its takeovers, then its stand-downs in both regions.")
+final class ResyncApplyCommand extends JobCommand {
+    /** A takeover that is still unfinished by then delays only its own row, which is refused until the next attempt. */
+    private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(30);
+
+    @Parameters(paramLabel = "FILE", description = "The plan, as CSV.")
+    private Path file;
+
+    @Mixin
+    ResyncOptions resyncOptions;
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        ResyncPlan plan = PlanReader.readPlan(file);
+        String requestId = changeOptions.getRequestIdOrElse(plan.deriveRequestId());
+        String takeoverRequestId = Names.checkId("request", requestId + PlanRow.TAKEOVER_SUFFIX);
+        output.printProgress("request_id: " + requestId);
+        List<PlanRow> rows = plan.rows();
+        rows.forEach(row -> row.regions().keySet().forEach(cluster::getRegion));
+        if (changeOptions.needsPreview(output)) {
+            printPreview(cluster, plan);
+        }
+        confirmChange("Apply the plan to %s?".formatted(formatCount(rows.size(), "group")));
+
+        List<ApiClient> losingRegions = listRegions(cluster, rows.stream().map(PlanRow::findLosingRegion));
+        List<ApiClient> raisedRegions = listRegions(
+                cluster, rows.stream().filter(PlanRow::needsTakeover).map(PlanRow::keep));
+        JobRunner.Order standDowns = JobRunner.Order.createPlanStep(
+                        requestId, JobAction.RESYNC, rows, changeOptions.dryRun)
+                .withPriority(resyncOptions.priority);
+        FollowUp followUp = resyncOptions.createFollowUp(new ProtectionWait(
+                cluster, output, requestId, losingRegions, mapRows(rows, PlanRow::findLosingRegion)::get));
+        Deadline deadline = changeOptions.startDeadline();
+        return reportErrors(losingRegions, standDowns, () -> {
+            runTakeovers(
+                    raisedRegions,
+                    JobRunner.Order.createPlanStep(takeoverRequestId, JobAction.TAKEOVER, rows, changeOptions.dryRun),
+                    deadline);
+            return runAndReport(losingRegions, standDowns, deadline, followUp);
+        });
+    }
+
+    private void runTakeovers(List<ApiClient> regions, JobRunner.Order order, Deadline deadline) {
+        if (!regions.isEmpty()) {
+            JobView job = submitJobs(regions, order, deadline.limitTo(TAKEOVER_TIMEOUT), true);
+            output.printProgress(new JobReport(job).formatOutcomes());
+        }
+    }
+
+    /** The figures are those of now, which may exceed the file's. */
+    private void printPreview(ClusterClient cluster, ResyncPlan plan) {
+        ClusterClient.GroupListing listing = cluster.queryGroups(PlanRow.selectGroups(plan.rows()));
+        reportFailures(listing.source());
+        Map<String, String> survivors = mapRows(plan.rows(), PlanRow::keep);
+        List<Choice> choices = SplitGroup.listSplitGroups(listing).stream()
+                .map(group -> new Choice(group, requireNonNull(survivors.get(group.name()))))
+                .toList();
+        output.printProgress("%s: %s to resync, %d of them split now; %d skipped."
+                .formatted(file, formatCount(survivors.size(), "group"), choices.size(), plan.skippedRowCount()));
+        if (!choices.isEmpty()) {
+            output.printProgress(new PlanReport(PlanEstimate.createEstimate(listing.source()), choices).formatTotals());
+        }
+    }
+
+    private static Map<String, String> mapRows(List<PlanRow> rows, Function<PlanRow, String> getRegion) {
+        return rows.stream().collect(toMap(PlanRow::group, getRegion));
+    }
+
+    private static List<ApiClient> listRegions(ClusterClient cluster, Stream<String> regionNames) {
+        return regionNames.distinct().sorted().map(cluster::getRegion).toList();
+    }
+}

@@ -1,0 +1,76 @@
+package dev.custody.cli.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.api.model.GroupList;
+import dev.custody.api.model.GroupView;
+import dev.custody.api.model.PlanRow;
+import dev.custody.cli.client.RegionResponses;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates what a choice of survivors costs, from the groups' divergence and each region's link rate. */
+public record PlanEstimate(Map<String, Long> linkBytesPerSecondByRegion) {
+    /**
+     * The cost of the groups that keep one region.
+     *
+     * @param backupBytes what the other region has written since the fork, which becomes its backups
+     * @param requiredBytes what crosses the link before compression, and is stored on each replica in the other region
+     * @param estimatedSeconds for those bytes at the full link rate
+     */
+    public record Cost(
+            int groupCount,
+            int takeoverCount,
+            int stoppedServerCount,
+            long backupBytes,
+            long requiredBytes,
+            double estimatedSeconds) {
+        private Cost addCost(Cost other) {
+            return new Cost(
+                    groupCount + other.groupCount,
+                    takeoverCount + other.takeoverCount,
+                    stoppedServerCount + other.stoppedServerCount,
+                    backupBytes + other.backupBytes,
+                    requiredBytes + other.requiredBytes,
+                    estimatedSeconds + other.estimatedSeconds);
+        }
+    }
+
+    /** A group with its survivor, which is null if the group is skipped. */
+    public record Choice(SplitGroup group, @Nullable String survivor) {}
+
+    public static PlanEstimate createEstimate(RegionResponses<GroupList> source) {
+        Map<String, Long> rates = new TreeMap<>();
+        source.responses().values().stream()
+                .filter(list -> list.linkBytesPerSecond() != null)
+                .forEach(list -> rates.put(list.region(), list.linkBytesPerSecond()));
+        return new PlanEstimate(rates);
+    }
+
+    public Cost estimateCost(SplitGroup group, String survivor) {
+        PlanRow row = group.chooseSurvivor(survivor);
+        GroupView.Status loser = group.findStatus(row.findLosingRegion());
+        long requiredBytes = group.findStatus(survivor).divergedBytes();
+        return new Cost(
+                1,
+                row.needsTakeover() ? 1 : 0,
+                loser.runningServers().size(),
+                loser.divergedBytes(),
+                requiredBytes,
+                (double) requiredBytes / requireNonNull(linkBytesPerSecondByRegion.get(survivor)));
+    }
+
+    /** Returns the totals by surviving region. The link is full duplex, so the two directions run side by side. */
+    public SortedMap<String, Cost> sumCosts(List<Choice> choices) {
+        SortedMap<String, Cost> totals = new TreeMap<>();
+        for (Choice choice : choices) {
+            if (choice.survivor() != null) {
+                totals.merge(choice.survivor(), estimateCost(choice.group(), choice.survivor()), Cost::addCost);
+            }
+        }
+        return totals;
+    }
+}
