@@ -17,8 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What a history holds, and the promises that it violates. */
-record CheckReport(Map<String, Long> counts, List<Violation> violations) {
+/** What a history holds, the promises that it violates, and those that it cannot test. */
+record CheckReport(Map<String, Long> counts, List<Violation> violations, List<Promise> skippedPromises) {
     private static final int MAX_PRINTED_PER_PROMISE = 5;
 
     static CheckReport checkHistory(List<Event> events) {
@@ -42,7 +42,8 @@ record CheckReport(Map<String, Long> counts, List<Violation> violations) {
                 "backups",
                 HistoryChecker.selectEvents(events, BackupImage.class).count());
         counts.put("faults", HistoryChecker.selectEvents(events, Fault.class).count());
-        return new CheckReport(counts, HistoryChecker.findViolations(events));
+        return new CheckReport(
+                counts, HistoryChecker.findViolations(events), HistoryChecker.listSkippedPromises(events));
     }
 
     String formatText() {
@@ -52,11 +53,18 @@ record CheckReport(Map<String, Long> counts, List<Violation> violations) {
             List<Violation> matches = violations.stream()
                     .filter(violation -> violation.promise() == promise)
                     .toList();
-            lines.add("%s: %s".formatted(promise, matches.isEmpty() ? "ok" : "VIOLATED, count=" + matches.size()));
+            lines.add("%s: %s".formatted(promise, formatVerdict(promise, matches.size())));
             matches.stream()
                     .limit(MAX_PRINTED_PER_PROMISE)
                     .forEach(violation -> lines.add("  %s: %s".formatted(violation.subject(), violation.evidence())));
         }
         return String.join("\n", lines);
+    }
+
+    private String formatVerdict(Promise promise, int violationCount) {
+        if (violationCount > 0) {
+            return "VIOLATED, count=" + violationCount;
+        }
+        return skippedPromises.contains(promise) ? "skipped, the history does not record the faults" : "ok";
     }
 }

@@ -16,9 +16,7 @@ public final class HistoryChecker {
     private HistoryChecker() {}
 
     public static List<Violation> findViolations(List<Event> events) {
-        if (events.isEmpty() || !(events.getFirst() instanceof Start start)) {
-            throw new IllegalArgumentException("the history does not begin with a Start event");
-        }
+        Start start = getStart(events);
         List<Fault> faults = selectEvents(events, Fault.class).toList();
         List<Violation> violations = new ArrayList<>();
         selectEvents(events, GroupEvent.class)
@@ -30,8 +28,22 @@ public final class HistoryChecker {
         return violations;
     }
 
+    /** Returns the promises whose tests need the fault events, if {@code events} lacks those. */
+    public static List<Promise> listSkippedPromises(List<Event> events) {
+        return getStart(events).faultsRecorded()
+                ? List.of()
+                : List.of(Promise.BOUNDED_LAG, Promise.TRANSPARENT_FAILOVER);
+    }
+
     public static <T extends Event> Stream<T> selectEvents(List<Event> events, Class<T> type) {
         return events.stream().filter(type::isInstance).map(type::cast);
+    }
+
+    private static Start getStart(List<Event> events) {
+        if (events.isEmpty() || !(events.getFirst() instanceof Start start)) {
+            throw new IllegalArgumentException("the history does not begin with a Start event");
+        }
+        return start;
     }
 
     private static List<Violation> checkGroup(GroupRecord record, Start start, List<Fault> faults) {

@@ -1,0 +1,24 @@
+package dev.custody.lab.check;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.custody.lab.check.history.Event;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CheckReportTest {
+    @ParameterizedTest
+    @CsvSource({"true, ''", "false, BOUNDED_LAG TRANSPARENT_FAILOVER"})
+    void reportsUntestedPromisesAsSkipped(boolean faultsRecorded, String expectedPromises) {
+        CheckReport report = CheckReport.checkHistory(List.of(new Event.Start(1, 0, faultsRecorded, 6000)));
+
+        List<String> skippedPromises = report.formatText()
+                .lines()
+                .filter(line -> line.contains(": skipped"))
+                .map(line -> line.substring(0, line.indexOf(':')))
+                .toList();
+
+        assertEquals(expectedPromises, String.join(" ", skippedPromises));
+    }
+}
