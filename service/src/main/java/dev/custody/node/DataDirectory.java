@@ -1,6 +1,7 @@
 package dev.custody.node;
 
 import dev.custody.config.YamlFiles;
+import dev.custody.storage.FileVolume;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -86,7 +87,7 @@ final class DataDirectory implements Closeable {
     }
 
     long getCapacityBytes() throws IOException {
-        return fileStore.getTotalSpace();
+        return FileVolume.measureCapacity(fileStore);
     }
 
     long getAvailableBytes() {

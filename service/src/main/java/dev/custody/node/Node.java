@@ -73,7 +73,8 @@ public final class Node {
         AuditTrail auditTrail = ZooKeeperAuditTrail.start(region.getCurator(), new Worker("audit", Node::haltProcess));
         var monitor = new LocalNodeMonitor(new MonitoredNode(
                 nodeId,
-                directory.getPath(),
+                directory.getCapacityBytes(),
+                directory::getAvailableBytes,
                 region,
                 ensembleAccess,
                 dataPlane,

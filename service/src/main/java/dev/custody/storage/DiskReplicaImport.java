@@ -144,6 +144,7 @@ final class DiskReplicaImport implements ReplicaImport {
 
     private List<String> syncFiles(List<String> names) {
         context.volume().syncFiles(names);
+        context.volume().releaseFiles(names);
         return names;
     }
 

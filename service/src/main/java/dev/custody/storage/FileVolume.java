@@ -178,6 +178,14 @@ public final class FileVolume implements Volume, AutoCloseable {
     }
 
     @Override
+    public void releaseFiles(Collection<String> names) {
+        names.forEach(name -> access("close", name, path -> {
+            openFiles.evictFile(name);
+            return path;
+        }));
+    }
+
+    @Override
     public void syncDirectory() {
         access("sync", "", FileVolume::forceDirectory);
     }
@@ -189,7 +197,12 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     @Override
     public long getCapacityBytes() {
-        return access("measure", "", _ -> fileStore.getTotalSpace());
+        return access("measure", "", _ -> measureCapacity(fileStore));
+    }
+
+    /** Returns the used and the usable bytes. Like {@code df}'s percentage, it omits what is reserved for root. */
+    public static long measureCapacity(FileStore fileStore) throws IOException {
+        return fileStore.getTotalSpace() - fileStore.getUnallocatedSpace() + fileStore.getUsableSpace();
     }
 
     @Override

@@ -19,8 +19,10 @@ final class OutputFiles {
 
     /** Syncs what has changed since the previous call. */
     static void syncAll(Volume volume, List<OutputFiles> outputs) {
-        volume.syncFiles(
-                outputs.stream().flatMap(output -> output.changedNames.stream()).toList());
+        List<String> names =
+                outputs.stream().flatMap(output -> output.changedNames.stream()).toList();
+        volume.syncFiles(names);
+        volume.releaseFiles(names);
         if (outputs.stream().anyMatch(output -> output.createdNames.size() > output.syncedCreationCount)) {
             volume.syncDirectory();
         }
@@ -53,7 +55,7 @@ final class OutputFiles {
         changedNames.add(name);
     }
 
-    /** Returns the files changed since the last sync, which the caller must now sync itself. */
+    /** Returns the files changed since the last sync, which the caller must now sync and release itself. */
     List<String> takeChangedNames() {
         List<String> names = List.copyOf(changedNames);
         changedNames.clear();

@@ -51,6 +51,12 @@ public interface Volume {
 
     void syncFiles(Collection<String> names);
 
+    /**
+     * Closes synced files until their next use. ext4 preallocates up to 8 MiB around each write into a hole, and keeps
+     * that while the file is open. Without a journal, a sync fails with ENOSPC once no other space is left.
+     */
+    void releaseFiles(Collection<String> names);
+
     void syncDirectory();
 
     long getFreeBytes();

@@ -172,6 +172,11 @@ public final class InMemoryVolume implements Volume {
     }
 
     @Override
+    public void releaseFiles(Collection<String> names) {
+        // There are no descriptors to close.
+    }
+
+    @Override
     public void syncDirectory() {
         countChange();
         unsyncedChanges.forEach(change -> applyChange(change, durableFiles));

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.custody.model.Blocks;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +58,17 @@ class FileVolumeTest {
         fixture.finishBackgroundWork();
         assertThat(fixture.readVersions(ROOT)).containsOnlyKeys(Blocks.toAddress(1, 0) + 1000);
         assertThat(measureAllocatedKib() - emptyKib).isLessThan(128);
+    }
+
+    @Test
+    void foldLeavesNoBaseFileOpen() throws Exception {
+        StoreFixture fixture = new StoreFixture(volume, StorageOptions.DEFAULT);
+        fixture.write(ROOT, TestBlocks.createData(Blocks.toAddress(1, FOUR_TIB / 2), 32, 1));
+        fixture.finishBackgroundWork();
+        assertThat(listOpenFiles()).noneMatch(name -> name.endsWith(".base"));
+
+        assertThat(fixture.readVersions(ROOT)).hasSize(32);
+        assertThat(listOpenFiles()).anyMatch(name -> name.endsWith(".base"));
     }
 
     @Test
@@ -113,5 +128,20 @@ class FileVolumeTest {
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(process.waitFor()).isZero();
         return Long.parseLong(output.substring(0, output.indexOf('\t')));
+    }
+
+    private List<String> listOpenFiles() throws IOException {
+        List<String> names = new ArrayList<>();
+        try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+            for (Path descriptor : descriptors.toList()) {
+                try {
+                    names.add(Files.readSymbolicLink(descriptor).toString());
+                } catch (NoSuchFileException _) {
+                    // The descriptor was closed after the listing.
+                }
+            }
+        }
+        String prefix = directory.toRealPath().toString();
+        return names.stream().filter(name -> name.startsWith(prefix)).toList();
     }
 }

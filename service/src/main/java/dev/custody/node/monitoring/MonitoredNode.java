@@ -5,13 +5,14 @@ import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.group.GroupClient;
 import dev.custody.model.NodeId;
 import dev.custody.security.NodeTls;
-import java.nio.file.Path;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a node that monitoring reads. {@code tls} is null for a node without certificates. */
 public record MonitoredNode(
         NodeId id,
-        Path dataDirectory,
+        long capacityBytes,
+        LongSupplier availableBytes,
         ZooKeeperRegion region,
         EnsembleAccess ensembleAccess,
         GroupClient groupClient,

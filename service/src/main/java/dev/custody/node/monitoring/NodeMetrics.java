@@ -10,7 +10,6 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.io.File;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -41,15 +40,16 @@ final class NodeMetrics {
     }
 
     private void registerNodeGauges(MonitoredNode node, BooleanSupplier readiness) {
-        File dataDirectory = node.dataDirectory().toFile();
         registerGauge("build.info", "The node's release", () -> 1, "version", ProductVersion.readVersion());
         registerGauge("ready", "1 if /v1/ready answers 200", () -> readiness.getAsBoolean() ? 1 : 0);
         registerGauge(
-                "storage.capacity.bytes", "The size of the data directory's file system", dataDirectory::getTotalSpace);
+                "storage.capacity.bytes",
+                "The used and the free space of the data directory's file system",
+                node::capacityBytes);
         registerGauge(
                 "storage.available.bytes",
                 "The free space of the data directory's file system",
-                dataDirectory::getUsableSpace);
+                node.availableBytes()::getAsLong);
         NodeTls tls = node.tls();
         if (tls != null) {
             registerGauge(
