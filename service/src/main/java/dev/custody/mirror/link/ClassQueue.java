@@ -1,5 +1,6 @@
 package dev.custody.mirror.link;
 
+import dev.custody.mirror.link.LinkMessage.CreditGrant;
 import dev.custody.mirror.link.LinkMessage.CreditRequest;
 import dev.custody.mirror.link.LinkMessage.Demand;
 import java.util.ArrayList;
@@ -15,13 +16,14 @@ final class ClassQueue {
 
     private static final long MIN_CREDIT_BYTES = 2 << 20;
     private static final int MAX_REQUEST_COUNT = 32;
-    private static final Comparator<Flow> FLOW_ORDER =
-            Comparator.<Flow>comparingInt(flow -> flow.getPrecedence().rank()).thenComparingLong(Flow::getUnsentBytes);
 
     private final TrafficClass trafficClass;
     private final Collection<Flow> flows;
     private final FairSelector<Flow> selector = new FairSelector<>();
     private final SlidingSum recentSends = new SlidingSum(CREDIT_MILLIS);
+    private final Comparator<Flow> flowOrder =
+            Comparator.<Flow>comparingInt(flow -> flow.getPrecedence().rank()).thenComparingLong(this::getSortKey);
+    private long criticalBytes = Long.MAX_VALUE;
     private long sentBytes;
     private long limitBytes;
 
@@ -35,8 +37,9 @@ final class ClassQueue {
         return trafficClass;
     }
 
-    void setLimit(long newLimitBytes) {
-        limitBytes = newLimitBytes;
+    void applyGrant(CreditGrant grant) {
+        limitBytes = grant.limitBytes().get(trafficClass.getIndex());
+        criticalBytes = grant.criticalBytes();
     }
 
     void adjustCharge(long byteCount) {
@@ -67,26 +70,34 @@ final class ClassQueue {
     Demand describeDemand(long nowMillis) {
         List<Flow> waitingFlows = flows.stream().filter(this::hasDemand).toList();
         long maxCreditBytes = MIN_CREDIT_BYTES + recentSends.getBytes(nowMillis);
+        long unsentBytes = flows.stream()
+                .filter(flow -> trafficClass.includes(flow.getPrecedence()))
+                .mapToLong(Flow::getUnsentBytes)
+                .sum();
         double weight = waitingFlows.stream()
                 .mapToDouble(flow -> flow.getPrecedence().weight())
                 .sum();
         if (trafficClass.isOrdered() || waitingFlows.isEmpty()) {
-            return new Demand(sentBytes, weight, listOrderedRequests(waitingFlows, maxCreditBytes));
+            return new Demand(sentBytes, unsentBytes, weight, listOrderedRequests(waitingFlows, maxCreditBytes));
         }
         long sendableBytes =
                 waitingFlows.stream().mapToLong(Flow::getSendableBytes).sum();
-        return new Demand(sentBytes, weight, List.of(new CreditRequest(0, 0, Math.min(sendableBytes, maxCreditBytes))));
+        return new Demand(
+                sentBytes,
+                unsentBytes,
+                weight,
+                List.of(new CreditRequest(0, 0, Math.min(sendableBytes, maxCreditBytes))));
     }
 
-    private static List<CreditRequest> listOrderedRequests(List<Flow> waitingFlows, long maxCreditBytes) {
+    private List<CreditRequest> listOrderedRequests(List<Flow> waitingFlows, long maxCreditBytes) {
         List<CreditRequest> requests = new ArrayList<>();
         long remainingBytes = maxCreditBytes;
-        for (Flow flow : waitingFlows.stream().sorted(FLOW_ORDER).toList()) {
+        for (Flow flow : waitingFlows.stream().sorted(flowOrder).toList()) {
             if (remainingBytes == 0 || requests.size() == MAX_REQUEST_COUNT) {
                 break;
             }
             long byteCount = Math.min(flow.getSendableBytes(), remainingBytes);
-            requests.add(new CreditRequest(flow.getPrecedence().rank(), flow.getUnsentBytes(), byteCount));
+            requests.add(new CreditRequest(flow.getPrecedence().rank(), getSortKey(flow), byteCount));
             remainingBytes -= byteCount;
         }
         return requests;
@@ -94,8 +105,14 @@ final class ClassQueue {
 
     private @Nullable Flow findNextFlow() {
         return trafficClass.isOrdered()
-                ? flows.stream().filter(this::isReady).min(FLOW_ORDER).orElse(null)
+                ? flows.stream().filter(this::isReady).min(flowOrder).orElse(null)
                 : selector.selectNext(flows, this::isReady);
+    }
+
+    /** Critical flows go largest first, and then the others smallest first. */
+    private long getSortKey(Flow flow) {
+        long unsentBytes = flow.getUnsentBytes();
+        return unsentBytes >= criticalBytes ? -unsentBytes : unsentBytes;
     }
 
     private boolean hasDemand(Flow flow) {

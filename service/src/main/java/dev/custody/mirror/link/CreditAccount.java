@@ -25,6 +25,10 @@ final class CreditAccount {
         return limitBytes - demand.sentBytes();
     }
 
+    long getUnsentBytes() {
+        return demand.unsentBytes();
+    }
+
     double getWeight() {
         return demand.weight();
     }
@@ -56,7 +60,7 @@ final class CreditAccount {
         for (CreditRequest request : demand.requests()) {
             uncoveredBytes += request.byteCount();
             if (uncoveredBytes > 0) {
-                nextRequest = new CreditRequest(request.rank(), request.unsentBytes(), uncoveredBytes);
+                nextRequest = new CreditRequest(request.rank(), request.sortKey(), uncoveredBytes);
                 return;
             }
         }

@@ -82,8 +82,7 @@ public final class FlowScheduler {
 
     void handleGrant(String senderName, CreditGrant grant) {
         if (coordinator.acceptAnswer(senderName)) {
-            queues.forEach(queue -> queue.setLimit(
-                    grant.limitBytes().get(queue.getTrafficClass().getIndex())));
+            queues.forEach(queue -> queue.applyGrant(grant));
             chunkBytes = grant.chunkBytes();
             status = grant.status();
             sendTask.scheduleRun();

@@ -17,8 +17,13 @@ public sealed interface LinkMessage extends Message {
         }
     }
 
-    /** The shard may start chunks of {@code chunkBytes} in a class while it has sent less than the class's limit. */
-    record CreditGrant(List<Long> limitBytes, int chunkBytes, LinkStatus status) implements LinkMessage {
+    /**
+     * The shard may start chunks of {@code chunkBytes} in a class while it has sent less than the class's limit.
+     *
+     * @param criticalBytes a flow with this much left would finish after the link has sent all else, so it goes first
+     */
+    record CreditGrant(List<Long> limitBytes, int chunkBytes, long criticalBytes, LinkStatus status)
+            implements LinkMessage {
         public CreditGrant {
             limitBytes = copyPerClass(limitBytes);
         }
@@ -27,19 +32,20 @@ public sealed interface LinkMessage extends Message {
     /**
      * A shard's demand in one class.
      *
+     * @param unsentBytes the sum over all the class's flows
      * @param weight the sum over the flows that can send
      * @param requests the credit that the shard could use next, in its own send order
      */
-    record Demand(long sentBytes, double weight, List<CreditRequest> requests) {
+    record Demand(long sentBytes, long unsentBytes, double weight, List<CreditRequest> requests) {
         public Demand {
             requests = List.copyOf(requests);
         }
     }
 
-    /** Asks for {@code byteCount} on behalf of a flow that has {@code unsentBytes} left. */
-    record CreditRequest(int rank, long unsentBytes, long byteCount) {
+    /** Asks for {@code byteCount} on behalf of one flow. Within a rank, the lowest {@code sortKey} goes first. */
+    record CreditRequest(int rank, long sortKey, long byteCount) {
         static final Comparator<CreditRequest> ORDER =
-                Comparator.comparingInt(CreditRequest::rank).thenComparingLong(CreditRequest::unsentBytes);
+                Comparator.comparingInt(CreditRequest::rank).thenComparingLong(CreditRequest::sortKey);
     }
 
     private static <T> List<T> copyPerClass(List<T> values) {

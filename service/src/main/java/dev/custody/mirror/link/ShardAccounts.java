@@ -58,11 +58,11 @@ final class ShardAccounts {
         isGrantDue = true;
     }
 
-    void sendGrantIfDue(int chunkBytes, LinkStatus status) {
+    void sendGrantIfDue(int chunkBytes, long criticalBytes, LinkStatus status) {
         if (isGrantDue) {
             isGrantDue = false;
             grantSender.accept(new CreditGrant(
-                    accounts.stream().map(CreditAccount::getLimitBytes).toList(), chunkBytes, status));
+                    accounts.stream().map(CreditAccount::getLimitBytes).toList(), chunkBytes, criticalBytes, status));
         }
     }
 }

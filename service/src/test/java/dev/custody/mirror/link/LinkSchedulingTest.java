@@ -57,6 +57,22 @@ class LinkSchedulingTest {
     }
 
     @Test
+    void startsLargestFlowEarlyIfItCannotFillLink() {
+        var region = new ModelRegion(3, 10 * RATE, 10 * RATE);
+        ModelFlow largest = region.startFlow(11, 2000 * MB, RESYNC);
+        largest.sourceBytesPerSecond = 200 * MB;
+        List<ModelFlow> flows = new ArrayList<>(List.of(largest));
+        for (int flowIndex = 0; flowIndex < 80; flowIndex++) {
+            flows.add(region.startFlow(flowIndex % 11, 100 * MB, RESYNC));
+        }
+
+        region.runUntilDelivered(flows);
+
+        // The link needs 20 s. Started last, the largest flow would end after 26 s.
+        assertThat(flows).allSatisfy(flow -> assertThat(flow.completionSeconds).isLessThan(21));
+    }
+
+    @Test
     void holdsCeilingOnFasterLink() {
         var region = new ModelRegion(3, RATE, 100 * RATE);
         ModelFlow first = region.startFlow(0, ENDLESS_BYTES, PROTECTED);
