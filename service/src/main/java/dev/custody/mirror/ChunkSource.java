@@ -39,8 +39,6 @@ final class ChunkSource {
     private record Reservation(TrafficClass trafficClass, int byteCount) {}
 
     private final TransferScheduler shard;
-    private final Layers layers;
-    private final long baseLayerId;
     private final ChangeReader reader;
     private final Consumer<Chunk> onChunk;
     private final CompletionOrder order = new CompletionOrder();
@@ -58,8 +56,6 @@ final class ChunkSource {
             Consumer<Chunk> onChunk,
             Consumer<CorruptDataException> onDamage) {
         this.shard = shard;
-        this.layers = layers;
-        this.baseLayerId = plan.baseLayerId();
         this.onChunk = onChunk;
         this.nextAddress = startAddress;
         this.reader = new ChangeReader(
@@ -103,12 +99,8 @@ final class ChunkSource {
 
     private void encodeSlice(BlockSlice slice) {
         Consumer<Runnable> slot = order.reserveSlot();
-        new EqualBlockFilter(
-                        slice.blocks(),
-                        blocks -> shard.getCompressor()
-                                .encodeBlocks(
-                                        blocks, backoff, payload -> slot.accept(() -> deliverChunk(slice, payload))))
-                .compareWithBase(layers, baseLayerId);
+        shard.getCompressor()
+                .encodeBlocks(slice.blocks(), backoff, payload -> slot.accept(() -> deliverChunk(slice, payload)));
     }
 
     private void deliverChunk(BlockSlice slice, ChunkPayload payload) {
