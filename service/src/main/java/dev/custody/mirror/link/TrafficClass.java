@@ -34,7 +34,7 @@ public enum TrafficClass {
 
     /** Returns whether flows go by rank and then fewest remaining bytes, rather than sharing by weight. */
     boolean isOrdered() {
-        return false;
+        return this == UNPROTECTED;
     }
 
     boolean includes(Precedence precedence) {
