@@ -25,6 +25,6 @@ public record Precedence(TrafficClass trafficClass, int rank, double weight) {
 
     /** Within one {@code priority}, groups that never split go before resyncs. */
     public static Precedence createUnprotected(int priority, boolean isResync) {
-        return new Precedence(TrafficClass.UNPROTECTED, priority, 1);
+        return new Precedence(TrafficClass.UNPROTECTED, 2 * priority + (isResync ? 1 : 0), 1);
     }
 }
