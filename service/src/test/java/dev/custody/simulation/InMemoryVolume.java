@@ -36,6 +36,7 @@ public final class InMemoryVolume implements Volume {
     private long remainingChangeCount = Long.MAX_VALUE;
     private Runnable writeListener = () -> {};
     private long readByteCount;
+    private long writtenByteCount;
     private long cacheLookupCount;
 
     /** Models a power loss: each unsynced sector and directory change independently survives or is lost. */
@@ -94,6 +95,10 @@ public final class InMemoryVolume implements Volume {
                 .sum();
     }
 
+    public long getWrittenByteCount() {
+        return writtenByteCount;
+    }
+
     public long getReadByteCount() {
         return readByteCount;
     }
@@ -149,6 +154,7 @@ public final class InMemoryVolume implements Volume {
     public void write(String name, long position, ByteBuffer source) {
         writeListener.run();
         countChange();
+        writtenByteCount += source.remaining();
         getFile(name).write(position, source);
     }
 

@@ -2,6 +2,7 @@ package dev.custody.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.custody.model.Blocks;
 import java.io.IOException;
@@ -38,6 +39,23 @@ class FileVolumeTest {
     @AfterEach
     void closeVolume() {
         volume.close();
+    }
+
+    @Test
+    void readsWithoutBlockingOnlyFromOpenFiles() {
+        try (FileVolume writer = new FileVolume(directory);
+                FileVolume reader = new FileVolume(directory)) {
+            writer.createFile("cached");
+            writer.write("cached", 5, ByteBuffer.wrap(new byte[] {1, 2, 3}));
+            ByteBuffer target = ByteBuffer.allocate(4).position(1);
+
+            assertThat(reader.readIfCached("cached", 5, target)).isFalse();
+            assertThat(writer.readIfCached("cached", 6, target))
+                    .as("past the end")
+                    .isFalse();
+            assumeTrue(writer.readIfCached("cached", 5, target), "the file system lacks RWF_NOWAIT");
+            assertThat(target.array()).containsExactly(0, 1, 2, 3);
+        }
     }
 
     @Test

@@ -1,166 +1,172 @@
 package dev.custody.storage;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.storage.StoreFixture.GROUP_ID;
+import static dev.custody.storage.StoreFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
-import dev.custody.runtime.EventLoop;
-import dev.custody.runtime.ShardLoops;
+import dev.custody.storage.BenchmarkShard.Change;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
-/** Measures one shard on real files and threads. Its argument is a directory in which it uses up to 5 GiB. */
+/**
+ * Measures one shard on real files and threads, and prints a JSON line for each figure. Its arguments are a directory,
+ * in which it uses up to 5 GiB, and the names of the rows to run.
+ */
 public final class StorageBenchmark {
-    private static final UUID GROUP_ID = new UUID(1, 0);
-    private static final long OVERLAY_ID = 1;
-    private static final long ADDRESS_COUNT = 1 << 24;
+    private static final int BLOCKS_PER_MIB = 256;
+    private static final int SUSTAINED_BLOCK_COUNT = 3072 * BLOCKS_PER_MIB;
+    private static final int READ_BLOCK_COUNT = 128 * BLOCKS_PER_MIB;
 
-    private final EventLoop loop;
-    private final FileVolume volume;
+    private final Path directory;
+    private final String row;
     private final SplittableRandom random = new SplittableRandom(1);
-    private final ShardStore store;
-    private final GroupStore group;
-    private long nextAddress;
+    private BenchmarkShard shard;
+    private long headLayerId = ROOT;
 
-    private StorageBenchmark(EventLoop loop, FileVolume volume) {
-        this.loop = loop;
-        this.volume = volume;
-        store = callOnLoop(() -> DiskShardStore.open(loop, volume, StorageOptions.DEFAULT));
-        group = callOnLoop(() -> store.openGroup(GROUP_ID));
+    private StorageBenchmark(Path directory, String row) {
+        this.directory = directory;
+        this.row = row;
+        shard = new BenchmarkShard(directory);
     }
 
-    public static void main(String[] arguments) throws Exception {
-        Path directory = Files.createTempDirectory(Path.of(arguments[0]), "storage-benchmark");
-        try (FileVolume volume = new FileVolume(directory)) {
-            try (ShardLoops loops = new ShardLoops(StorageBenchmark::haltProcess)) {
-                new StorageBenchmark(loops.getLoop(0), volume).runAll();
+    public static void main(String[] arguments) throws IOException {
+        for (String row : List.of(arguments).subList(1, arguments.length)) {
+            Path directory = Files.createTempDirectory(Path.of(arguments[0]), "storage-benchmark");
+            new StorageBenchmark(directory, row).runRow();
+            try (FileVolume volume = new FileVolume(directory)) {
+                volume.listFiles().forEach(volume::deleteFile);
             }
-            volume.listFiles().forEach(volume::deleteFile);
+            Files.delete(directory);
         }
-        Files.delete(directory);
     }
 
-    private static void haltProcess(Throwable failure) {
-        failure.printStackTrace();
-        Runtime.getRuntime().halt(1);
+    private void runRow() {
+        switch (row) {
+            case "depth1" -> measureWrites(1, 1, 4000, index -> index);
+            case "random_256m" -> measureRandomWrites(256 * BLOCKS_PER_MIB);
+            case "random_1g" -> measureRandomWrites(1024 * BLOCKS_PER_MIB);
+            case "sequential" -> measureWrites(BLOCKS_PER_MIB, 16, 3072, index -> index * BLOCKS_PER_MIB);
+            case "reads" -> measureReadsUnderBackups();
+            case "groups" -> measureManyGroups();
+            default -> throw new IllegalArgumentException("unknown row=" + row);
+        }
+        shard.close();
     }
 
-    private void runAll() throws InterruptedException {
-        commitCommand(LayerCommand.createChild(OVERLAY_ID, Layers.INITIAL_LAYER_ID));
-        measureWrites("sequential 1 MiB writes, 32 per sync", 256, 32, 1024);
-        waitUntilFilesAreGone(FileKind.SEGMENT);
-        measureReads("overlay");
+    private void measureRandomWrites(long addressCount) {
+        measureWrites(1, 256, SUSTAINED_BLOCK_COUNT, _ -> random.nextLong(addressCount));
+    }
+
+    private void measureWrites(int blockCount, int writesPerSync, int writeCount, LongUnaryOperator addresses) {
+        long initialBytes = readIoCounter("wchar");
+        long initialCallCount = readIoCounter("syscw");
+        measureRate("writes", writeCount, () -> writeBlocks(blockCount, writesPerSync, writeCount, addresses));
+        printFigure(
+                "amplification",
+                (double) (readIoCounter("wchar") - initialBytes) / writeCount / blockCount / BLOCK_BYTES);
+        printFigure("write_calls_per_write", (double) (readIoCounter("syscw") - initialCallCount) / writeCount);
+    }
+
+    /** Each backup leaves a branch point with scattered blocks above the base. */
+    private void measureReadsUnderBackups() {
+        writeBlocks(BLOCKS_PER_MIB, 16, READ_BLOCK_COUNT / BLOCKS_PER_MIB, index -> index * BLOCKS_PER_MIB);
+        shard.waitUntilFilesAreGone(FileKind.SEGMENT, FileKind.RUN);
+        measureReads("warm_up_reads");
+        measureReads("reads_without_backups");
+        for (int count = 0; count < 20; count++) {
+            for (long childId : List.of(headLayerId + 1, headLayerId + 2)) {
+                shard.commitChanges(
+                        List.of(new Change(GROUP_ID, LayerCommand.createChild(childId, headLayerId), null)));
+            }
+            headLayerId += 2;
+            writeBlocks(1, 256, 1024, _ -> random.nextLong(READ_BLOCK_COUNT));
+        }
+        shard.waitUntilFilesAreGone(FileKind.SEGMENT);
+        measureReads("warm_up_reads");
+        measureReads("reads_with_20_backups");
+    }
+
+    private void measureReads(String name) {
+        int readCount = 500_000;
+        measureRate(name, readCount, () -> {
+            long blockCount = shard.callOnLoop(() -> {
+                Layers layers = shard.getStore().openGroup(GROUP_ID).getLayers();
+                return random.longs(readCount, 0, READ_BLOCK_COUNT)
+                        .map(address -> layers.readChanges(Layers.EMPTY, headLayerId, address, address + 1, 1)
+                                .blocks()
+                                .getDataBlockCount())
+                        .sum();
+            });
+            assertThat(blockCount).isEqualTo(readCount);
+        });
+    }
+
+    /** A shard's quarter of 4,000 groups with 32,000 disks, every disk written. */
+    private void measureManyGroups() {
+        for (int diskNumber = 0; diskNumber < 8; diskNumber++) {
+            BlockBatch blocks = TestBlocks.createData(Blocks.toAddress(diskNumber, 0), 1, 1);
+            shard.commitChanges(LongStream.range(0, 1000)
+                    .mapToObj(index -> new Change(new UUID(1, index), LayerCommand.createWrite(ROOT), blocks))
+                    .toList());
+        }
         long startNanos = System.nanoTime();
-        commitCommand(LayerCommand.createRetention(List.of(OVERLAY_ID)));
-        while (volume.listFiles().stream().noneMatch(FileKind.BASE_DATA::matchesName)) {
-            Thread.sleep(5);
-            startNanos = System.nanoTime();
-        }
-        while (callOnLoop(() -> ((DiskGroupStore) group).getTree().getBase().dataBlockCount()) == 0) {
-            Thread.sleep(5);
-        }
-        printRate("fold", 1024, 256, startNanos);
-        measureReads("base");
-        commitCommand(LayerCommand.createChild(OVERLAY_ID + 1, OVERLAY_ID));
-        measureWrites("random 4 KiB writes, 256 per sync", 1, 256, 200_000);
-        measureWrites("random 4 KiB writes, 1 per sync", 1, 1, 4000);
+        printFigure("max_loop_delay_ms", shard.waitUntilFilesAreGone(FileKind.SEGMENT, FileKind.RUN) / 1e6);
+        printFigure("seconds_until_folded", (System.nanoTime() - startNanos) / 1e9);
+        shard.close();
+        startNanos = System.nanoTime();
+        shard = new BenchmarkShard(directory);
+        printFigure("reopen_seconds", (System.nanoTime() - startNanos) / 1e9);
     }
 
-    private void commitCommand(LayerCommand command) {
-        commitEntries(
-                List.of(BlockBatch.EMPTY),
-                command.encode(),
-                _ -> LayerCommand.applyEntries(group, group.getLog().getLastIndex()));
-    }
-
-    private void measureWrites(String label, int blockCount, int entriesPerSync, int entryCount)
-            throws InterruptedException {
-        long layerId = blockCount == 1 ? OVERLAY_ID + 1 : OVERLAY_ID;
+    private void writeBlocks(int blockCount, int writesPerSync, int writeCount, LongUnaryOperator addresses) {
         byte[] data = new byte[blockCount * BLOCK_BYTES];
         random.nextBytes(data);
-        long startNanos = System.nanoTime();
-        for (int count = 0; count < entryCount; count += entriesPerSync) {
-            List<BlockBatch> batches = Stream.generate(() -> createBatch(data))
-                    .limit(entriesPerSync)
-                    .toList();
-            boolean isBacklogged = commitEntries(
-                    batches,
-                    new byte[32],
-                    entries -> entries.forEach(entry -> {
-                        group.getLayers().writeBlocks(layerId, entry);
-                        group.setAppliedIndex(entry.index());
-                    }));
-            for (; isBacklogged; isBacklogged = callOnLoop(store::isBacklogged)) {
-                Thread.sleep(1);
-            }
-        }
-        printRate(label, entryCount, blockCount, startNanos);
-    }
-
-    private BlockBatch createBatch(byte[] data) {
-        long address = data.length == BLOCK_BYTES ? random.nextLong(ADDRESS_COUNT) : nextAddress;
-        nextAddress = address + data.length / BLOCK_BYTES;
-        return BlockBatch.create(List.of(new Extent(address, nextAddress, false)), data);
-    }
-
-    /** Returns whether the store is backlogged. */
-    private boolean commitEntries(List<BlockBatch> batches, byte[] command, Consumer<List<LogEntry>> applier) {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        loop.execute(() -> {
-            List<LogEntry> entries = new ArrayList<>();
-            for (BlockBatch blocks : batches) {
-                entries.add(new LogEntry(1, group.getLog().getLastIndex() + 1, command, blocks));
-                group.getLog().append(entries.getLast());
-            }
-            store.sync(() -> {
-                applier.accept(entries);
-                result.complete(store.isBacklogged());
-            });
-        });
-        return result.join();
-    }
-
-    private void measureReads(String sourceName) {
-        measureReads("sequential 1 MiB reads, " + sourceName, 256, 1024);
-        measureReads("random 4 KiB reads, " + sourceName, 1, 200_000);
-    }
-
-    private void measureReads(String label, int blockCount, int readCount) {
-        long startNanos = System.nanoTime();
-        long readBlockCount = callOnLoop(() -> LongStream.range(0, readCount)
-                .map(index -> blockCount == 1 ? random.nextLong(nextAddress) : index * blockCount)
-                .map(address -> group.getLayers()
-                        .readChanges(Layers.EMPTY, OVERLAY_ID, address, address + blockCount, blockCount)
-                        .blocks()
-                        .getDataBlockCount())
-                .sum());
-        assertThat(readBlockCount).isEqualTo((long) readCount * blockCount);
-        printRate(label, readCount, blockCount, startNanos);
-    }
-
-    private void waitUntilFilesAreGone(FileKind kind) throws InterruptedException {
-        while (volume.listFiles().stream().anyMatch(kind::matchesName)) {
-            Thread.sleep(50);
+        for (int index = 0; index < writeCount; index += writesPerSync) {
+            shard.commitChanges(LongStream.range(index, index + writesPerSync)
+                    .map(addresses)
+                    .mapToObj(address ->
+                            BlockBatch.create(List.of(new Extent(address, address + blockCount, false)), data))
+                    .map(blocks -> new Change(GROUP_ID, LayerCommand.createWrite(headLayerId), blocks))
+                    .toList());
         }
     }
 
-    private <T> T callOnLoop(Supplier<T> task) {
-        return CompletableFuture.supplyAsync(task, loop).join();
+    private void measureRate(String name, int operationCount, Runnable operations) {
+        long startNanos = System.nanoTime();
+        long startCpuNanos = measureCpuNanos();
+        operations.run();
+        printFigure(name + "_per_second", operationCount * 1e9 / (double) (System.nanoTime() - startNanos));
+        printFigure(name + "_cpu_micros", (double) (measureCpuNanos() - startCpuNanos) / 1e3 / operationCount);
     }
 
-    private static void printRate(String label, int operationCount, int blockCount, long startNanos) {
-        double perSecond = operationCount * 1e9 / (System.nanoTime() - startNanos);
-        System.out.printf(
-                "%-40s %9.0f ops/s %7.0f MB/s%n", label, perSecond, perSecond * blockCount * BLOCK_BYTES / 1e6);
+    private void printFigure(String name, double value) {
+        System.out.printf(Locale.ROOT, "{\"row\":\"%s\",\"%s\":%.2f}%n", row, name, value);
+    }
+
+    private static long measureCpuNanos() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    }
+
+    private static long readIoCounter(String name) {
+        try {
+            return Files.readAllLines(Path.of("/proc/self/io")).stream()
+                    .filter(line -> line.startsWith(name))
+                    .mapToLong(line -> Long.parseLong(line.substring(name.length() + 2)))
+                    .sum();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 }

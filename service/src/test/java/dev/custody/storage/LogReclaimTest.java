@@ -1,0 +1,114 @@
+package dev.custody.storage;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.storage.StoreFixture.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.model.Extent;
+import dev.custody.simulation.InMemoryVolume;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Checks when and how blocks leave the log. */
+class LogReclaimTest {
+    private static final int CHECKPOINT_BYTES = 1 << 20;
+    private static final StorageOptions OPTIONS = new StorageOptions(
+            256 << 10, CHECKPOINT_BYTES, Duration.ofSeconds(15), 16, 8 << 20, 4 << 20, 1 << 20, Duration.ofHours(1));
+
+    private final InMemoryVolume volume = new InMemoryVolume();
+    private final StoreFixture fixture = new StoreFixture(volume, OPTIONS);
+
+    @Test
+    void copiesNoBlockThatIsOverwrittenWhileInTheLog() {
+        int writeCount = 400;
+        for (int version = 1; version <= writeCount; version++) {
+            fixture.write(ROOT, TestBlocks.createData(0, 16, version));
+        }
+
+        assertThat(volume.getWrittenByteCount()).isLessThan(writeCount * 16L * BLOCK_BYTES * 102 / 100);
+        assertThat(volume.getAllocatedBytes()).isLessThan(10L * CHECKPOINT_BYTES);
+        assertThat(fixture.readVersions(ROOT).values()).hasSize(16).containsOnly((long) writeCount);
+    }
+
+    @Test
+    void writesNewSequentialBlocksTwice() {
+        int writeCount = 200;
+        for (int index = 0; index < writeCount; index++) {
+            fixture.write(ROOT, TestBlocks.createData(index * 16L, 16, 1));
+        }
+        fixture.finishBackgroundWork();
+
+        assertThat(volume.getWrittenByteCount()).isLessThan(writeCount * 16L * BLOCK_BYTES * 203 / 100);
+        assertThat(fixture.listFiles(FileKind.SEGMENT)).isEmpty();
+        assertThat(fixture.readVersions(ROOT)).hasSize(writeCount * 16);
+    }
+
+    @Test
+    void foldsScatteredBlocksOnlyAfterTheLoadHasEnded() {
+        int writeCount = 200;
+        for (int index = 0; index < writeCount; index++) {
+            writeScatteredBlocks(index);
+        }
+        assertThat(fixture.listFiles(FileKind.RUN)).isNotEmpty();
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).isEmpty();
+
+        fixture.finishBackgroundWork();
+
+        assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
+        assertThat(fixture.readVersions(ROOT)).hasSize(writeCount * 16);
+    }
+
+    @Test
+    void boundsLogOfWriterThatOutrunsRewrites() {
+        fixture.getLoop().setMaxBackgroundDelay(Duration.ofMillis(20));
+        int backloggedCount = 0;
+        for (int index = 0; index < 60; index++) {
+            fixture.write(ROOT, TestBlocks.createData(index * 256L, 256, 1));
+            backloggedCount += fixture.getStore().isBacklogged() ? 1 : 0;
+            fixture.scheduler.runUntil(
+                    "the backlog ends", () -> !fixture.getStore().isBacklogged(), Duration.ofSeconds(5));
+
+            assertThat(fixture.listFiles(FileKind.SEGMENT)).hasSizeLessThan(20);
+        }
+        assertThat(backloggedCount).isPositive();
+    }
+
+    @Test
+    void reclaimsLogOfEarlierProcess() {
+        for (int index = 0; index < 40; index++) {
+            writeScatteredBlocks(index);
+        }
+        assertThat(fixture.listFiles(FileKind.INDEX)).isNotEmpty();
+
+        volume.crash(new SplittableRandom(1));
+        fixture.restart();
+        fixture.applyAll();
+        fixture.finishBackgroundWork();
+
+        assertThat(volume.listFiles()).hasSize(3);
+        assertThat(fixture.readVersions(ROOT)).hasSize(40 * 16);
+    }
+
+    @Test
+    void checkpointsZeroExtentsByTheirCount() {
+        List<Extent> extents = LongStream.range(0, 2000)
+                .mapToObj(index -> new Extent(2 * index, 2 * index + 1, true))
+                .toList();
+        fixture.write(ROOT, TestBlocks.createBatch(extents, 1));
+        fixture.write(ROOT, TestBlocks.createBatch(extents, 2));
+        fixture.scheduler.runFor(Duration.ofMillis(100));
+
+        assertThat(fixture.listFiles(FileKind.INDEX)).isNotEmpty();
+    }
+
+    private void writeScatteredBlocks(int writeIndex) {
+        List<Extent> extents = LongStream.range(0, 16)
+                .map(index -> index * 1000 + 2L * writeIndex)
+                .mapToObj(address -> new Extent(address, address + 1, false))
+                .toList();
+        fixture.write(ROOT, TestBlocks.createBatch(extents, 1));
+    }
+}
