@@ -61,7 +61,7 @@ final class SegmentRecovery {
         }
         rewriteUnprovenBytes(position);
         int endPosition = Math.max(position, FileKind.HEADER_BYTES);
-        new SegmentWriter(volume, salt, ByteBuffer.allocate(FileKind.HEADER_BYTES + RecordHeader.BYTES))
+        new SegmentWriter(volume, salt, ByteBuffer.allocate(FileKind.HEADER_BYTES + RecordHeader.BYTES), 0)
                 .endRecoveredSegment(segmentNumber, endPosition);
         return endPosition;
     }

@@ -9,6 +9,9 @@ import java.util.stream.Stream;
 
 /** Writes and syncs batches of log records. One background job at a time uses it. */
 final class SegmentWriter {
+    /** Only a batch this small gains more from {@link #padSegment} than the padding costs. */
+    private static final int MAX_PADDED_BATCH_BYTES = 16 << 10;
+
     record PlacedRecord(LogRecord record, long segmentNumber, int position) {}
 
     /** Obsolete segments. Overwriting one needs no block allocation, which makes each sync cheaper. */
@@ -17,10 +20,13 @@ final class SegmentWriter {
     private final Volume volume;
     private final long salt;
     private final ByteBuffer buffer;
+    private final int paddingBytes;
     private String fileName = "";
+    private long fileLength;
     private int bufferPosition;
 
-    SegmentWriter(Volume volume, long salt, ByteBuffer buffer) {
+    SegmentWriter(Volume volume, long salt, ByteBuffer buffer, int paddingBytes) {
+        this.paddingBytes = paddingBytes;
         this.buffer = buffer;
         this.volume = volume;
         this.salt = salt;
@@ -72,6 +78,7 @@ final class SegmentWriter {
         } else {
             volume.renameFile(spareName, name);
         }
+        fileLength = volume.getFileSize(name);
     }
 
     private void writeAndSync(List<PlacedRecord> records) {
@@ -88,8 +95,18 @@ final class SegmentWriter {
             appendBytes(ByteBuffer.wrap(placed.record().payload()));
             appendBytes(ByteBuffer.wrap(placed.record().blocks()));
         }
+        padSegment(durableBytes);
         flushBuffer();
         volume.syncFiles(List.of(fileName));
+    }
+
+    /** Extends the file past a small batch, so that the syncs of the next ones need not write its inode too. */
+    private void padSegment(int batchPosition) {
+        int endPosition = bufferPosition + buffer.position();
+        if (endPosition > fileLength && endPosition - batchPosition <= MAX_PADDED_BATCH_BYTES) {
+            appendBytes(ByteBuffer.allocate(paddingBytes));
+            fileLength = (long) endPosition + paddingBytes;
+        }
     }
 
     private void appendBytes(ByteBuffer source) {

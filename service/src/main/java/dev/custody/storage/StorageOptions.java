@@ -31,6 +31,8 @@ public record StorageOptions(
     public static final StorageOptions SMALL = new StorageOptions(
             32 << 10, 96 << 10, Duration.ofSeconds(2), 4, 32 << 10, 4 << 20, 1 << 20, Duration.ofMinutes(10));
 
+    private static final int PADDING_BYTES = 128 << 10;
+
     /** Keeps what all shards copy out of their logs at once within half of the reserve. */
     private static final int RESERVE_TO_CHECKPOINT_RATIO = 32;
 
@@ -46,6 +48,11 @@ public record StorageOptions(
                 DEFAULT.maxArchiveBytes,
                 DEFAULT.reservedBytes,
                 scrubInterval);
+    }
+
+    /** Returns the zeroes written ahead of small batches in the log; none if segments are too short to gain. */
+    int computePaddingBytes() {
+        return segmentBytes >= 4 * PADDING_BYTES ? PADDING_BYTES : 0;
     }
 
     long computeReservedBytes(long capacityBytes) {

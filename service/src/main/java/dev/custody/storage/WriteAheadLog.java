@@ -41,7 +41,8 @@ final class WriteAheadLog {
         this.context = context;
         // The JDK would copy a heap buffer once more.
         ByteBuffer buffer = ByteBuffer.allocateDirect(Math.min(context.options().segmentBytes(), MAX_BUFFER_BYTES));
-        writer = new SegmentWriter(context.volume(), salt, buffer);
+        writer = new SegmentWriter(
+                context.volume(), salt, buffer, context.options().computePaddingBytes());
         segments = context.files().holdFiles(List.of());
         segmentNumber = firstSegmentNumber;
         checkpointedSegmentNumber = firstSegmentNumber;

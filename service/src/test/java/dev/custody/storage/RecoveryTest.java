@@ -151,6 +151,26 @@ class RecoveryTest {
     }
 
     @Test
+    void recoversSyncedEntriesOfPaddedSegment() {
+        for (int seed = 0; seed < 20; seed++) {
+            InMemoryVolume paddedVolume = new InMemoryVolume();
+            StoreFixture padded = new StoreFixture(paddedVolume, StorageOptions.DEFAULT);
+            int entryCount = 20 + seed;
+            for (int index = 0; index < entryCount; index++) {
+                padded.appendWrite(TestBlocks.createData(index, 1, 1));
+            }
+            paddedVolume.failAfter(1);
+            assertThatThrownBy(() -> padded.appendWrite(BLOCKS)).isInstanceOf(InMemoryVolume.InjectedFailure.class);
+
+            paddedVolume.crash(new SplittableRandom(seed));
+            padded.restart();
+            padded.applyAll();
+
+            assertThat(padded.readVersions(StoreFixture.ROOT)).hasSize(entryCount);
+        }
+    }
+
+    @Test
     void recoversLargestEntry() {
         BlockBatch blocks = TestBlocks.createData(0, Blocks.MAX_REQUEST_BYTES / BLOCK_BYTES + 1, 1);
         fixture.appendWrite(blocks);
