@@ -190,7 +190,11 @@ final class RewritePlanner {
 
     private RewriteTask claimFold(List<Run> runs) {
         claimedRuns.addAll(runs);
-        return new RewriteTask.Fold(runs, listMasks(runs, tree.listRootRuns()), tree.getBase(), !isPartlyFolded(runs));
+        // Scattered masks would cut the fold into scattered writes, and fragment the base.
+        List<Run> masks = listMasks(runs, tree.listRootRuns()).stream()
+                .filter(mask -> isDense(List.of(mask)))
+                .toList();
+        return new RewriteTask.Fold(runs, masks, tree.getBase(), !isPartlyFolded(runs));
     }
 
     private RewriteTask claimCompaction(List<Run> runs, List<Run> layerRuns) {

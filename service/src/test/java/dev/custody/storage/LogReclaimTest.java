@@ -62,6 +62,19 @@ class LogReclaimTest {
     }
 
     @Test
+    void foldsSequentialBlocksWholeUnderScatteredOverwrites() {
+        for (int index = 0; index < 16; index++) {
+            fixture.write(ROOT, TestBlocks.createData(index * 1000L, 16, 1));
+        }
+        for (int index = 0; fixture.listFiles(FileKind.BASE_DATA).isEmpty(); index++) {
+            writeScatteredBlocks(index % 8);
+        }
+        fixture.scheduler.runFor(Duration.ofMillis(100));
+
+        assertThat(volume.findData(fixture.getOnlyFile(FileKind.BASE_DATA), 0)).isZero();
+    }
+
+    @Test
     void boundsLogOfWriterThatOutrunsRewrites() {
         fixture.getLoop().setMaxBackgroundDelay(Duration.ofMillis(20));
         int backloggedCount = 0;
