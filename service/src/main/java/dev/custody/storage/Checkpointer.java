@@ -80,8 +80,10 @@ final class Checkpointer {
         long nowMillis = context.loop().getMonotonicMillis();
         boolean isIdle = writeAheadLog.getEndOffset() == previousTickOffset;
         writeAheadLog.recycleSegments();
-        if (isIdle || isVolumeFull) {
+        if (isVolumeFull) {
             writeAheadLog.discardSpareSegments();
+        } else if (isIdle) {
+            writeAheadLog.discardSpareSegmentsIfUnneeded();
         }
         writeAheadLog.appendSyncMarkerIfIdle();
         startIfLogIsLong();

@@ -16,6 +16,12 @@ final class WriteAheadLog {
 
     private static final int MAX_BUFFER_BYTES = 256 << 10;
 
+    /** The spare segments suffice for a whole log, because deleting one costs a disk about as much as writing it. */
+    private static final int SPARE_CHECKPOINT_COUNT = 5;
+
+    /** After a long log, the spare segments outlast a pause of this many checkpoint intervals. */
+    private static final int SPARE_INTERVAL_COUNT = 4;
+
     private record SyncRequest(long endOffset, Runnable callback) {}
 
     private final StorageContext context;
@@ -34,6 +40,7 @@ final class WriteAheadLog {
     private long checkpointedSegmentNumber;
     private long checkpointedOffset;
     private long lastAppendMillis;
+    private long lastLongIdleOffset;
     private boolean flushInProgress;
     private boolean needsSyncMarker;
 
@@ -109,12 +116,24 @@ final class WriteAheadLog {
         List<String> names = segments.takeFiles(
                 name -> FileKind.parseNumber(name) < checkpointedSegmentNumber && files.hasSingleHolder(name));
         StorageOptions options = context.options();
-        long maxSpareCount = 2 * Math.ceilDiv(options.checkpointBytes(), options.segmentBytes());
+        long maxSpareCount = SPARE_CHECKPOINT_COUNT * Math.ceilDiv(options.checkpointBytes(), options.segmentBytes());
         context.reads().runAfterPendingReads(() -> files.discardFiles(writer.addSpareSegments(names, maxSpareCount)));
     }
 
     void discardSpareSegments() {
         context.files().discardFiles(writer.addSpareSegments(List.of(), 0));
+    }
+
+    /** Called while the log is idle. */
+    void discardSpareSegmentsIfUnneeded() {
+        StorageOptions options = context.options();
+        if (getIdleMillis()
+                >= SPARE_INTERVAL_COUNT * options.checkpointInterval().toMillis()) {
+            lastLongIdleOffset = endOffset;
+        }
+        if (endOffset - lastLongIdleOffset < options.checkpointBytes()) {
+            discardSpareSegments();
+        }
     }
 
     long countUncheckpointedBytes() {
