@@ -63,6 +63,11 @@ public final class FleetCommand implements Callable<Integer> {
             description = "Instead of a fleet, stand down one group with this many separate zeroed blocks.")
     private @Nullable Integer scatteredBlockCount;
 
+    @Option(
+            names = "--runbook",
+            description = "Instead, time resync plan, resync apply and failover on the first fleet.")
+    private boolean runbook;
+
     @Option(names = "--rtt", paramLabel = "DURATION", defaultValue = "40ms", description = "Round-trip time.")
     private Duration rtt;
 
@@ -88,6 +93,13 @@ public final class FleetCommand implements Callable<Integer> {
         if (blockCount != null) {
             ScatterRun.Result result = runOnNewCluster(
                     (cluster, operations) -> new ScatterRun(cluster, operations, blockCount).measureStandDown());
+            output.printResult(result, result::formatText);
+            return ExitCode.DONE;
+        }
+        if (runbook) {
+            OperatorRun.Result result = runOnNewCluster((cluster, operations) -> new OperatorRun(
+                            cluster, operations, new Fleet(groupCounts.getFirst()), output::printProgress)
+                    .measureCommands());
             output.printResult(result, result::formatText);
             return ExitCode.DONE;
         }

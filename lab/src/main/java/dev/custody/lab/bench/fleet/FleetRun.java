@@ -17,6 +17,7 @@ import dev.custody.lab.nbd.NbdClient;
 import dev.custody.model.Blocks;
 import dev.custody.model.JobAction;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,7 +78,7 @@ final class FleetRun {
         double createSeconds = Stopwatch.measureSeconds(this::createGroups);
         double listApiSeconds = Stopwatch.measureMedianSeconds(
                 LISTING_RUN_COUNT, () -> operations.client().queryGroups(GroupSelection.ALL));
-        double listCliSeconds = Stopwatch.measureMedianSeconds(LISTING_RUN_COUNT, this::listThroughCli);
+        double listCliSeconds = Stopwatch.measureMedianSeconds(LISTING_RUN_COUNT, () -> runCli("group", "list"));
         progressListener.accept("idling");
         List<Double> idleCpuPercents = measureIdleCpuPercents(idleDuration);
         progressListener.accept("writing to %d disks".formatted(writtenDisks.size()));
@@ -104,28 +105,28 @@ final class FleetRun {
                 Math.max(peakResidentBytes, readPeakResidentBytes()));
     }
 
-    private void createGroups() throws IOException {
+    void createGroups() throws IOException {
         operations.applyGroups(fleet.defineGroups());
         operations.awaitGroups(GroupSelection.ALL, GroupCondition.PROTECTED);
     }
 
-    /** The launcher names itself in a property, so that the command starts with the options that an operator's has. */
-    private void listThroughCli() throws IOException {
+    /** Returns the standard output. The launcher names itself in a property, so that the command starts with the options that an operator's has. */
+    String runCli(String... arguments) throws IOException {
         String launcher = System.getProperty("custody.launcher");
         List<String> command = new ArrayList<>(launcher == null ? JavaCommands.buildCliCommand() : List.of(launcher));
+        command.addAll(List.of(arguments));
         command.addAll(List.of(
-                "group",
-                "list",
-                "--config",
-                cluster.getLayout().getClientConfigurationFile().toString()));
+                "--config", cluster.getLayout().getClientConfigurationFile().toString()));
         Process process = new ProcessBuilder(command)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
+        String standardOutput = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         int exitCode = process.onExit().join().exitValue();
         if (exitCode != ExitCode.DONE) {
-            throw new IOException("custody group list ended with exit_code=" + exitCode);
+            throw new IOException("custody %s ended with exit_code=%d: %s"
+                    .formatted(String.join(" ", arguments), exitCode, standardOutput));
         }
+        return standardOutput;
     }
 
     /** The first half of {@code duration} lets the compiler and the checkpoints finish. */
@@ -148,7 +149,7 @@ final class FleetRun {
         return percents;
     }
 
-    private void writeDisks(List<Fleet.Disk> disks) throws IOException {
+    void writeDisks(List<Fleet.Disk> disks) throws IOException {
         List<LocalNode> gateways = cluster.listNodes(NORTH);
         ParallelTasks.runForEach(disks, NBD_CONCURRENCY, disk -> {
             try (NbdClient client = connectDisk(gateways, disk)) {
@@ -188,7 +189,7 @@ final class FleetRun {
     }
 
     /** Waits until both regions flag the split groups, and all the others are protected again. */
-    private void awaitContact(int splitCount) throws IOException {
+    void awaitContact(int splitCount) throws IOException {
         boolean hasContact = Polling.waitUntil(
                 operations.timeout(),
                 Duration.ofMillis(500),
@@ -230,7 +231,7 @@ final class FleetRun {
         }
     }
 
-    private void verifyDisks(List<Fleet.Disk> disks, int southGroupCount) throws IOException {
+    void verifyDisks(List<Fleet.Disk> disks, int southGroupCount) throws IOException {
         List<LocalNode> north = cluster.listNodes(NORTH);
         List<LocalNode> south = cluster.listNodes(SOUTH);
         ParallelTasks.runForEach(disks, NBD_CONCURRENCY, disk -> {

@@ -1,0 +1,104 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.ApiSamples.createView;
+import static dev.custody.model.CustodyState.ACTIVE;
+import static dev.custody.model.CustodyState.STANDBY;
+import static dev.custody.model.Protection.PROTECTED;
+import static dev.custody.model.Protection.SPLIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.api.model.GroupView;
+import dev.custody.cli.ExitCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class PlanCommandsTest {
+    @AutoClose
+    private FakeCluster cluster;
+
+    private Path file;
+
+    @BeforeEach
+    void createGroups(@TempDir Path directory) throws IOException {
+        cluster = new FakeCluster(directory);
+        file = directory.resolve("plan.csv");
+        cluster.setGroups(
+                List.of(
+                        createSplit("a", 1),
+                        createSplit("b", 1),
+                        createSplit("c", 1),
+                        createView("d", ACTIVE, 1, PROTECTED, 0.0)),
+                List.of(
+                        createSplit("a", 2),
+                        createSplit("b", 2),
+                        createSplit("c", 2),
+                        createView("d", STANDBY, 1, PROTECTED, null)));
+    }
+
+    @Test
+    void appliesOverridesInOrderAndSumsEachDirection() throws IOException {
+        FakeCluster.Result result = cluster.runCommand(
+                "resync plan --all --keep south --override skip:b --override north:b --override skip:c --json");
+
+        JsonNode plan = result.parseJson();
+        assertThat(plan.findValuesAsText("keep")).containsExactly("south", "north", "null");
+        assertThat(plan.requiredAt("/totals/north/takeover_count").asInt()).isOne();
+        assertThat(plan.requiredAt("/totals/south/takeover_count").asInt()).isZero();
+        assertThat(plan.required("estimated_seconds").asDouble()).isEqualTo(4096 / 1024.0);
+        assertThat(result.stderr()).contains("left out, because not split: d");
+    }
+
+    @Test
+    void reportsAnIncompletePlan() {
+        cluster.setGroups(
+                List.of(createSplit("a", 1), createSplit("b", 1)),
+                List.of(createSplit("a", 2), new GroupView("b", null, List.of(), List.of(), 1, null)));
+
+        FakeCluster.Result result = cluster.runCommand("resync plan --split --keep south -o", file);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
+        assertThat(result.stderr()).contains("a region did not answer for them: b");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        resync plan --split --keep east                            | 1 | region "east" is unknown
+        resync plan --split --keep south --override north:tier=tin | 1 | matches no group
+        resync plan --split --keep south --override tier=gold      | 2 | expected REGION:KEY=VALUE
+        resync --dry-run apply plan.csv --yes                      | 2 | arguments go after `custody resync apply`
+        resync a --yes                                             | 2 | missing --stand-down
+        """)
+    void rejectsBadArguments(String commandLine, int expectedExitCode, String expectedMessage) {
+        FakeCluster.Result result = cluster.runCommand(commandLine);
+
+        assertThat(result.stderr()).contains(expectedMessage);
+        assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+    }
+
+    @Test
+    void neitherReplacesAFileNorAppliesItWithoutConfirmation() throws IOException {
+        cluster.runCommand("resync plan --split --keep south -o", file);
+        String text = Files.readString(file);
+
+        assertThat(cluster.runCommand("resync plan --split --keep north -o", file)
+                        .exitCode())
+                .isEqualTo(ExitCode.USAGE);
+        assertThat(cluster.runCommand("resync apply", file).exitCode()).isEqualTo(ExitCode.USAGE);
+
+        assertThat(file).hasContent(text);
+        assertThat(cluster.north.listRequests("/v1/jobs")).isEmpty();
+    }
+
+    private static GroupView createSplit(String name, long epoch) {
+        return createView(name, ACTIVE, epoch, SPLIT, 1.0);
+    }
+}

@@ -1,0 +1,153 @@
+package dev.custody.lab.acceptance;
+
+import static dev.custody.lab.local.LocalCluster.NORTH;
+import static dev.custody.lab.local.LocalCluster.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.lab.harness.CommandOutput;
+import dev.custody.lab.harness.ReleaseArchive;
+import dev.custody.lab.harness.TestCluster;
+import dev.custody.lab.nbd.NbdClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the shell blocks of docs/runbook.md as they are written, with the packaged command. */
+class RunbookIT {
+    private static final Path RUNBOOK = Path.of("../docs/runbook.md");
+    private static final Pattern SHELL_BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
+    private static final Pattern EXAMPLE_BACKUP_ID = Pattern.compile("BACKUP=(\\w+)\\.\\S+");
+    private static final int BLOCK_BYTES = 4096;
+
+    /** There is no terminal, so the function confirms in the operator's place. */
+    private static final String PRELUDE = """
+            export CUSTODY_CONFIG=$2
+            launcher=$1
+            custody() {
+              case "$1 $2" in "resync apply" | "backup restore" | failover*) set -- "$@" --yes ;; esac
+              "$launcher" "$@"
+            }
+            """;
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster();
+
+    private ReleaseArchive archive;
+
+    @Test
+    void resolvesTheIncidentRecoversTheOrdersUndoesAChoiceAndFailsBack(@TempDir Path archiveDirectory)
+            throws Exception {
+        archive = ReleaseArchive.unpackInto(archiveDirectory);
+        stageIncident();
+
+        runSection(1);
+        assertThat(cluster.runCustodyJson("group", "list").findValuesAsText("protection"))
+                .containsOnly("protected");
+        assertBlock(NORTH, "reports", NORTH);
+        assertBlock(SOUTH, "billing", SOUTH);
+
+        Files.copy(getFile("south/orders/orders.db"), getFile("survivor.db"));
+        runSection(2);
+        assertThat(Files.readAllLines(getFile("missing-orders.csv"))).containsExactly("id,item", "2,north");
+
+        runSection(3);
+        assertBlock(SOUTH, "billing", NORTH);
+
+        writeBlock(SOUTH, "billing", "after the restore");
+        assertThat(runSection(4).stdout()).contains("failover in south: 2 done", "Downtime");
+        assertBlock(NORTH, "billing", "after the restore");
+        assertThat(cluster.runCustodyJson("group", "list").findValues(NORTH))
+                .extracting(side -> side.required("state").asText())
+                .containsOnly("active");
+        cluster.runCustody("group", "verify", "--all").assertSuccess();
+    }
+
+    private void stageIncident() throws Exception {
+        Path groupFile = cluster.writeGroupFile("""
+                groups:
+                  - {name: orders, active_region: north, servers: [{name: db, disks: [{name: db-data, size: 16MiB}]}]}
+                  - {name: billing, active_region: north, servers: [{name: db, disks: [{name: data, size: 1MiB}]}]}
+                  - {name: reports, active_region: north, labels: {tier: batch}, servers: [{name: db, disks: [{name: data, size: 1MiB}]}]}
+                  - {name: unaffected, active_region: north, servers: [{name: db, disks: [{name: data, size: 1MiB}]}]}
+                """);
+        cluster.runCustody("group", "apply", "-f", groupFile.toString()).assertSuccess();
+        cluster.runCustody("group", "wait", "--all", "--for", "protected").assertSuccess();
+        cluster.connectLink().cutLink();
+        cluster.runCustody("takeover", "orders", "billing", "reports", "--region", SOUTH, "--force")
+                .assertSuccess();
+        for (String region : List.of(NORTH, SOUTH)) {
+            writeBlock(region, "billing", region);
+            writeBlock(region, "reports", region);
+            writeOrders(region);
+        }
+        cluster.connectLink().healLink();
+    }
+
+    /** Both sides give ID 2 to their own order. North's is only in the write-ahead log, as after a power loss. */
+    private void writeOrders(String region) throws Exception {
+        Files.createDirectories(getFile(region + "/orders"));
+        runProgram(
+                "sqlite3",
+                region + "/orders/orders.db",
+                "PRAGMA journal_mode=WAL",
+                "CREATE TABLE orders(id INTEGER PRIMARY KEY, item TEXT); INSERT INTO orders(item) VALUES ('before')",
+                "PRAGMA wal_checkpoint(TRUNCATE)",
+                ".dbconfig no_ckpt_on_close " + (region.equals(NORTH) ? "on" : "off"),
+                "INSERT INTO orders(item) VALUES ('%s')".formatted(region));
+        runProgram("mke2fs", "-q", "-t", "ext4", "-d", region, region + ".img", "16M");
+        runProgram("nbdcopy", "--flush", region + ".img", cluster.getExportUrl(region, "orders/db-data"));
+    }
+
+    private CommandOutput runSection(int number) throws Exception {
+        String section = Files.readString(RUNBOOK).split("\n## ", -1)[number];
+        assertThat(section).startsWith(number + ". ");
+        String script = SHELL_BLOCK
+                .matcher(section)
+                .results()
+                .map(block -> block.group(1))
+                .collect(Collectors.joining());
+        Matcher example = EXAMPLE_BACKUP_ID.matcher(script);
+        if (example.find()) {
+            JsonNode backups = cluster.runCustodyJson("backup", "list", example.group(1));
+            script = example.replaceFirst(
+                    "BACKUP=" + backups.requiredAt("/backups/0/id").asText());
+        }
+        Path configurationFile = cluster.getLocalCluster().getLayout().getClientConfigurationFile();
+        return runProgram(
+                "bash",
+                "-ec",
+                PRELUDE + script,
+                "runbook",
+                archive.getPath("bin/custody"),
+                configurationFile.toString());
+    }
+
+    private void writeBlock(String region, String groupName, String content) throws IOException {
+        try (NbdClient disk = cluster.connectExport(region, groupName + "/data")) {
+            disk.write(0, Payloads.createPayload(content.hashCode(), BLOCK_BYTES));
+        }
+    }
+
+    private void assertBlock(String region, String groupName, String expectedContent) throws IOException {
+        try (NbdClient disk = cluster.connectExport(region, groupName + "/data")) {
+            assertThat(disk.read(0, BLOCK_BYTES))
+                    .isEqualTo(Payloads.createPayload(expectedContent.hashCode(), BLOCK_BYTES));
+        }
+    }
+
+    private CommandOutput runProgram(String... command) throws Exception {
+        return cluster.runProgram(command).assertSuccess();
+    }
+
+    private Path getFile(String relativePath) {
+        return cluster.getWorkingDirectory().resolve(relativePath);
+    }
+}
