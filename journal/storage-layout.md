@@ -1,5 +1,7 @@
 # Storage layout: shared log, runs and a sparse base
 
+This is the first design. storage-write-path.md replaced its checkpoints and folds.
+
 ## Problem
 
 A shard holds thousands of groups. Snapshots must be free, a 200 GB overlay must stay off the heap, and one stalled group

@@ -28,6 +28,7 @@ import dev.custody.servers.process.ProcessDefinition;
 import dev.custody.servers.process.ProcessDriver;
 import dev.custody.storage.ShardDirectory;
 import dev.custody.storage.ShardStore;
+import dev.custody.storage.WriteActivity;
 import dev.custody.transport.Network;
 import dev.custody.transport.Transport;
 import java.io.IOException;
@@ -73,10 +74,11 @@ final class DataPlane implements GroupClient {
         linkCoordinator = new LinkCoordinator(
                 loops.createLoop("link"), Units.parseBitsPerSecond(configuration.linkRate()) / Byte.SIZE);
         Duration scrubInterval = Units.parseDuration(configuration.scrubInterval());
+        WriteActivity writeActivity = new WriteActivity();
         stores = IntStream.range(0, Shards.COUNT)
                 .mapToObj(index -> CompletableFuture.supplyAsync(
                         () -> ShardDirectory.openStore(
-                                loops.getLoop(index), directory.getShardPath(index), scrubInterval),
+                                loops.getLoop(index), directory.getShardPath(index), scrubInterval, writeActivity),
                         loops.getLoop(index)))
                 .toList();
         regionTransport = new Transport(

@@ -17,11 +17,11 @@ public final class DiskShardStore implements ShardStore {
     private final Maintenance maintenance;
     private final DamageReporter damageReporter;
 
-    private DiskShardStore(StorageContext context, Manifest manifest) {
+    private DiskShardStore(StorageContext context, Manifest manifest, WriteActivity activity) {
         this.context = context;
         damageReporter = new DamageReporter(context.loop());
-        var writeAheadLog = new WriteAheadLog(context, manifest.salt(), manifest.firstSegmentNumber());
-        var load = new ShardLoad(context, writeAheadLog, new SpaceMonitor(context));
+        var writeAheadLog = new WriteAheadLog(context, activity, manifest.salt(), manifest.firstSegmentNumber());
+        var load = new ShardLoad(context, writeAheadLog, activity, new SpaceMonitor(context));
         maintenance = new Maintenance(context, load, groups.values());
         services = new ShardServices(
                 writeAheadLog,
@@ -36,8 +36,13 @@ public final class DiskShardStore implements ShardStore {
      * @throws CorruptDataException if the manifest or the structure of the shared log is damaged
      */
     public static DiskShardStore open(EventLoop loop, Volume volume, StorageOptions options) {
+        return open(loop, volume, options, new WriteActivity());
+    }
+
+    /** Opens a store whose disk also serves the other stores of {@code activity}. */
+    static DiskShardStore open(EventLoop loop, Volume volume, StorageOptions options, WriteActivity activity) {
         Manifest manifest = Manifest.readOrCreate(volume, loop.getRandom());
-        DiskShardStore store = new DiskShardStore(StorageContext.create(loop, volume, options), manifest);
+        DiskShardStore store = new DiskShardStore(StorageContext.create(loop, volume, options), manifest, activity);
         manifest.groupImages().forEach(image -> store.addGroup(GroupImage.decode(image), image));
         store.replayLog(manifest);
         store.reconcileFiles();

@@ -120,7 +120,7 @@ final class LogReclaimer {
         return round == null
                 || countExcessBytes() >= 0
                 || getNowMillis() - round.startMillis() >= (1 - getRemainingFraction(round)) * intervalMillis
-                || load.allowsFullSpeed(queue.getRemainingBytes());
+                || load.allowsFullSpeed(writeAheadLog.getEndOffset() - reclaimedOffset + round.logBytes());
     }
 
     /** Returns by how much the log exceeds its target, counting the finished part of the round as reclaimed. */

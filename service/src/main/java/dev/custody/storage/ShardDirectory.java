@@ -17,11 +17,11 @@ public final class ShardDirectory {
      * Blocks until the store has recovered. Replication treats an empty store like a wiped disk: its replicas count for
      * nothing until they have caught up. The damaged directory is kept, because it may hold the last copy of some data.
      */
-    public static ShardStore openStore(EventLoop loop, Path directory, Duration scrubInterval) {
+    public static ShardStore openStore(EventLoop loop, Path directory, Duration scrubInterval, WriteActivity activity) {
         FileVolume volume = new FileVolume(directory);
         StorageOptions options = StorageOptions.createForVolume(volume.getCapacityBytes(), scrubInterval);
         try {
-            return DiskShardStore.open(loop, volume, options);
+            return DiskShardStore.open(loop, volume, options, activity);
         } catch (CorruptDataException damage) {
             volume.close();
             String newName = renameDamagedDirectory(directory.toAbsolutePath(), loop.getWallClockMillis());
@@ -30,7 +30,7 @@ public final class ShardDirectory {
                     directory,
                     damage.getMessage(),
                     newName);
-            return DiskShardStore.open(loop, new FileVolume(directory), options);
+            return DiskShardStore.open(loop, new FileVolume(directory), options, activity);
         }
     }
 

@@ -1,7 +1,7 @@
 package dev.custody.storage;
 
-/** Tells background work how much of the disk it may take from the shard's writers. */
-record ShardLoad(StorageContext context, WriteAheadLog writeAheadLog, SpaceMonitor space) {
+/** Tells background work how much of the disk it may take from writers. */
+record ShardLoad(StorageContext context, WriteAheadLog writeAheadLog, WriteActivity activity, SpaceMonitor space) {
     private static final long SHORT_IDLE_MILLIS = 1000;
 
     /** Work of this fraction of a checkpoint is over before it can disturb the other shards on the disk. */
@@ -17,12 +17,16 @@ record ShardLoad(StorageContext context, WriteAheadLog writeAheadLog, SpaceMonit
         return space.getAvailableBytes(writeAheadLog.countUncheckpointedBytes()) == 0;
     }
 
-    /** Returns whether work on {@code byteCount} bytes need not be paced, because the shard is idle or lacks space. */
+    /** Returns whether work on {@code byteCount} bytes need not be paced, because nobody writes or space is short. */
     boolean allowsFullSpeed(long byteCount) {
-        long requiredIdleMillis = byteCount <= context.options().checkpointBytes() / SMALL_WORK_DIVISOR
-                ? SHORT_IDLE_MILLIS
-                : context.options().checkpointInterval().toMillis();
-        return writeAheadLog.getIdleMillis() >= requiredIdleMillis || isVolumeFull();
+        StorageOptions options = context.options();
+        long idleMillis = writeAheadLog.getIdleMillis();
+        long intervalMillis = options.checkpointInterval().toMillis();
+        boolean isIdle = byteCount <= options.checkpointBytes() / SMALL_WORK_DIVISOR
+                ? idleMillis >= SHORT_IDLE_MILLIS
+                : idleMillis >= intervalMillis
+                        && activity.isIdleSince(context.loop().getMonotonicMillis() - intervalMillis);
+        return isIdle || isVolumeFull();
     }
 
     /** Paces a queue in proportion to the writes that create its work. */

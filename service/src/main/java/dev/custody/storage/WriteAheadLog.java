@@ -25,6 +25,7 @@ final class WriteAheadLog {
     private record SyncRequest(long endOffset, Runnable callback) {}
 
     private final StorageContext context;
+    private final WriteActivity activity;
     private final SegmentWriter writer;
     private final FileRegistry.Hold segments;
     private final Queue<SyncRequest> syncRequests = new ArrayDeque<>();
@@ -44,8 +45,9 @@ final class WriteAheadLog {
     private boolean flushInProgress;
     private boolean needsSyncMarker;
 
-    WriteAheadLog(StorageContext context, long salt, long firstSegmentNumber) {
+    WriteAheadLog(StorageContext context, WriteActivity activity, long salt, long firstSegmentNumber) {
         this.context = context;
+        this.activity = activity;
         // The JDK would copy a heap buffer once more.
         ByteBuffer buffer = ByteBuffer.allocateDirect(Math.min(context.options().segmentBytes(), MAX_BUFFER_BYTES));
         writer = new SegmentWriter(
@@ -76,6 +78,7 @@ final class WriteAheadLog {
         queueRecord(record);
         needsSyncMarker = true;
         lastAppendMillis = context.loop().getMonotonicMillis();
+        activity.recordAppend(lastAppendMillis);
         return location;
     }
 

@@ -90,6 +90,20 @@ class LogReclaimTest {
     }
 
     @Test
+    void doesNotHurryWhileAnotherShardWrites() {
+        fixture.write(ROOT, TestBlocks.createData(0, 512, 1));
+        for (int second = 0; second < 30; second++) {
+            fixture.activity.recordAppend(fixture.getLoop().getMonotonicMillis());
+            fixture.scheduler.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).isEmpty();
+
+        fixture.scheduler.runFor(Duration.ofSeconds(17));
+
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).hasSize(1);
+    }
+
+    @Test
     void reclaimsLogOfEarlierProcess() {
         for (int index = 0; index < 40; index++) {
             writeScatteredBlocks(index);

@@ -46,7 +46,8 @@ class ShardDirectoryTest {
     }
 
     private static ShardStore openStore(Path directory) {
-        return ShardDirectory.openStore(new SimulatedEventLoop(new Scheduler(1)), directory, Duration.ofHours(1));
+        return ShardDirectory.openStore(
+                new SimulatedEventLoop(new Scheduler(1)), directory, Duration.ofHours(1), new WriteActivity());
     }
 
     private List<Path> listDirectories() throws IOException {

@@ -20,6 +20,7 @@ final class StoreFixture {
     static final long ROOT = Layers.INITIAL_LAYER_ID;
 
     final Scheduler scheduler = new Scheduler(1);
+    final WriteActivity activity = new WriteActivity();
     final List<CorruptDataException> reportedDamage = new ArrayList<>();
     private final Volume volume;
     private final StorageOptions options;
@@ -35,7 +36,7 @@ final class StoreFixture {
     void restart() {
         loop.kill();
         loop = new SimulatedEventLoop(scheduler);
-        store = DiskShardStore.open(loop, volume, options);
+        store = DiskShardStore.open(loop, volume, options, activity);
         store.setDamageListener((_, damage) -> reportedDamage.add(damage));
     }
 
