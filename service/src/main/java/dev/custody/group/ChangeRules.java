@@ -17,10 +17,12 @@ record ChangeRules(PrimaryContext context) {
         GroupState state = context.getProposed();
         RegionCustody custody = state.getCustody();
         boolean isNew = custody.current().epoch() == 0 && custody.getPeerEpoch() == 0;
-        boolean isActiveInPeer =
-                custody.peer() != null && custody.peer().custody().isActive();
-        if (isNew
-                || (state.isDeleted() && !isActiveInPeer && !custody.splitBrainRisk() && custody.demotion() == null)) {
+        // A peer that holds custody may have created the name again, unless it has released the deletion itself.
+        boolean isFreeInPeer = custody.peer() == null
+                || custody.peer().custody().isStandby()
+                || custody.holdsFinalSnapshot(
+                        state.getChain().getNewest().snapshot().id());
+        if (isNew || (state.isDeleted() && isFreeInPeer && !custody.splitBrainRisk() && custody.demotion() == null)) {
             return null;
         }
         return refuse(
@@ -34,14 +36,22 @@ record ChangeRules(PrimaryContext context) {
     @Nullable
     Refusal checkIndependence() {
         CloneOrigin origin = context.getProposed().getOrigin();
-        return origin == null
-                ? null
+        return origin == null || Names.isDrillName(context.getGroupName())
+                ? checkNotDrill()
                 : refuse(
                         RefusalReason.RESTORE_IN_PROGRESS,
-                        Names.isDrillName(context.getGroupName())
-                                ? "{group} is a drill, which is not mirrored. Next: custody drill stop {group}"
-                                : "{group} is still being copied from backup " + origin.backupId()
-                                        + ". Next: custody group wait {group} --for protected");
+                        "{group} is still being copied from backup " + origin.backupId()
+                                + ". Next: custody group wait {group} --for protected");
+    }
+
+    /** A drill has no peer, so nothing would ever clear the flag that a custody change sets. */
+    @Nullable
+    Refusal checkNotDrill() {
+        return Names.isDrillName(context.getGroupName())
+                ? refuse(
+                        RefusalReason.RESTORE_IN_PROGRESS,
+                        "{group} is a drill, which is not mirrored. Next: custody drill stop {group}")
+                : null;
     }
 
     /** Checks that the region is active at {@code expectedEpoch}, and holds the group's disks itself. */

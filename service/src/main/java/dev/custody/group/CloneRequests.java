@@ -175,10 +175,17 @@ final class CloneRequests {
             GroupRequest<R> request, Consumer<GroupReply> respond, Runnable retryLater) {
         CloneOrigin origin = getOrigin();
         new OtherGroups(context).callUntilAnswered(origin.groupName(), request, reply -> {
-            if (reply.error() != null && !blocks.isCurrent(origin)) {
-                retryLater.run();
-            } else {
+            if (reply.error() == null) {
                 respond.accept(reply);
+            } else {
+                // Without the lease, a successor may have finished the copy and released the backup.
+                context.getLog().runUnderLease(() -> {
+                    if (blocks.isCurrent(origin)) {
+                        respond.accept(reply);
+                    } else {
+                        retryLater.run();
+                    }
+                });
             }
         });
     }

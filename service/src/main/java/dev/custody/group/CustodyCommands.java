@@ -49,7 +49,7 @@ final class CustodyCommands {
 
     void takeOver(GroupRequest.TakeOver request, Consumer<GroupReply> respond) {
         AttemptRun run = createRun(request.attempt(), Action.TAKEOVER, respond);
-        if (run.answerIfClosed()) {
+        if (run.answerIfClosed() || run.refuseIfPresent(new ChangeRules(context).checkNotDrill(), null)) {
             return;
         }
         if (request.planned() != null) {

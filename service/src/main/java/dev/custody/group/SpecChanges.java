@@ -31,20 +31,15 @@ final class SpecChanges {
     /** A refusal is logged too, so that a delayed copy of the request cannot act later. */
     void createClone(GroupRequest.CreateClone request, Consumer<GroupReply> respond) {
         GroupState state = context.getProposed();
-        // A deleted group can be restored from its own backup, and then has an entry for each of its two roles.
-        String entryId = request.requestId() + (request.originGroup().equals(context.getGroupName()) ? ":clone" : "");
+        RequestTable.Action action = Names.isDrillName(context.getGroupName())
+                ? RequestTable.Action.START_DRILL
+                : RequestTable.Action.RESTORE_AS_GROUP;
+        String entryId = chooseEntryId(request, action);
         RequestTable.Entry known = state.getRequests().findEntry(entryId);
         CommandResult result = known != null ? known.result() : decideClone();
         if (known == null && !request.dryRun()) {
             var entry = new RequestTable.Entry(
-                    entryId,
-                    Names.isDrillName(context.getGroupName())
-                            ? RequestTable.Action.START_DRILL
-                            : RequestTable.Action.RESTORE_AS_GROUP,
-                    1,
-                    request.operator(),
-                    context.getLoop().getWallClockMillis(),
-                    result);
+                    entryId, action, 1, request.operator(), context.getLoop().getWallClockMillis(), result);
             var origin = new CloneOrigin(
                     request.originGroup(),
                     request.backupId(),
@@ -58,6 +53,17 @@ final class SpecChanges {
                             : new GroupCommand.CloseAttempt(entry));
         }
         context.publish(() -> respond.accept(new GroupReply.Command(result)));
+    }
+
+    /**
+     * The request's own ID is taken if a deleted group is restored from its own backup, and may be taken by a failover
+     * from the peer region, whose IDs are independent. No job's ID has a slash.
+     */
+    private String chooseEntryId(GroupRequest.CreateClone request, RequestTable.Action action) {
+        RequestTable.Entry entry = context.getProposed().getRequests().findEntry(request.requestId());
+        boolean isTaken =
+                request.originGroup().equals(context.getGroupName()) || (entry != null && entry.action() != action);
+        return request.requestId() + (isTaken ? "/clone" : "");
     }
 
     private CommandResult decideClone() {

@@ -8,7 +8,11 @@ import dev.custody.control.jobs.JobParameters;
 import dev.custody.control.jobs.JobSubmitter;
 import dev.custody.group.DiskError;
 import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.CommandResult;
+import dev.custody.model.CustodyState;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
@@ -73,9 +77,10 @@ final class RestoreTest {
             assertThat(submitJob(north, GROUP_NAME, JobAction.START_DRILL, JobTarget.NONE)
                             .reason())
                     .isEqualTo(RefusalReason.GROUP_EXISTS);
-            assertThat(submitJob(north, DRILL_NAME, JobAction.RELEASE, JobTarget.NONE)
-                            .reason())
-                    .isEqualTo(RefusalReason.RESTORE_IN_PROGRESS);
+            for (JobAction action : List.of(JobAction.RELEASE, JobAction.TAKEOVER)) {
+                assertThat(submitJob(north, DRILL_NAME, action, JobTarget.NONE).reason())
+                        .isEqualTo(RefusalReason.RESTORE_IN_PROGRESS);
+            }
 
             runJob(north, DRILL_NAME, JobAction.STOP_DRILL, JobTarget.NONE);
             assertThat(drill.tryWrite()).isEqualTo(DiskError.NOT_ACTIVE);
@@ -155,6 +160,25 @@ final class RestoreTest {
                         .reason())
                 .isEqualTo(RefusalReason.SPLIT_BRAIN_RISK);
         survivor.checkAll();
+    }
+
+    @Test
+    void refusesToCreateADeletedGroupThatThePeerHasCreatedAndReleased() {
+        resolveSplit(0);
+        GroupSpec spec = south.awaitDetail(GROUP_NAME).spec();
+        runJob(south, GROUP_NAME, JobAction.DELETE_GROUP, JobTarget.NONE);
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
+        south.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false));
+        south.operator().submitJob(JobAction.RELEASE, false, south.awaitStatus(GROUP_NAME));
+        pair.awaitStatus(
+                north,
+                status ->
+                        status.peer().epoch() > status.epoch() && status.peer().state() == CustodyState.RELEASED);
+
+        CommandResult result = north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false))
+                .result();
+
+        assertThat(result.reason()).isEqualTo(RefusalReason.GROUP_EXISTS);
     }
 
     @Test
