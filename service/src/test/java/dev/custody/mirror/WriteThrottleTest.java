@@ -31,7 +31,7 @@ class WriteThrottleTest {
         for (Group group : groups) {
             assertThat(group.bytesBySecond.subList(120, 180))
                     .allMatch(byteCount -> Math.abs(byteCount - shareBytes) <= toleranceBytes);
-            assertThat(group.maxAgeMillis).isLessThan(RPO_MILLIS * 2 / 3);
+            assertThat(group.maxAgeMillis).isLessThan(groupCount == 1 ? RPO_MILLIS / 2 : RPO_MILLIS * 2 / 3);
         }
     }
 
