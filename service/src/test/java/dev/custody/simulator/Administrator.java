@@ -65,11 +65,12 @@ final class Administrator {
 
     private void runCommand(SimulatedRegion region, Detail detail) {
         Status status = detail.status();
+        GroupSpec spec = status.deleted() ? null : detail.spec();
         switch (random.nextInt(6)) {
-            case 0 -> changeSpec(region, detail.spec());
+            case 0 -> changeSpec(region, spec);
             case 1 -> makeDryRun(region, status);
             case 2 -> checkDiff(region, status.name());
-            case 3 -> checkAllocation(region, status, detail.spec());
+            case 3 -> checkAllocation(region, status, spec);
             default -> verifySnapshot(region, status.name());
         }
     }
@@ -84,8 +85,7 @@ final class Administrator {
         disks.set(0, new DiskSpec(disks.getFirst().name(), disks.getFirst().sizeBytes() + 512));
         disks.add(new DiskSpec(diskName, Blocks.MAX_DISK_BYTES));
         ServerSpec server = new ServerSpec("db", 1, spec.servers().getFirst().driver(), Map.of(), Map.of(), disks);
-        GroupSpec changed = new GroupSpec(
-                spec.name(), spec.priority(), spec.rpoMillis(), spec.rpoPolicy(), spec.labels(), List.of(server));
+        GroupSpec changed = Deployment.replaceServers(spec, List.of(server), spec.autoTakeoverMillis());
         callGroup(region, spec.name(), new GroupRequest.ApplySpec(changed, false), reply -> {
             if (reply.result().outcome() == Outcome.DONE) {
                 attachDisk(region, new ExportName(spec.name(), diskName, null, null), this::useAddedDisk);

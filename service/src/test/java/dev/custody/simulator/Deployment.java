@@ -48,6 +48,17 @@ final class Deployment {
         return new GroupSpec(groupName, 5, rpoMillis, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server));
     }
 
+    static GroupSpec replaceServers(GroupSpec spec, List<ServerSpec> servers, Long autoTakeoverMillis) {
+        return new GroupSpec(
+                spec.name(),
+                spec.priority(),
+                spec.rpoMillis(),
+                spec.rpoPolicy(),
+                spec.labels(),
+                servers,
+                autoTakeoverMillis);
+    }
+
     List<String> getTrace() {
         return trace;
     }
@@ -99,6 +110,14 @@ final class Deployment {
             assertThat(round).as("rounds until %s is mirrored", groupName).isLessThan(MAX_RESOLUTION_ROUNDS);
             scheduler.runFor(Duration.ofMillis(500));
         }
+    }
+
+    void stopFaults() {
+        record("stop the faults");
+        healLink();
+        link.setFaultProbabilities(0, 0, 0);
+        sites.forEach(site -> site.faults().stop());
+        sites.forEach(Site::awaitFullReplication);
     }
 
     void cutLink() {

@@ -15,6 +15,7 @@ import dev.custody.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -27,19 +28,14 @@ final class DiskClient {
     /** A reply crosses the region's network once, which may reorder it. */
     private static final long MAX_REPLY_DELAY_MILLIS = 305;
 
-    /** The first backup taken after {@code acknowledged} must hold it, and at most the {@code unanswered} writes more. */
-    record ExpectedBackup(
-            String backupId, Version acknowledged, List<Version> unanswered, boolean mayIncludePeerWrites) {}
-
     private final Scheduler scheduler;
     private final SimulatedRegion region;
     private final GroupOracle oracle;
-    private final List<ExpectedBackup> expectedBackups = new ArrayList<>();
+    private final String groupName;
+    private final ClientChecks checks;
     private final List<Version> unanswered = new ArrayList<>();
     private Version acknowledged;
-    private int knownBackupCount;
-    private long knownReleaseCount;
-    private boolean hasAttached;
+
     private boolean writing = true;
     private long verifiedReadCount;
     private long attachedEpoch;
@@ -49,10 +45,12 @@ final class DiskClient {
 
     private DiskSet disks;
 
-    DiskClient(Scheduler scheduler, SimulatedRegion region, GroupOracle oracle) {
+    DiskClient(Scheduler scheduler, SimulatedRegion region, String groupName, GroupOracle oracle, ClientChecks checks) {
         this.scheduler = scheduler;
         this.region = region;
         this.oracle = oracle;
+        this.groupName = groupName;
+        this.checks = checks;
         this.acknowledged = oracle.getInitialVersion();
         runWatchdog();
     }
@@ -65,8 +63,8 @@ final class DiskClient {
         return verifiedReadCount;
     }
 
-    List<ExpectedBackup> listExpectedBackups() {
-        return expectedBackups;
+    List<Version> listUnanswered() {
+        return List.copyOf(unanswered);
     }
 
     void stopWriting() {
@@ -86,55 +84,21 @@ final class DiskClient {
         Status status = detail.status();
         disks = new DiskSet(region.chooseNode().getProcess(), () -> disks = null);
         DiskSet current = disks;
-        Version mirrored = oracle.getMirroredVersion();
-        String evidence = oracle.getMirroredEvidence();
+        Consumer<Version> checkImage = checks.beginAttach(detail, acknowledged, listUnanswered());
         current.attachDisks(
-                oracle.getGroupName(),
+                groupName,
                 status.epoch(),
                 null,
                 () -> current.fenceOtherWriters(() -> current.readImage(image -> {
                     Version found = oracle.identifyImage(image, region.getName());
-                    assertThat(found.includes(mirrored))
-                            .as(
-                                    "%s in %s holds %s, but %s must be mirrored because of %s",
-                                    oracle.getGroupName(), region.getName(), found, mirrored, evidence)
-                            .isTrue();
-                    checkAfterAttach(detail, found);
+                    checkImage.accept(found);
+                    found.acknowledge(scheduler.getTimeMillis());
+                    acknowledged = found;
+                    unanswered.clear();
+                    verifiedReadCount++;
                     attachedEpoch = status.epoch();
                     runNextOperation(current);
                 })));
-    }
-
-    private void checkAfterAttach(Detail detail, Version found) {
-        Status status = detail.status();
-        String context = "%s in %s at epoch %d holds %s"
-                .formatted(oracle.getGroupName(), region.getName(), status.epoch(), found);
-        long releaseCount = detail.history().stream()
-                .filter(event -> List.of("release", "failover").contains(event.action()))
-                .count();
-        boolean followsRelease = releaseCount > knownReleaseCount;
-        if (detail.backups().size() > knownBackupCount) {
-            expectedBackups.add(new ExpectedBackup(
-                    detail.backups().get(knownBackupCount).id(),
-                    acknowledged,
-                    List.copyOf(unanswered),
-                    followsRelease || !hasAttached));
-        } else if (followsRelease || !hasAttached) {
-            assertThat(found.includes(acknowledged))
-                    .as("%s, which lacks acknowledged %s", context, acknowledged)
-                    .isTrue();
-        } else {
-            assertThat(found.equals(acknowledged) || unanswered.contains(found))
-                    .as("%s, expected acknowledged %s or one of %s", context, acknowledged, unanswered)
-                    .isTrue();
-        }
-        found.acknowledge(scheduler.getTimeMillis());
-        acknowledged = found;
-        unanswered.clear();
-        knownBackupCount = detail.backups().size();
-        knownReleaseCount = releaseCount;
-        hasAttached = true;
-        verifiedReadCount++;
     }
 
     private void runNextOperation(DiskSet current) {
@@ -211,7 +175,7 @@ final class DiskClient {
         Version acknowledgedBefore = acknowledged;
         DiskSet reader = new DiskSet(region.chooseNode().getProcess(), () -> {});
         reader.attachDisks(
-                oracle.getGroupName(),
+                groupName,
                 attachedEpoch,
                 null,
                 () -> reader.readImage(image -> {
@@ -228,7 +192,7 @@ final class DiskClient {
         Version version = acknowledged;
         SimulatedNode.NodeProcess process = current.getProcess();
         process.client()
-                .call(Names.deriveGroupId(oracle.getGroupName()), new GroupRequest.GetStatus(), Duration.ofSeconds(5))
+                .call(Names.deriveGroupId(groupName), new GroupRequest.GetStatus(), Duration.ofSeconds(5))
                 .thenAccept(status -> scheduler.schedule(Duration.ZERO, () -> {
                     if (status.epoch() == epoch && status.ageSeconds() != null) {
                         recordClaims(status, version, requestMillis, replyMillis);
@@ -242,7 +206,8 @@ final class DiskClient {
         if (status.protection() == Protection.PROTECTED) {
             assertThat(ageMillis).as("age of a protected group").isLessThanOrEqualTo(oracle.getRpoMillis());
         }
-        oracle.recordMirrored(
+        checks.recordMirrored(
+                status,
                 version.findAcknowledgedBefore(
                         lagMillis == 0 ? requestMillis : Math.max(requestMillis - ageMillis, replyMillis - lagMillis)),
                 "lagMillis=%d and ageMillis=%d at %d ms".formatted(lagMillis, ageMillis, requestMillis));
@@ -253,9 +218,11 @@ final class DiskClient {
             disconnect();
         }
         if (disks == null) {
-            region.callGroup(oracle.getGroupName(), new GroupRequest.GetDetail(null))
+            region.callGroup(groupName, new GroupRequest.GetDetail(null))
                     .thenAccept(detail -> scheduler.schedule(Duration.ZERO, () -> {
-                        if (disks == null && detail.status().state() == CustodyState.ACTIVE) {
+                        if (disks == null
+                                && detail.status().state() == CustodyState.ACTIVE
+                                && !detail.status().deleted()) {
                             connect(detail);
                         }
                     }));

@@ -14,6 +14,7 @@ import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
+import dev.custody.model.PlannedCustody;
 import dev.custody.simulation.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,16 +38,26 @@ final class Operator {
 
     /** Submits a job for the group whose status, possibly stale by now, is given. */
     void submitJob(JobAction action, boolean force, Status status) {
+        submitJob(new JobParameters(action, force, status.name()), status, null);
+    }
+
+    /** Returns the request ID. {@code planned} is null unless the job is a step of a resync plan. */
+    String submitJob(JobParameters parameters, Status status, PlannedCustody planned) {
         JobDefinition definition = new JobDefinition(
                 region.getName() + "-" + jobs.size(),
-                new JobParameters(action, force, status.name()),
+                parameters,
                 "simulator",
                 scheduler.getTimeMillis(),
-                List.of(new JobDefinition.Group(status.name(), status.epoch(), status.requestRecordCount())));
-        trace.accept("submit %s: %s %s at epoch %d, force=%s"
-                .formatted(definition.requestId(), action, status.name(), status.epoch(), force));
+                List.of(new JobDefinition.Group(status.name(), status.epoch(), status.requestRecordCount(), planned)));
+        trace.accept("submit %s at epoch %d: %s, planned=%s"
+                .formatted(definition.requestId(), status.epoch(), parameters, planned));
         jobs.add(definition);
         submitDefinition(definition);
+        return definition.requestId();
+    }
+
+    List<Job> listJobs() {
+        return jobs.stream().map(this::getJob).toList();
     }
 
     /** Repeats a random earlier request, however old, or cancels the latest. */
@@ -72,11 +83,20 @@ final class Operator {
         return getResult(jobs.size() - 1);
     }
 
+    boolean isIdle(JobAction action) {
+        return jobs.stream()
+                .filter(job -> job.parameters().action() == action)
+                .allMatch(job -> getJob(job).isFinished());
+    }
+
     boolean isIdle() {
         return region.getJobStore().listUnfinishedJobs().isEmpty();
     }
 
-    /** Checks that exactly the requests reported as done have changed the group, each once. A failover that fails has released it too, and the peer region's failovers appear as takeovers. */
+    /**
+     * Checks that exactly the requests reported as done have changed the group, each once. A failover that fails has
+     * released it too, and the peer region's failovers appear as takeovers.
+     */
     void checkResults(Detail detail) {
         Status status = detail.status();
         List<String> doneRequestIds = new ArrayList<>();
@@ -94,7 +114,7 @@ final class Operator {
                 }
             }
         }
-        assertThat(detail.history().stream().map(HistoryEvent::requestId).filter(this::isOwnRequest))
+        assertThat(detail.history().stream().filter(this::isOwnRequest).map(HistoryEvent::requestId))
                 .as("requests that changed %s in %s", status.name(), region.getName())
                 .containsExactlyInAnyOrderElementsOf(doneRequestIds);
         assertThat(detail.backups().stream().map(Backup::id))
@@ -102,8 +122,10 @@ final class Operator {
                 .containsExactlyInAnyOrderElementsOf(reportedBackupIds);
     }
 
-    private boolean isOwnRequest(String requestId) {
-        return !requestId.isEmpty() && !requestId.startsWith(region.getName().equals("north") ? "south-" : "north-");
+    private boolean isOwnRequest(HistoryEvent event) {
+        boolean endsPeerFailover = event.action().equals("takeover")
+                && event.requestId().startsWith(region.getName().equals("north") ? "south-" : "north-");
+        return !event.requestId().isEmpty() && !endsPeerFailover;
     }
 
     private void submitDefinition(JobDefinition definition) {

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -83,7 +82,8 @@ final class Simulation implements SeededRun {
             deployment.runUpTo(random.nextBoolean() ? 200 : 3_000);
         }
         administrator.stop();
-        stopFaults();
+        deployment.stopFaults();
+        sites.forEach(Site::awaitJobs);
         GROUP_NAMES.forEach(deployment::resolveGroup);
         checkFinalState();
         assertThat(countBackups(splitGroupName))
@@ -151,7 +151,7 @@ final class Simulation implements SeededRun {
     private void runRandomStep() {
         Site site = chooseSite();
         String groupName = chooseGroup();
-        switch (random.nextInt(17)) {
+        switch (random.nextInt(15)) {
             case 0 -> deployment.cutLink();
             case 1, 2 -> deployment.healLink();
             case 3, 4, 5 -> submitWhenAnswered(site, groupName, JobAction.TAKEOVER);
@@ -159,7 +159,7 @@ final class Simulation implements SeededRun {
             case 7, 8 -> submitWhenAnswered(site, groupName, JobAction.RESYNC);
             case 9, 10 -> sites.forEach(each -> submitWhenAnswered(each, groupName, JobAction.RESYNC));
             case 13 -> submitWhenAnswered(site, groupName, JobAction.RESEED);
-            case 15, 16 -> sites.forEach(each -> submitWhenAnswered(each, groupName, JobAction.FAILOVER));
+
             case 11, 12 -> site.operator().retryOrCancelJob();
             default -> site.clients().get(groupName).disconnect();
         }
@@ -167,19 +167,10 @@ final class Simulation implements SeededRun {
 
     /** Submits unless the status takes over a second, so that no command arrives after the random steps have ended. */
     private void submitWhenAnswered(Site site, String groupName, JobAction action) {
-        CompletableFuture<Status> status = site.region().callGroup(groupName, new GroupRequest.GetStatus());
-        if (scheduler.tryRunUntil(status::isDone, Duration.ofSeconds(1))) {
-            site.operator().submitJob(action, action == JobAction.TAKEOVER && random.nextBoolean(), status.join());
+        Status status = site.tryCall(groupName, new GroupRequest.GetStatus());
+        if (status != null) {
+            site.operator().submitJob(action, action == JobAction.TAKEOVER && random.nextBoolean(), status);
         }
-    }
-
-    private void stopFaults() {
-        deployment.record("stop the faults");
-        deployment.healLink();
-        link.setFaultProbabilities(0, 0, 0);
-        sites.forEach(site -> site.faults().stop());
-        sites.forEach(Site::awaitFullReplication);
-        sites.forEach(Site::awaitJobs);
     }
 
     /** Proves protection as a user would: by a cut, a takeover, and a comparison of both sides. */

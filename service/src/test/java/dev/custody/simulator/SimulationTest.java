@@ -2,11 +2,13 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.model.JobAction;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Runs the simulator. {@code -Dsimulator.firstSeed=N -Dsimulator.seedCount=N} select other seeds. */
@@ -17,12 +19,36 @@ class SimulationTest {
 
     @Test
     void keepsPromisesUnderFaults() {
-        runSeeds(Simulation::new);
+        runSeeds(Simulation::new, SEED_COUNT);
     }
 
     @Test
     void holdsRecoveryPointUnderFaults() {
-        runSeeds(RecoveryPointSimulation::new);
+        runSeeds(RecoveryPointSimulation::new, SEED_COUNT);
+    }
+
+    /** A seed of this scenario takes twice as long. */
+    @Test
+    void keepsPromisesThroughRestoresDrillsAndDeletions() {
+        runSeeds(OperationsSimulation::new, Math.ceilDiv(SEED_COUNT, 2));
+    }
+
+    /** Guards against a schedule whose operations are all refused. */
+    @Test
+    void completesEveryOperationInSomeSeed() {
+        List<String> actions = LongStream.range(0, 30)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> {
+                    OperationsSimulation simulation = new OperationsSimulation(seed);
+                    simulation.run();
+                    return simulation.listCompletedActions().stream();
+                })
+                .toList();
+
+        assertThat(actions)
+                .contains("PLANNED_RESYNC", "AUTOMATIC_TAKEOVER")
+                .containsAll(Stream.of(JobAction.values()).map(JobAction::name).toList());
     }
 
     /** Guards against a workload that never reaches the bound, and so cannot find it violated. */
@@ -39,8 +65,13 @@ class SimulationTest {
 
     @Test
     void replaysSeedExactly() {
-        Simulation first = new Simulation(FIRST_SEED);
-        Simulation second = new Simulation(FIRST_SEED);
+        checkReplay(Simulation::new);
+        checkReplay(OperationsSimulation::new);
+    }
+
+    private static void checkReplay(LongFunction<SeededRun> factory) {
+        SeededRun first = factory.apply(FIRST_SEED);
+        SeededRun second = factory.apply(FIRST_SEED);
 
         first.run();
         second.run();
@@ -48,8 +79,8 @@ class SimulationTest {
         assertThat(second.getTrace()).isNotEmpty().isEqualTo(first.getTrace());
     }
 
-    private static void runSeeds(LongFunction<SeededRun> factory) {
-        List<AssertionError> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+    private static void runSeeds(LongFunction<SeededRun> factory, long seedCount) {
+        List<AssertionError> failures = LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
                 .parallel()
                 .unordered()
                 .mapToObj(seed -> findFailure(seed, factory.apply(seed)))

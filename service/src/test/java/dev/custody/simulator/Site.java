@@ -12,7 +12,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.RegionPair;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
-import dev.custody.simulator.DiskClient.ExpectedBackup;
+import dev.custody.simulator.ContinuityChecks.ExpectedBackup;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +29,8 @@ record Site(
         SimulatedRegion region,
         Operator operator,
         FaultInjector faults,
-        Map<String, DiskClient> clients) {
+        Map<String, DiskClient> clients,
+        Map<String, ContinuityChecks> checks) {
     static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
     static Site create(
@@ -40,13 +41,19 @@ record Site(
             Consumer<String> trace) {
         SimulatedRegion region = new SimulatedRegion(scheduler, pair, link);
         Map<String, DiskClient> clients = new TreeMap<>();
-        groups.forEach(group -> clients.put(group.getGroupName(), new DiskClient(scheduler, region, group)));
+        Map<String, ContinuityChecks> checks = new TreeMap<>();
+        for (GroupOracle group : groups) {
+            String groupName = group.getGroupName();
+            checks.put(groupName, new ContinuityChecks(group, region.getName()));
+            clients.put(groupName, new DiskClient(scheduler, region, groupName, group, checks.get(groupName)));
+        }
         return new Site(
                 scheduler,
                 region,
                 new Operator(scheduler, region, trace),
                 new FaultInjector(scheduler, region, trace),
-                clients);
+                clients,
+                checks);
     }
 
     /** The trail must come to hold each of the operator's changes in the group's history, and no other. */
@@ -58,8 +65,8 @@ record Site(
         scheduler.runUntil(
                 "the audit trail of %s in %s holds %s".formatted(groupName, region.getName(), expected),
                 () -> region.listAuditEvents(groupName).stream()
-                        .filter(event -> List.of("takeover", "release", "failover", "stand_down")
-                                .contains(event.action()))
+                        .filter(event ->
+                                !List.of("begin_stand_down", "become_standby").contains(event.action()))
                         .map(event -> event.action() + " " + event.requestId())
                         .collect(Collectors.toSet())
                         .equals(expected),
@@ -78,6 +85,12 @@ record Site(
         throw new AssertionError("%s in %s did not answer %s".formatted(groupName, region.getName(), request));
     }
 
+    /** Returns null if the answer takes over a second. */
+    <R extends GroupReply> R tryCall(String groupName, GroupRequest<R> request) {
+        CompletableFuture<R> reply = region.callGroup(groupName, request);
+        return scheduler.tryRunUntil(reply::isDone, Duration.ofSeconds(1)) ? reply.join() : null;
+    }
+
     Status awaitStatus(String groupName) {
         return awaitReply(groupName, new GroupRequest.GetStatus());
     }
@@ -92,6 +105,13 @@ record Site(
 
     void awaitJobs() {
         scheduler.runUntil("the jobs of " + region.getName() + " end", operator::isIdle, RECOVERY_TIMEOUT);
+    }
+
+    void awaitJobs(JobAction action) {
+        scheduler.runUntil(
+                "the %s jobs of %s end".formatted(action, region.getName()),
+                () -> operator.isIdle(action),
+                RECOVERY_TIMEOUT);
     }
 
     void forceTakeover(String groupName) {
@@ -120,7 +140,7 @@ record Site(
                     backup.id(),
                     group.identifyImage(readImage(group.getGroupName(), backup.id()), "backup " + backup.id()));
         }
-        for (ExpectedBackup expected : clients.get(group.getGroupName()).listExpectedBackups()) {
+        for (ExpectedBackup expected : checks.get(group.getGroupName()).listExpectedBackups()) {
             Version found = versions.get(expected.backupId());
             boolean isExact = expected.mayIncludePeerWrites()
                     ? found.includes(expected.acknowledged())

@@ -1,0 +1,63 @@
+package dev.custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.model.Backup;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The content of every backup that has been read. It must be the same at any time and in either region. */
+final class BackupCatalog {
+    /** {@code version} is null for the backup of a deleted group, which has no disks. */
+    record Content(Backup label, Version version) {}
+
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+
+    private final GroupOracle versions;
+    private final Map<String, Content> contentsById = new HashMap<>();
+    private final Set<List<String>> readCopies = new HashSet<>();
+
+    BackupCatalog(GroupOracle versions) {
+        this.versions = versions;
+    }
+
+    Content getContent(String backupId) {
+        assertThat(contentsById).as("backups that were listed").containsKey(backupId);
+        return contentsById.get(backupId);
+    }
+
+    /** A copy that was read before is not read again, because its deletion may be under way. */
+    boolean tryReadOnce(Site site, Backup label) {
+        List<String> copy = List.of(site.region().getName(), label.id());
+        if (!readCopies.contains(copy) && tryRead(site, label)) {
+            readCopies.add(copy);
+        }
+        return readCopies.contains(copy);
+    }
+
+    /** Returns false if the read did not finish in time. */
+    boolean tryRead(Site site, Backup label) {
+        Version version = null;
+        if (!label.spec().describesDeletedGroup()) {
+            CompletableFuture<byte[]> image = new CompletableFuture<>();
+            DiskSet disks = new DiskSet(site.region().chooseNode().getProcess(), () -> {});
+            disks.attachDisks(label.group(), null, label.id(), () -> disks.readImage(image::complete));
+            boolean isRead = site.scheduler().tryRunUntil(image::isDone, READ_TIMEOUT);
+            disks.close();
+            if (!isRead) {
+                return false;
+            }
+            version = versions.identifyImage(image.join(), "backup " + label.id());
+        }
+        Content content = new Content(label.withState(0, null, false), version);
+        assertThat(content)
+                .as("backup %s in %s", label.id(), site.region().getName())
+                .isEqualTo(contentsById.computeIfAbsent(label.id(), _ -> content));
+        return true;
+    }
+}
