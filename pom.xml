@@ -18,8 +18,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.options>
-    <!-- How many tests on real processes run at once. ./test derives it from the core count. -->
-    <it.fork.count>1</it.fork.count>
+    <!-- How many test classes run at once. ./test derives it from the core count. -->
+    <test.fork.count>1</test.fork.count>
   </properties>
 
   <dependencyManagement>
@@ -105,6 +105,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
+            <forkCount>${test.fork.count}</forkCount>
             <argLine>${test.jvm.options}</argLine>
           </configuration>
         </plugin>
@@ -112,7 +113,7 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <forkCount>${it.fork.count}</forkCount>
+            <forkCount>${test.fork.count}</forkCount>
             <argLine>${test.jvm.options}</argLine>
           </configuration>
         </plugin>
