@@ -82,6 +82,7 @@ final class RowRunner {
             case FORWARDED_DEPTH1_READ -> runFio(row, DEPTH1_READ, forwarded.subList(0, 1));
             case FORWARDED_RANDOM_READ -> runFio(row, RANDOM_READ, forwarded);
             case FORWARDED_SEQUENTIAL_READ -> runFio(row, SEQUENTIAL_READ, forwarded.subList(0, 1));
+            case PARALLEL_SEQUENTIAL_WRITE -> runFio(row, SEQUENTIAL_WRITE, direct);
             case SKEWED_WRITE -> runFio(row, SKEWED_WRITE, direct);
             case UNALIGNED -> runReplays(row, createUnalignedReplays(direct, parameters.getRuntime()));
             case TRACE -> runReplays(row, List.of(createReplay(direct.getFirst(), trace.iterator())));
