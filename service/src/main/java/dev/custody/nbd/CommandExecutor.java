@@ -4,8 +4,7 @@ import dev.custody.gateway.DiskHandle;
 import dev.custody.group.DiskError;
 import dev.custody.group.GroupReply;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.buffer.UnpooledHeapByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,14 +20,16 @@ final class CommandExecutor {
 
     private final DiskHandle disk;
     private final Features features;
+    private final ByteBufAllocator allocator;
 
-    CommandExecutor(DiskHandle disk, Features features) {
+    CommandExecutor(DiskHandle disk, Features features, ByteBufAllocator allocator) {
         this.disk = disk;
         this.features = features;
+        this.allocator = allocator;
     }
 
     /** Calls {@code onReply} once, possibly before returning. {@code payload} is the data of a valid write. */
-    void executeCommand(Request request, byte[] payload, Consumer<Reply> onReply) {
+    void executeCommand(Request request, byte[] payload, Consumer<ByteBuf> onReply) {
         String defect = request.findDefect(features);
         if (defect != null) {
             onReply.accept(encodeError(request, Protocol.EINVAL, defect));
@@ -51,19 +52,20 @@ final class CommandExecutor {
         }
     }
 
-    private Reply encodeData(Request request, GroupReply.Data reply) {
+    private ByteBuf encodeData(Request request, GroupReply.Data reply) {
         if (reply.error() != null) {
             return encodeOutcome(request, reply.error());
         }
         byte[] data = reply.data();
         if (!features.structuredReplies()) {
-            return new Reply(encodeSimpleHeader(request, 0), data);
+            return encodeSimpleHeader(request, 0, data.length).writeBytes(data);
         }
-        ByteBuf header = encodeChunkHeader(request, Protocol.REPLY_TYPE_OFFSET_DATA, Long.BYTES + data.length);
-        return new Reply(header.writeLong(request.offset()), data);
+        return encodeChunkHeader(request, Protocol.REPLY_TYPE_OFFSET_DATA, Long.BYTES + data.length)
+                .writeLong(request.offset())
+                .writeBytes(data);
     }
 
-    private Reply encodeBlockStatus(Request request, GroupReply.Allocation reply) {
+    private ByteBuf encodeBlockStatus(Request request, GroupReply.Allocation reply) {
         if (reply.error() != null) {
             return encodeOutcome(request, reply.error());
         }
@@ -76,12 +78,12 @@ final class CommandExecutor {
             output.writeInt((int) descriptor.length())
                     .writeInt(descriptor.hole() ? Protocol.STATE_HOLE | Protocol.STATE_ZERO : 0);
         }
-        return new Reply(output);
+        return output;
     }
 
-    private Reply encodeOutcome(Request request, @Nullable DiskError error) {
+    private ByteBuf encodeOutcome(Request request, @Nullable DiskError error) {
         if (error == null) {
-            return new Reply(encodeSimpleHeader(request, 0));
+            return encodeSimpleHeader(request, 0, 0);
         }
         boolean needsSpace = request.command() == Protocol.CMD_WRITE || request.command() == Protocol.CMD_WRITE_ZEROES;
         int errorCode = switch (error) {
@@ -96,36 +98,32 @@ final class CommandExecutor {
         return encodeError(request, errorCode, message);
     }
 
-    private Reply encodeError(Request request, int errorCode, String message) {
+    private ByteBuf encodeError(Request request, int errorCode, String message) {
         if (!features.structuredReplies()) {
-            return new Reply(encodeSimpleHeader(request, errorCode));
+            return encodeSimpleHeader(request, errorCode, 0);
         }
         byte[] text = message.getBytes(StandardCharsets.UTF_8);
-        return new Reply(
-                encodeChunkHeader(request, Protocol.REPLY_TYPE_ERROR, Integer.BYTES + Short.BYTES + text.length)
-                        .writeInt(errorCode)
-                        .writeShort(text.length)
-                        .writeBytes(text));
+        return encodeChunkHeader(request, Protocol.REPLY_TYPE_ERROR, Integer.BYTES + Short.BYTES + text.length)
+                .writeInt(errorCode)
+                .writeShort(text.length)
+                .writeBytes(text);
     }
 
-    private static ByteBuf encodeSimpleHeader(Request request, int errorCode) {
-        return allocateHeader(SIMPLE_HEADER_BYTES)
+    private ByteBuf encodeSimpleHeader(Request request, int errorCode, int payloadBytes) {
+        return allocator
+                .ioBuffer(SIMPLE_HEADER_BYTES + payloadBytes)
                 .writeInt(Protocol.SIMPLE_REPLY_MAGIC)
                 .writeInt(errorCode)
                 .writeLong(request.cookie());
     }
 
-    private static ByteBuf encodeChunkHeader(Request request, int replyType, int payloadBytes) {
-        return allocateHeader(CHUNK_HEADER_BYTES + Long.BYTES)
+    private ByteBuf encodeChunkHeader(Request request, int replyType, int payloadBytes) {
+        return allocator
+                .ioBuffer(CHUNK_HEADER_BYTES + payloadBytes)
                 .writeInt(Protocol.STRUCTURED_REPLY_MAGIC)
                 .writeShort(Protocol.REPLY_FLAG_DONE)
                 .writeShort(replyType)
                 .writeLong(request.cookie())
                 .writeInt(payloadBytes);
-    }
-
-    /** The buffer can grow. Unlike those of Netty's allocators, it updates no counter that the shards share. */
-    private static ByteBuf allocateHeader(int initialCapacity) {
-        return new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, initialCapacity, Integer.MAX_VALUE);
     }
 }

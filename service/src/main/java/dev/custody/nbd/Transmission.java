@@ -26,7 +26,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
     private final MemoryBudget budget;
     private final DiskHandle disk;
     private final CommandExecutor executor;
-    private final ReplyWriter replyWriter;
+    private final CoalescedTask flushTask;
     private final CoalescedTask retryTask;
 
     /** The write whose payload is arriving. */
@@ -48,8 +48,8 @@ final class Transmission implements Phase, MemoryBudget.Client {
         channel = connection.getChannel();
         loop = shard.loop();
         budget = shard.budget();
-        executor = new CommandExecutor(disk, features);
-        replyWriter = new ReplyWriter(loop, channel);
+        executor = new CommandExecutor(disk, features, channel.alloc());
+        flushTask = new CoalescedTask(loop, channel::flush);
         retryTask = new CoalescedTask(loop, connection::processInput);
     }
 
@@ -159,14 +159,15 @@ final class Transmission implements Phase, MemoryBudget.Client {
         loop.runGuarded(() -> executor.executeCommand(request, data, reply -> sendReply(request, reply)));
     }
 
-    private void sendReply(Request request, Reply reply) {
+    private void sendReply(Request request, ByteBuf reply) {
         madeProgress |= unsentReplyCount == 0;
         unsentReplyCount++;
-        replyWriter.sendReply(reply, () -> {
+        channel.write(reply).addListener(_ -> {
             unsentReplyCount--;
             madeProgress = true;
             finishRequest(request);
         });
+        flushTask.scheduleRun();
     }
 
     private void finishRequest(Request request) {
