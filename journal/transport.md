@@ -55,6 +55,8 @@ The last two rows first looked like a threefold cost of forwarding. With the ord
 the other node gave 15,700/s and then the primary 5,300/s: whichever runs first is faster. The likely cause is that
 writes are held back while checkpoints catch up, with six copies on one disk. That was not confirmed.
 
+Jackson has since been replaced: see [the write path](write-path.md).
+
 ## A defect in Netty
 
 The test of NBD's DISC lost half of a 32 MiB reply. Netty 4.2.21 deletes a socket from the epoll set when it waits for

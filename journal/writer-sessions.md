@@ -23,8 +23,8 @@ one client may use several connections.
   copies would see that fence and report a committed write as failed.
 - **Input that ends without DISC is discarded.** Requests that were still waiting for memory would otherwise run after
   the client had resent and overwritten them.
-- **Memory.** With one shared limit, a few deep queues to a stalled group would stop the shard's other clients. Half of
-  the limit is therefore open only to connections that hold nothing. A limit per group would isolate better.
+- **Memory.** With one shared limit, a few deep queues to a stalled group would stop the shard's other clients. Part of
+  the limit is therefore open only to connections that hold nothing, and the rest is [shared by group](write-path.md).
 
 ## Fuzzing
 
