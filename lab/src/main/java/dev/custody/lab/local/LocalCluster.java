@@ -27,6 +27,9 @@ public final class LocalCluster {
     public static final List<String> REGIONS = List.of(NORTH, SOUTH);
     private static final Duration STOP_GRACE_PERIOD = Duration.ofSeconds(10);
 
+    /** Longer than a node waits for the handover of its groups. */
+    private static final Duration HANDOVER_GRACE_PERIOD = Duration.ofSeconds(30);
+
     private final ClusterLayout layout;
     private final ProcessTable processes;
 
@@ -110,6 +113,11 @@ public final class LocalCluster {
     public void killNodes(List<String> nodeNames) throws IOException {
         nodeNames.forEach(readState()::getNode);
         processes.killProcesses(nodeNames);
+    }
+
+    /** Sends SIGTERM, and returns when the node has exited. */
+    public void terminateNode(String nodeName) throws IOException {
+        processes.terminateProcesses(List.of(readState().getNode(nodeName).name()), HANDOVER_GRACE_PERIOD);
     }
 
     /** Sends SIGSTOP. */

@@ -30,6 +30,8 @@ record FleetReport(List<FleetRun.Result> fleets, Map<String, Double> growth) {
             new Figure("large_stand_down_seconds", fleet -> fleet.largeSplit().standDownSeconds()),
             new Figure("restart_ready_seconds", fleet -> fleet.restart().readySeconds()),
             new Figure("restart_in_sync_seconds", fleet -> fleet.restart().inSyncSeconds()),
+            new Figure("stop_stall_seconds", fleet -> fleet.plannedRestart().stopStallSeconds()),
+            new Figure("start_stall_seconds", fleet -> fleet.plannedRestart().startStallSeconds()),
             new Figure("peak_resident_mib", fleet -> fleet.peakResidentBytes() >> 20));
 
     static FleetReport compareFleets(List<FleetRun.Result> fleets) {

@@ -34,6 +34,7 @@ final class FleetRun {
     /** Enough to reach nearly every shard of every node. */
     private static final int PROBED_GROUP_COUNT = 48;
 
+    private static final int WRITER_COUNT = 24;
     private static final int SMALL_SPLIT_PERCENT = 15;
     private static final int LARGE_SPLIT_PERCENT = 90;
 
@@ -42,6 +43,9 @@ final class FleetRun {
 
     /** Both times count from the start of the process. */
     record Restart(double readySeconds, double inSyncSeconds) {}
+
+    /** The slowest write through another node, from SIGTERM to the exit and from then until the node is in sync. */
+    record PlannedRestart(double stopStallSeconds, double startStallSeconds) {}
 
     /** See docs/performance.md for the meaning of each figure. */
     record Result(
@@ -56,6 +60,7 @@ final class FleetRun {
             Split smallSplit,
             Split largeSplit,
             Restart restart,
+            PlannedRestart plannedRestart,
             long peakResidentBytes) {}
 
     private final LocalCluster cluster;
@@ -87,8 +92,13 @@ final class FleetRun {
         Split smallSplit = measureSplit(SMALL_SPLIT_PERCENT, SOUTH);
         Split largeSplit = measureSplit(LARGE_SPLIT_PERCENT, NORTH);
         long peakResidentBytes = readPeakResidentBytes();
-        progressListener.accept("restarting a node, then verifying the written disks");
+        progressListener.accept("killing and restarting a node");
         Restart restart = measureRestart();
+        peakResidentBytes = Math.max(peakResidentBytes, readPeakResidentBytes());
+        progressListener.accept("stopping and restarting a node under writes");
+        PlannedRestart plannedRestart =
+                measurePlannedRestart(disks.subList(0, Math.min(WRITER_COUNT, largeSplit.groupCount())));
+        progressListener.accept("verifying the written disks");
         verifyDisks(writtenDisks, largeSplit.groupCount());
         return new Result(
                 fleet.groupCount(),
@@ -102,6 +112,7 @@ final class FleetRun {
                 smallSplit,
                 largeSplit,
                 restart,
+                plannedRestart,
                 Math.max(peakResidentBytes, readPeakResidentBytes()));
     }
 
@@ -214,6 +225,19 @@ final class FleetRun {
         double readySeconds = Stopwatch.measureSeconds(() -> cluster.startNode(nodeName));
         double catchUpSeconds = Stopwatch.measureSeconds(() -> awaitInSyncSets(nodeName, true));
         return new Restart(readySeconds, Math.round((readySeconds + catchUpSeconds) * 1e3) / 1e3);
+    }
+
+    /** The groups of {@code disks} must be active in south. */
+    private PlannedRestart measurePlannedRestart(List<Fleet.Disk> disks) throws IOException {
+        List<LocalNode> nodes = cluster.listNodes(SOUTH);
+        String nodeName = nodes.get(1).name();
+        double stopStallSeconds =
+                StallMonitor.measureLongestWrite(nodes.getFirst(), disks, () -> cluster.terminateNode(nodeName));
+        double startStallSeconds = StallMonitor.measureLongestWrite(nodes.getFirst(), disks, () -> {
+            cluster.startNode(nodeName);
+            awaitInSyncSets(nodeName, true);
+        });
+        return new PlannedRestart(stopStallSeconds, startStallSeconds);
     }
 
     private void awaitInSyncSets(String nodeName, boolean expectedInSync) throws IOException {
