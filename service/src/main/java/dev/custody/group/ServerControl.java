@@ -104,9 +104,10 @@ final class ServerControl {
         });
     }
 
+    @SuppressWarnings("ReferenceEquality") // Comparing two equal specs on every tick costs more than filtering again.
     private List<ServerSpec> listManagedServers() {
         Layout layout = context.getCommitted().getChain().getLayout();
-        if (layout != null && !layout.spec().equals(listedSpec)) {
+        if (layout != null && layout.spec() != listedSpec) {
             listedSpec = layout.spec();
             managedServers = listedSpec.servers().stream()
                     .filter(server -> server.driver() != null)
