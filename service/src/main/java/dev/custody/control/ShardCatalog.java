@@ -6,6 +6,7 @@ import dev.custody.model.Shards;
 import dev.custody.replication.Catalog;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.curator.framework.CuratorFramework;
@@ -24,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class ShardCatalog implements Catalog {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
+    /**
+     * A session's reads queue behind its writes. Without a window, a node that proposes thousands of changes would learn
+     * of a new term seconds after the others, and the group would stall meanwhile (journal/planned-restart.md).
+     */
+    private static final int MAX_IN_FLIGHT_PROPOSAL_COUNT = 32;
+
     private final EventLoop loop;
     private final CuratorFramework curator;
     private final GroupCreator groupCreator;
@@ -33,7 +41,10 @@ final class ShardCatalog implements Catalog {
     /** The version of each group's undecided proposal. A second proposal for that version would add nothing. */
     private final Map<UUID, Integer> proposedVersions = new HashMap<>();
 
-    private List<Placement> unsentProposals = new ArrayList<>();
+    private final Queue<Placement> queuedProposals = new ArrayDeque<>();
+
+    /** Includes the proposals that wait to be sent again. */
+    private int inFlightProposalCount;
 
     ShardCatalog(EventLoop loop, CuratorFramework curator, GroupCreator groupCreator) {
         this.loop = loop;
@@ -48,7 +59,6 @@ final class ShardCatalog implements Catalog {
                 loop.execute(() -> acceptPlacement(groupName, placement));
             }
         });
-        loop.execute(() -> loop.scheduleRepeatedly(RETRY_INTERVAL, this::resendProposals));
     }
 
     @Override
@@ -72,7 +82,8 @@ final class ShardCatalog implements Catalog {
         Integer proposedVersion = proposedVersions.get(proposal.groupId());
         if (proposedVersion == null || proposedVersion < proposal.version()) {
             proposedVersions.put(proposal.groupId(), proposal.version());
-            sendProposal(proposal);
+            queuedProposals.add(proposal);
+            sendQueuedProposals();
         }
     }
 
@@ -92,10 +103,17 @@ final class ShardCatalog implements Catalog {
         List.copyOf(listeners).forEach(listener -> listener.accept(placement));
     }
 
+    private void sendQueuedProposals() {
+        while (inFlightProposalCount < MAX_IN_FLIGHT_PROPOSAL_COUNT && !queuedProposals.isEmpty()) {
+            inFlightProposalCount++;
+            sendProposal(queuedProposals.remove());
+        }
+    }
+
     private void sendProposal(Placement proposal) {
         ZooKeeper handle = StoreClient.findConnectedHandle(curator);
         if (handle == null) {
-            unsentProposals.add(proposal);
+            scheduleResend(proposal);
             return;
         }
         handle.setData(
@@ -109,14 +127,14 @@ final class ShardCatalog implements Catalog {
     private void handleResult(Placement proposal, Code code) {
         if (code == Code.OK || code == Code.BADVERSION || code == Code.NONODE) {
             proposedVersions.remove(proposal.groupId(), proposal.version());
+            inFlightProposalCount--;
+            sendQueuedProposals();
         } else {
-            unsentProposals.add(proposal);
+            scheduleResend(proposal);
         }
     }
 
-    private void resendProposals() {
-        List<Placement> proposals = unsentProposals;
-        unsentProposals = new ArrayList<>();
-        proposals.forEach(this::sendProposal);
+    private void scheduleResend(Placement proposal) {
+        loop.schedule(RETRY_INTERVAL, () -> sendProposal(proposal));
     }
 }
