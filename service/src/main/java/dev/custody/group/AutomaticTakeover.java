@@ -19,32 +19,30 @@ final class AutomaticTakeover {
 
     private static final int MAX_DOUBLING_COUNT = 5;
 
-    /** A longer interval between two ticks means that this process was paused, so silence proves nothing. */
-    private static final long PAUSE_MILLIS = 3_000;
-
     private final PrimaryContext context;
     private final GroupMirror mirror;
     private final CustodyCommands commands;
     private long silenceStartMillis;
-    private long lastAdvanceMillis;
+
+    /** At the previous advance, which for an idle group was seconds ago. */
+    private boolean hadContact;
 
     AutomaticTakeover(PrimaryContext context, GroupMirror mirror, CustodyCommands commands) {
         this.context = context;
         this.mirror = mirror;
         this.commands = commands;
         this.silenceStartMillis = context.getLoop().getMonotonicMillis();
-        this.lastAdvanceMillis = silenceStartMillis;
     }
 
     void advance(long nowMillis) {
-        if (mirror.isPeerReachable() || nowMillis - lastAdvanceMillis > PAUSE_MILLIS) {
-            silenceStartMillis = nowMillis;
-        }
-        lastAdvanceMillis = nowMillis;
+        boolean hasContact = mirror.isPeerReachable();
+        silenceStartMillis = hadContact || hasContact
+                ? nowMillis
+                : Math.max(silenceStartMillis, context.getShard().ticker().computeResumeMillis(nowMillis));
+        hadContact = hasContact;
         GroupState state = context.getProposed();
         Long periodMillis = findPeriodMillis(state);
-        boolean shouldBeArmed =
-                periodMillis != null && (mirror.isPeerReachable() ? isPeerProtected() : state.isTakeoverArmed());
+        boolean shouldBeArmed = periodMillis != null && (hasContact ? isPeerProtected() : state.isTakeoverArmed());
         if (shouldBeArmed != state.isTakeoverArmed()) {
             context.propose(new GroupCommand.ArmTakeover(shouldBeArmed));
         } else if (shouldBeArmed && hasSilenceLasted(nowMillis, requireNonNull(periodMillis))) {

@@ -89,6 +89,10 @@ final class Divergence {
         }
     }
 
+    boolean hasScheduledComparison() {
+        return comparisonStartMillis != NOT_SCHEDULED;
+    }
+
     /** Compares the live disks with the fork. Writes made meanwhile may or may not be counted. */
     void diffWithFork(Consumer<GroupReply> respond) {
         context.getLog().runUnderLease(() -> {

@@ -132,6 +132,15 @@ final class GroupMirror {
         copyReceiver.advance(nowMillis);
     }
 
+    /** Returns whether the peer is reachable, and waits for no answer, space or backup from this side. */
+    boolean isSettled() {
+        return isPeerReachable()
+                && !channel.hasPendingQueries()
+                && announcement != null
+                && announcement.hasSpace()
+                && context.getProposed().getCopies().listOutgoing().isEmpty();
+    }
+
     void stop() {
         sender.closeTransfer();
         copySender.closeTransfer();

@@ -170,8 +170,17 @@ final class GroupPrimary {
         digests.releaseIdlePins(nowMillis);
     }
 
-    /** Returns whether nothing is due sooner than the next sweep of {@link PrimaryTicker}. */
-    boolean isIdle() {
+    PrimaryTicker.Activity computeActivity() {
+        if (!isQuiescent()) {
+            return PrimaryTicker.Activity.BUSY;
+        }
+        return mirror.isSettled() && !divergence.hasScheduledComparison()
+                ? PrimaryTicker.Activity.IDLE
+                : PrimaryTicker.Activity.WAITING;
+    }
+
+    /** Returns whether no request or delta is under way or due. */
+    private boolean isQuiescent() {
         return runningCalls.isEmpty()
                 && switch (mirror.computeProtection()) {
                     case PROTECTED -> mirror.measureAgeMillis() == 0;

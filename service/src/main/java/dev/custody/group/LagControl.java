@@ -19,9 +19,6 @@ final class LagControl {
     /** A node that has just started or resumed has not heard the peer's heartbeats yet. */
     private static final long START_GRACE_MILLIS = 3_000;
 
-    /** A longer interval between two ticks means that this process was paused, so silence proves nothing. */
-    private static final long PAUSE_MILLIS = 2_000;
-
     /** Covers the time from the decision until the client has the reply. */
     private static final int ACKNOWLEDGEMENT_MARGINS_PER_RPO = 30;
 
@@ -32,8 +29,10 @@ final class LagControl {
     private final WriteThrottle throttle;
     private final Queue<Runnable> heldAcknowledgements = new ArrayDeque<>();
     private long startMillis;
-    private long lastAdvanceMillis;
     private long lastContactMillis;
+
+    /** At the previous advance, which for an idle group was seconds ago. */
+    private boolean hadContact;
 
     /** Stays set until enforcement starts, because pacing itself makes the deltas shrink. */
     private boolean isPacingCatchUp;
@@ -42,7 +41,6 @@ final class LagControl {
         this.context = context;
         this.mirror = mirror;
         this.startMillis = context.getLoop().getMonotonicMillis();
-        this.lastAdvanceMillis = startMillis;
         this.lastContactMillis = startMillis;
         this.throttle = new WriteThrottle(startMillis);
     }
@@ -59,14 +57,10 @@ final class LagControl {
     }
 
     void advance(long nowMillis) {
-        if (nowMillis - lastAdvanceMillis > PAUSE_MILLIS) {
-            startMillis = nowMillis;
-            lastContactMillis = nowMillis;
-        }
-        lastAdvanceMillis = nowMillis;
-        if (mirror.isPeerReachable()) {
-            lastContactMillis = nowMillis;
-        }
+        startMillis = Math.max(startMillis, context.getShard().ticker().computeResumeMillis(nowMillis));
+        boolean hasContact = mirror.isPeerReachable();
+        lastContactMillis = hadContact || hasContact ? nowMillis : Math.max(lastContactMillis, startMillis);
+        hadContact = hasContact;
         GroupSpec spec = findEnforcedSpec(context.getProposed());
         boolean isEnforcing = context.getProposed().isEnforcing();
         updateThrottle(nowMillis, spec, isEnforcing);

@@ -10,14 +10,25 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Passes time to a shard's primaries: on every tick to the busy ones, and to all of them once a second and whenever the
- * link changes. A primary that is wrongly taken for idle is therefore late by a second at most.
+ * Passes time to a shard's primaries, at an interval that depends on their {@link Activity}, and to all of them whenever
+ * the link changes. A primary that understates its activity is therefore late by a few seconds at most.
  */
 final class PrimaryTicker {
-    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+    enum Activity {
+        /** Has requests or data under way, and is advanced on every tick. */
+        BUSY,
+        /** Waits for a timeout, and is advanced once a second. */
+        WAITING,
+        /** Is in contact with its peer and has nothing to do until a message arrives. */
+        IDLE
+    }
 
-    /** Below the interval that {@link LagControl} takes for a pause of the process. */
-    private static final long SWEEP_INTERVAL_MILLIS = 1_000;
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+    private static final long WAITING_INTERVAL_MILLIS = 1_000;
+    private static final long IDLE_INTERVAL_MILLIS = 5_000;
+
+    /** A longer interval between two ticks means that this process was paused. */
+    private static final long PAUSE_MILLIS = 2_000;
 
     private record LinkState(String nodeName, boolean isReachable, long connectionGeneration) {}
 
@@ -26,8 +37,14 @@ final class PrimaryTicker {
     private final Collection<GroupPrimary> primaries;
     private final Set<GroupPrimary> busyPrimaries = new LinkedHashSet<>();
 
+    /** Includes the busy ones. */
+    private final Set<GroupPrimary> nonIdlePrimaries = new LinkedHashSet<>();
+
     private List<LinkState> linkStates = List.of();
-    private long nextSweepMillis = Long.MIN_VALUE;
+    private long nextWaitingMillis = Long.MIN_VALUE;
+    private long nextIdleMillis = Long.MIN_VALUE;
+    private long lastTickMillis;
+    private long resumeMillis;
 
     /** {@code primaries} is a live view of the shard's primaries. */
     PrimaryTicker(EventLoop loop, Network link, Collection<GroupPrimary> primaries) {
@@ -37,31 +54,54 @@ final class PrimaryTicker {
     }
 
     void start() {
+        lastTickMillis = loop.getMonotonicMillis();
+        resumeMillis = lastTickMillis;
         loop.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
     }
 
+    /** Returns when this process last started or resumed from a pause. Silence before that time proves nothing. */
+    long computeResumeMillis(long nowMillis) {
+        return nowMillis - lastTickMillis > PAUSE_MILLIS ? nowMillis : resumeMillis;
+    }
+
     void markBusy(GroupPrimary primary) {
-        busyPrimaries.add(primary);
+        if (busyPrimaries.add(primary)) {
+            nonIdlePrimaries.add(primary);
+        }
     }
 
     void removePrimary(GroupPrimary primary) {
         busyPrimaries.remove(primary);
+        nonIdlePrimaries.remove(primary);
     }
 
     private void runTick() {
         long nowMillis = loop.getMonotonicMillis();
-        boolean isSweep = updateLinkStates() || nowMillis >= nextSweepMillis;
-        if (isSweep) {
-            nextSweepMillis = nowMillis + SWEEP_INTERVAL_MILLIS;
-        }
-        for (GroupPrimary primary : List.copyOf(isSweep ? primaries : busyPrimaries)) {
+        resumeMillis = computeResumeMillis(nowMillis);
+        lastTickMillis = nowMillis;
+        for (GroupPrimary primary : List.copyOf(selectDuePrimaries(nowMillis))) {
             primary.advance(nowMillis);
-            if (primary.isIdle()) {
-                busyPrimaries.remove(primary);
-            } else {
-                busyPrimaries.add(primary);
+            switch (primary.computeActivity()) {
+                case BUSY -> markBusy(primary);
+                case WAITING -> {
+                    busyPrimaries.remove(primary);
+                    nonIdlePrimaries.add(primary);
+                }
+                case IDLE -> removePrimary(primary);
             }
         }
+    }
+
+    private Collection<GroupPrimary> selectDuePrimaries(long nowMillis) {
+        if (updateLinkStates() || nowMillis >= nextIdleMillis) {
+            nextIdleMillis = nowMillis + IDLE_INTERVAL_MILLIS;
+            return primaries;
+        }
+        if (nowMillis >= nextWaitingMillis) {
+            nextWaitingMillis = nowMillis + WAITING_INTERVAL_MILLIS;
+            return nonIdlePrimaries;
+        }
+        return busyPrimaries;
     }
 
     /** Returns whether any node of the peer region has come, gone or reconnected. */

@@ -164,7 +164,7 @@ public final class PeerChannel {
         }
     }
 
-    private boolean hasPendingQueries() {
+    public boolean hasPendingQueries() {
         return pendingQueryId != 0 || !freshQueries.isEmpty();
     }
 
