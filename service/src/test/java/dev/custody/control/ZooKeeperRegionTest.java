@@ -137,6 +137,22 @@ class ZooKeeperRegionTest {
     }
 
     @Test
+    void storesMoreProposalsThanItsWindowHolds() throws Exception {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        List<String> names = createNames("g", 200);
+        node.createGroups(names).join();
+        EventLoop loop = region.getLoops().getLoop(0);
+        Catalog catalog = node.createCatalog(0, loop);
+
+        loop.execute(() -> names.forEach(name -> catalog.proposePlacement(changeTerm(node.findPlacement(name), 1))));
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(node.listPlacements())
+                        .hasSize(names.size())
+                        .allMatch(placement -> placement.term() == 1));
+    }
+
+    @Test
     void recoversFromSessionExpiryAndHandsOverControllerRole() throws Exception {
         List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
         await().atMost(TIMEOUT).until(() -> nodes.getFirst().findControllerName() != null);
