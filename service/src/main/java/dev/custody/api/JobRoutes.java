@@ -134,7 +134,8 @@ final class JobRoutes {
                                 group.getName(),
                                 group.status().epoch(),
                                 group.status().requestRecordCount(),
-                                preconditions.get(group.getName())))
+                                preconditions.get(group.getName()),
+                                !group.status().runningServers().isEmpty()))
                 .toList();
     }
 

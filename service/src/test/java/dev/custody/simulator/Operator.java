@@ -48,7 +48,12 @@ final class Operator {
                 parameters,
                 "simulator",
                 scheduler.getTimeMillis(),
-                List.of(new JobDefinition.Group(status.name(), status.epoch(), status.requestRecordCount(), planned)));
+                List.of(new JobDefinition.Group(
+                        status.name(),
+                        status.epoch(),
+                        status.requestRecordCount(),
+                        planned,
+                        !status.runningServers().isEmpty())));
         trace.accept("submit %s at epoch %d: %s, planned=%s"
                 .formatted(definition.requestId(), status.epoch(), parameters, planned));
         jobs.add(definition);

@@ -12,7 +12,7 @@ import java.util.zip.GZIPOutputStream;
 
 /** The stored form of job records: a format version byte, then gzipped CBOR. Results repeat. */
 final class JobCodec {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final Cbor CBOR = new Cbor(List.of(JobEvent.class));
 
     private JobCodec() {}

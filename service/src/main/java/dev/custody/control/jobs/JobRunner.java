@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class JobRunner {
     static final int WINDOW_SIZE = 512;
 
-    /** A takeover stops nothing, and each window can wait out a probe of the peer region. */
-    private static final int TAKEOVER_WINDOW_SIZE = 4_096;
+    /** For jobs that stop no servers. Each window waits for a round trip and several syncs (journal/fleet.md). */
+    static final int LARGE_WINDOW_SIZE = 4_096;
 
     /** A queued group that has not given its term by then leaves the window, so that unavailable groups cannot fill it. */
     private static final long QUEUED_SLOT_MILLIS = 2_000;
@@ -222,13 +222,19 @@ final class JobRunner {
     }
 
     private long countFreeSlots(Job storedJob, long nowMillis) {
-        int windowSize =
-                storedJob.definition().parameters().action() == JobAction.TAKEOVER ? TAKEOVER_WINDOW_SIZE : WINDOW_SIZE;
-        return windowSize
+        return computeWindowSize(storedJob)
                 - tasks.entrySet().stream()
                         .filter(entry ->
                                 entry.getValue().holdsSlot(storedJob.groups().get(entry.getKey()), nowMillis))
                         .count();
+    }
+
+    /** Until a group is done, the peer region may be unreachable, and the others stay queued where a cancel is cheap. */
+    private static int computeWindowSize(Job storedJob) {
+        boolean isLarge = storedJob.definition().parameters().action() == JobAction.TAKEOVER
+                || (storedJob.definition().groups().stream().noneMatch(JobDefinition.Group::mayRunServers)
+                        && storedJob.groups().stream().anyMatch(group -> group.getOutcome() == Outcome.DONE));
+        return isLarge ? LARGE_WINDOW_SIZE : WINDOW_SIZE;
     }
 
     private Task assignSlot(int groupIndex, GroupProgress group, long nowMillis) {

@@ -46,6 +46,21 @@ class JobControllerTest {
     }
 
     @Test
+    void enlargesWindowOnceGroupWithoutServersIsDone() {
+        JobSimulation simulation = new JobSimulation(1, 6_000, false);
+        dispatchWithDelayedCommands(simulation);
+        simulation.network.commandDelay = Duration.ofSeconds(30);
+
+        simulation.scheduler.runFor(Duration.ofSeconds(15));
+
+        assertThat(simulation.countOutcome(Outcome.DONE)).isEqualTo(JobRunner.WINDOW_SIZE);
+        assertThat(simulation.countOutcome(Outcome.RUNNING)).isEqualTo(JobRunner.LARGE_WINDOW_SIZE);
+        simulation.network.commandDelay = Duration.ZERO;
+        simulation.finishJob();
+        assertThat(simulation.listOutcomes()).containsOnly(Outcome.DONE);
+    }
+
+    @Test
     void keepsUnavailableGroupsQueuedWithoutBlockingTheRest() {
         int unavailableCount = JobRunner.WINDOW_SIZE + 1;
         JobSimulation simulation = new JobSimulation(2, unavailableCount + 10);

@@ -25,6 +25,10 @@ final class JobSimulation {
     final JobDefinition definition;
 
     JobSimulation(long seed, int groupCount) {
+        this(seed, groupCount, true);
+    }
+
+    JobSimulation(long seed, int groupCount, boolean mayRunServers) {
         scheduler = new Scheduler(seed);
         List<String> groupNames = IntStream.range(0, groupCount)
                 .mapToObj(index -> "group-" + index)
@@ -37,7 +41,8 @@ final class JobSimulation {
                 "operator",
                 0,
                 groupNames.stream()
-                        .map(name -> new JobDefinition.Group(name, ModelPrimaries.INITIAL_EPOCH, 0))
+                        .map(name ->
+                                new JobDefinition.Group(name, ModelPrimaries.INITIAL_EPOCH, 0, null, mayRunServers))
                         .toList());
     }
 
