@@ -8,13 +8,17 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +29,12 @@ import java.util.stream.IntStream;
 public final class ShardLoops implements AutoCloseable {
     /** Netty's default allocator does not pool a buffer of over 1 MiB, such as a 1 MiB read with its header. */
     public static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
+
+    /**
+     * How long a loop runs tasks before it polls its sockets and timers. With Netty's default of 1 s, a chain of tasks
+     * such as a scan delays heartbeats until the node is suspected. Netty reads the clock after every 64 tasks.
+     */
+    private static final long TASK_QUANTUM_MILLIS = 5;
 
     // The pool has no queue, so a log sync never waits behind a fold. Callers bound the work they have in flight.
     private final ExecutorService backgroundPool =
@@ -93,7 +103,18 @@ public final class ShardLoops implements AutoCloseable {
 
     private IoEventLoop createThread(String name) {
         var group =
-                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name), Sockets.createIoHandlerFactory());
+                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name), Sockets.createIoHandlerFactory()) {
+                    @Override
+                    protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
+                        return new SingleThreadIoEventLoop(
+                                this,
+                                executor,
+                                factory,
+                                Integer.MAX_VALUE,
+                                RejectedExecutionHandlers.reject(),
+                                TASK_QUANTUM_MILLIS);
+                    }
+                };
         threadGroups.add(group);
         return group.next();
     }

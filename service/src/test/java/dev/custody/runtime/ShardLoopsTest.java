@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +55,28 @@ final class ShardLoopsTest {
                     .isEqualTo(true);
         } finally {
             release.complete(true);
+        }
+    }
+
+    /** A slow machine only lowers the count. */
+    @Test
+    void runsTimerDuringEndlessChainOfTasks() {
+        var taskCount = new AtomicInteger();
+        var taskCountAtTimer = new CompletableFuture<Integer>();
+
+        loop.execute(() -> {
+            loop.schedule(Duration.ZERO, () -> taskCountAtTimer.complete(taskCount.get()));
+            repeatSlowTask(taskCount, taskCountAtTimer);
+        });
+
+        assertThat(taskCountAtTimer.join()).isLessThan(200);
+    }
+
+    private void repeatSlowTask(AtomicInteger taskCount, CompletableFuture<?> stopSignal) {
+        if (!stopSignal.isDone()) {
+            LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+            taskCount.incrementAndGet();
+            loop.execute(() -> repeatSlowTask(taskCount, stopSignal));
         }
     }
 
