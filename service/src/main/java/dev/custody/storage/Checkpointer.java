@@ -1,10 +1,12 @@
 package dev.custody.storage;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 
 /** Makes the state of dirty groups durable, one checkpoint at a time, which bounds memtables and recovery. */
@@ -16,6 +18,8 @@ final class Checkpointer {
 
     /** An idle shard does not wait for the interval if it can reclaim this fraction of the checkpoint threshold. */
     private static final int IDLE_THRESHOLD_DIVISOR = 16;
+
+    private static final int PREPARED_GROUPS_PER_TASK = 8;
 
     private final StorageContext context;
     private final WriteAheadLog writeAheadLog;
@@ -120,8 +124,16 @@ final class Checkpointer {
         if (!inProgress && space.canFitCheckpoint(countLogBytes())) {
             inProgress = true;
             // In a task of its own, no entry is half applied.
-            context.loop().execute(this::captureGroups);
+            context.loop().execute(() -> prepareGroups(new ArrayDeque<>(dirtyGroups)));
         }
+    }
+
+    /** Takes many short tasks, because the capture is one task, and encoding thousands of states would stall the loop. */
+    private void prepareGroups(Queue<DiskGroupStore> remainingGroups) {
+        for (int count = 0; count < PREPARED_GROUPS_PER_TASK && !remainingGroups.isEmpty(); count++) {
+            remainingGroups.remove().prepareCheckpoint();
+        }
+        context.loop().execute(remainingGroups.isEmpty() ? this::captureGroups : () -> prepareGroups(remainingGroups));
     }
 
     private void captureGroups() {

@@ -12,9 +12,12 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One replica in a {@link DiskShardStore}. */
 final class DiskGroupStore implements GroupStore {
+    private record EncodedState(long appliedIndex, byte[] bytes) {}
+
     private final StorageContext context;
     private final ShardServices shard;
     private final UUID groupId;
@@ -29,6 +32,7 @@ final class DiskGroupStore implements GroupStore {
 
     private final List<DiskReplicaExport> exports = new ArrayList<>();
     private Supplier<byte[]> machineStateSource;
+    private @Nullable EncodedState preparedState;
     private long appliedIndex;
     private byte[] encodedImage;
     private boolean retired;
@@ -187,15 +191,24 @@ final class DiskGroupStore implements GroupStore {
         return exports.isEmpty();
     }
 
+    /** Does the costly part of {@link #captureCheckpoint} in advance. It is repeated if an entry is applied meanwhile. */
+    void prepareCheckpoint() {
+        preparedState = new EncodedState(appliedIndex, machineStateSource.get());
+    }
+
     GroupCheckpoint captureCheckpoint(boolean isVolumeFull) {
         long exportedIndex = exports.stream()
                 .mapToLong(export -> export.getHeader().appliedIndex())
                 .min()
                 .orElse(appliedIndex);
+        byte[] machineState = preparedState != null && preparedState.appliedIndex() == appliedIndex
+                ? preparedState.bytes()
+                : machineStateSource.get();
+        preparedState = null;
         return new GroupCheckpoint(
                 this,
                 appliedIndex,
-                machineStateSource.get(),
+                machineState,
                 tree.getBase(),
                 tree.freezeLayers(),
                 log.captureLog(exportedIndex, isVolumeFull));
