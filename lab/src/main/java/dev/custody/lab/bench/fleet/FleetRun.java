@@ -81,11 +81,11 @@ final class FleetRun {
         List<Fleet.Disk> writtenDisks = disks.subList(0, Math.min(disks.size(), maxWrittenDiskCount));
         progressListener.accept("creating %d groups with %d disks".formatted(fleet.groupCount(), disks.size()));
         double createSeconds = Stopwatch.measureSeconds(this::createGroups);
+        progressListener.accept("idling");
+        List<Double> idleCpuPercents = measureIdleCpuPercents(idleDuration);
         double listApiSeconds = Stopwatch.measureMedianSeconds(
                 LISTING_RUN_COUNT, () -> operations.client().queryGroups(GroupSelection.ALL));
         double listCliSeconds = Stopwatch.measureMedianSeconds(LISTING_RUN_COUNT, () -> runCli("group", "list"));
-        progressListener.accept("idling");
-        List<Double> idleCpuPercents = measureIdleCpuPercents(idleDuration);
         progressListener.accept("writing to %d disks".formatted(writtenDisks.size()));
         LoadMonitor.Peaks peaks = LoadMonitor.monitorWorkload(
                 cluster, fleet.selectFirstGroups(PROBED_GROUP_COUNT), () -> writeDisks(writtenDisks));

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.DoubleAccumulator;
@@ -27,13 +28,15 @@ final class StallMonitor {
         Map<Fleet.Disk, NbdClient> clients = new HashMap<>();
         try {
             for (Fleet.Disk disk : disks) {
-                clients.put(disk, NbdClient.connect(gateway.nbdUrl(), disk.formatExportName()));
+                NbdClient client = NbdClient.connect(gateway.nbdUrl(), disk.formatExportName());
+                clients.put(disk, client);
                 // The first write opens a writer session, so it is not timed.
-                writeBlock(clients.get(disk), disk);
+                writeBlock(client, disk);
             }
             Future<?> writers = ParallelTasks.startTask(() -> ParallelTasks.runForEach(disks, disks.size(), disk -> {
+                NbdClient client = Objects.requireNonNull(clients.get(disk));
                 do {
-                    longestSeconds.accumulate(Stopwatch.measureSeconds(() -> writeBlock(clients.get(disk), disk)));
+                    longestSeconds.accumulate(Stopwatch.measureSeconds(() -> writeBlock(client, disk)));
                     Polling.sleepFor(WRITE_INTERVAL);
                 } while (!stopped.get());
             }));
