@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,8 +16,11 @@ import org.slf4j.LoggerFactory;
  */
 final class GracefulShutdown {
     private static final Logger LOG = LoggerFactory.getLogger(GracefulShutdown.class);
+
+    /** Without progress. Handovers are paced, so their total time grows with the number of groups. */
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     /** Two heartbeats, in which nodes whose placements are older than this node's catch up, and all learn of the exit. */
     private static final Duration EXIT_DELAY = Duration.ofMillis(500);
@@ -26,6 +29,9 @@ final class GracefulShutdown {
 
     private final List<ShardReplicas> shards = new CopyOnWriteArrayList<>();
 
+    /** When a group was last handed over, by {@link System#nanoTime}. */
+    private volatile long lastProgressNanos;
+
     void addShard(EventLoop loop, ReplicaManager manager) {
         shards.add(new ShardReplicas(loop, manager));
     }
@@ -33,33 +39,42 @@ final class GracefulShutdown {
     /** Blocks until the process may exit. */
     void handOverGroups() {
         LOG.info("shutting down; handing over the groups");
-        CompletableFuture<?>[] handovers =
-                shards.stream().map(GracefulShutdown::startHandover).toArray(CompletableFuture[]::new);
-        boolean completed = CompletableFuture.allOf(handovers)
-                .thenApply(_ -> true)
-                .completeOnTimeout(false, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
-        if (completed) {
+        lastProgressNanos = System.nanoTime();
+        CompletableFuture<Void> handovers =
+                CompletableFuture.allOf(shards.stream().map(this::startHandover).toArray(CompletableFuture[]::new));
+        while (!handovers.isDone() && System.nanoTime() - lastProgressNanos < TIMEOUT.toNanos()) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+        if (handovers.isDone()) {
             LOG.info("the handover is complete");
         } else {
-            LOG.warn("the handover is incomplete after timeout={}; the remaining groups will fail over", TIMEOUT);
+            LOG.warn(
+                    "the handover is incomplete after no progress for timeout={}; the remaining groups will fail over",
+                    TIMEOUT);
         }
     }
 
-    private static CompletableFuture<Void> startHandover(ShardReplicas shard) {
+    private CompletableFuture<Void> startHandover(ShardReplicas shard) {
         var handover = new CompletableFuture<Void>();
         shard.loop().execute(() -> {
             shard.manager().beginShutdown();
-            pollHandover(shard, handover);
+            pollHandover(shard, handover, Integer.MAX_VALUE);
         });
         return handover;
     }
 
-    private static void pollHandover(ShardReplicas shard, CompletableFuture<Void> handover) {
-        if (shard.manager().countPendingHandovers() == 0) {
+    private void pollHandover(ShardReplicas shard, CompletableFuture<Void> handover, int lowestPendingCount) {
+        int pendingCount = shard.manager().countPendingHandovers();
+        if (pendingCount < lowestPendingCount) {
+            lastProgressNanos = System.nanoTime();
+        }
+        if (pendingCount == 0) {
             shard.loop().schedule(EXIT_DELAY, () -> handover.complete(null));
         } else {
-            shard.loop().schedule(POLL_INTERVAL, () -> pollHandover(shard, handover));
+            shard.loop()
+                    .schedule(
+                            POLL_INTERVAL,
+                            () -> pollHandover(shard, handover, Math.min(lowestPendingCount, pendingCount)));
         }
     }
 }

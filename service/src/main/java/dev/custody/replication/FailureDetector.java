@@ -98,6 +98,12 @@ final class FailureDetector {
         return responder != null && isAlive(responder) ? responder : null;
     }
 
+    /** Returns whether a boot of {@code nodeName} is replying and has not announced its exit. */
+    boolean isAvailable(String nodeName) {
+        NodeId node = findLiveBoot(nodeName);
+        return node != null && !isStopping(node);
+    }
+
     /** Returns whether a boot that was alive no longer is. */
     boolean advanceTick() {
         tickCount++;

@@ -108,12 +108,11 @@ final class FollowerSet {
         }
     }
 
-    /** A primary that is not the preferred one is waiting to hand its role over. */
+    /** A primary that is not the preferred one is waiting to hand its role over, unless that one is absent. */
     boolean isSettled() {
-        return replica.getPlacement()
-                        .replicas()
-                        .getFirst()
-                        .equals(context.localNode().name())
+        String preferredName = replica.getPlacement().replicas().getFirst();
+        return (preferredName.equals(context.localNode().name())
+                        || !context.detector().isAvailable(preferredName))
                 && followers.size() == requiredMembers.size()
                 && followers.values().stream().allMatch(FollowerProgress::isSettled);
     }
@@ -169,7 +168,7 @@ final class FollowerSet {
 
     private @Nullable Placement planPlacement(Placement placement, boolean mayAdmitJoiners) {
         NodeId successor = chooseSuccessor(placement);
-        if (successor != null) {
+        if (successor != null && context.handovers().tryStartHandover(replica)) {
             return Placements.handOver(placement, successor);
         }
         if (shouldAbdicate(placement)) {

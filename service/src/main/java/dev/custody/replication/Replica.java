@@ -7,6 +7,7 @@ import dev.custody.replication.ReplicationMessage.LogReport;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.storage.ReplicaImport;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -164,6 +165,7 @@ final class Replica {
 
     void close() {
         context.unsettledReplicas().remove(this);
+        context.handovers().removeReplica(this);
         reconcileTask.close();
         closeRole();
         if (comparison != null) {
@@ -181,9 +183,17 @@ final class Replica {
                 && placement.primary() != null
                 && placement.inSync().contains(placement.primary())
                 && placement.inSync().contains(context.localNode())
-                && placement.inSync().size() == placement.replicas().size()
-                && Placements.coversReplicas(placement, placement.inSync())
-                && placement.inSync().stream().allMatch(context.detector()::isAlive);
+                && placement.inSync().stream().allMatch(context.detector()::isAlive)
+                && hasAllLiveReplicasInSync();
+    }
+
+    /** An absent replica needs no ticks, because its return makes the failure detector reconcile every group. */
+    private boolean hasAllLiveReplicasInSync() {
+        List<String> inSyncNames = Placements.listNames(placement.inSync());
+        return placement.replicas().containsAll(inSyncNames)
+                && placement.replicas().stream()
+                        .allMatch(name -> inSyncNames.contains(name)
+                                || !context.detector().isAvailable(name));
     }
 
     private void updatePrimaryRole() {

@@ -68,6 +68,7 @@ public final class ReplicaManager {
                 outbox,
                 new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT),
                 new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT),
+                new HandoverPacer(loop),
                 new LinkedHashSet<>());
     }
 

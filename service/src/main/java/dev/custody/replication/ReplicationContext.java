@@ -21,6 +21,7 @@ record ReplicationContext(
         Outbox outbox,
         PermitQueue importPermits,
         PermitQueue exportPermits,
+        HandoverPacer handovers,
         Set<Replica> unsettledReplicas) {
     long getTickCount() {
         return detector.getTickCount();

@@ -3,6 +3,9 @@ package dev.custody.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +32,27 @@ class ShutdownTest extends GroupFixture {
 
         node.start();
         runLoadUntilFullyReplicated();
+    }
+
+    @Test
+    void handsOverManyGroupsGraduallyWhileTheRestCommit() {
+        List<UUID> groupIds = Stream.generate(() -> region.createGroup(List.of("n1", "n2", "n3")))
+                .limit(200)
+                .toList();
+        runForSeconds(3);
+        ReplicaNode node = region.getNode("n1");
+
+        node.beginShutdown();
+        region.getScheduler().runFor(MAX_COMMIT_DELAY);
+
+        List<UUID> waitingIds = groupIds.stream()
+                .filter(id -> region.listPrimaries(id).contains(node))
+                .toList();
+        assertThat(waitingIds).hasSizeBetween(150, 190);
+        region.commitWrites(waitingIds.getLast(), 1);
+        assertThat(region.listPrimaries(waitingIds.getLast())).containsExactly(node);
+        runForSeconds(2);
+        assertThat(node.countPendingHandovers()).isZero();
     }
 
     @Test

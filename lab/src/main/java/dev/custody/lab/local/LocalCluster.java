@@ -27,8 +27,8 @@ public final class LocalCluster {
     public static final List<String> REGIONS = List.of(NORTH, SOUTH);
     private static final Duration STOP_GRACE_PERIOD = Duration.ofSeconds(10);
 
-    /** Longer than a node waits for the handover of its groups. */
-    private static final Duration HANDOVER_GRACE_PERIOD = Duration.ofSeconds(30);
+    /** Long enough for a node to hand over 40,000 groups. */
+    private static final Duration HANDOVER_GRACE_PERIOD = Duration.ofMinutes(2);
 
     private final ClusterLayout layout;
     private final ProcessTable processes;
