@@ -119,6 +119,7 @@ public final class DeltaTransfer implements Flow {
             awaitsRepair = false;
             scheduler.handleFlowChange();
         }
+        path.updateStripes();
         long generation = link.getConnectionGeneration(plan.peerNode());
         boolean reconnected = generation != connectionGeneration;
         connectionGeneration = generation;

@@ -8,6 +8,10 @@ final class PeerPath {
     static final long MAX_UNACKNOWLEDGED_BYTES = 160 << 20;
 
     private static final int MAX_STRIPE_COUNT = 48;
+
+    /** Opening takes a few round trips, so stripes are opened ahead of their use. */
+    private static final int STRIPE_GROWTH_FACTOR = 2;
+
     private static final long MIN_STALL_TIMEOUT_MILLIS = 1_000;
     private static final int LATENCIES_PER_STALL_TIMEOUT = 3;
     private static final double LATENCY_SMOOTHING = 0.25;
@@ -15,8 +19,10 @@ final class PeerPath {
     private final Network link;
     private final String nodeName;
     private final long bytesPerStripe;
+    private final long[] unreceivedBytesByStripe = new long[MAX_STRIPE_COUNT];
     private long unacknowledgedBytes;
-    private int lastStripeIndex;
+    private long unreceivedBytes;
+    private int openStripeCount = 1;
     private double latencyMillis;
 
     PeerPath(Network link, String nodeName, long bytesPerStripe) {
@@ -25,8 +31,10 @@ final class PeerPath {
         this.nodeName = nodeName;
     }
 
+    /** A long queue on one stripe would delay the commit of all that the other stripes carry meanwhile. */
     long getAvailableBytes() {
-        return MAX_UNACKNOWLEDGED_BYTES - unacknowledgedBytes;
+        long stripeCapacityBytes = 2 * bytesPerStripe * openStripeCount;
+        return Math.min(MAX_UNACKNOWLEDGED_BYTES - unacknowledgedBytes, stripeCapacityBytes - unreceivedBytes);
     }
 
     /** Returns how long a transfer may go without an acknowledgement before the link is not to blame. */
@@ -42,10 +50,31 @@ final class PeerPath {
         latencyMillis += (sampleMillis - latencyMillis) * LATENCY_SMOOTHING;
     }
 
-    /** Takes turns among no more stripes than the bytes in flight need: each further one adds reordering. */
+    void addUnreceivedBytes(int stripeIndex, long byteCount) {
+        unreceivedBytesByStripe[stripeIndex] += byteCount;
+        unreceivedBytes += byteCount;
+        updateStripes();
+    }
+
+    /** Opens stripes for the bytes in flight, and notes those that have become usable. */
+    void updateStripes() {
+        int neededCount = countNeededStripes();
+        int requestedCount = neededCount == 1 ? 1 : Math.min(STRIPE_GROWTH_FACTOR * neededCount, MAX_STRIPE_COUNT);
+        openStripeCount = link.openStripes(nodeName, requestedCount);
+    }
+
+    /** Chooses the least loaded among no more stripes than the bytes in flight need: each further one adds reordering. */
     int chooseStripe() {
-        int neededCount = (int) Math.min(1 + unacknowledgedBytes / bytesPerStripe, MAX_STRIPE_COUNT);
-        lastStripeIndex = (lastStripeIndex + 1) % link.openStripes(nodeName, neededCount);
-        return lastStripeIndex;
+        int chosenIndex = 0;
+        for (int index = 1; index < Math.min(countNeededStripes(), openStripeCount); index++) {
+            if (unreceivedBytesByStripe[index] < unreceivedBytesByStripe[chosenIndex]) {
+                chosenIndex = index;
+            }
+        }
+        return chosenIndex;
+    }
+
+    private int countNeededStripes() {
+        return (int) Math.min(1 + unreceivedBytes / bytesPerStripe, MAX_STRIPE_COUNT);
     }
 }

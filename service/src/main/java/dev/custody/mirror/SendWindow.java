@@ -70,13 +70,13 @@ final class SendWindow {
         chunks.addLast(chunk);
         addUnacknowledgedBytes(chunk.byteCount());
         unreceivedChunksByEndAddress.put(chunk.endAddress(), chunk);
-        unreceivedBytes += chunk.chargedBytes();
+        addUnreceivedBytes(chunk, chunk.chargedBytes());
     }
 
     void recordReceipt(long endAddress) {
         SentChunk chunk = unreceivedChunksByEndAddress.remove(endAddress);
         if (chunk != null) {
-            unreceivedBytes -= chunk.chargedBytes();
+            addUnreceivedBytes(chunk, -chunk.chargedBytes());
             scheduler.recordDelivery(chunk.chargedBytes());
         }
     }
@@ -102,14 +102,19 @@ final class SendWindow {
 
     void abandonChunks() {
         addUnacknowledgedBytes(-unacknowledgedBytes);
+        unreceivedChunksByEndAddress.values().forEach(chunk -> addUnreceivedBytes(chunk, -chunk.chargedBytes()));
         unreceivedChunksByEndAddress.clear();
-        unreceivedBytes = 0;
         chunks.clear();
         scheduler.handleFlowChange();
     }
 
     private boolean isStalled() {
         return !chunks.isEmpty() && loop.getMonotonicMillis() - progressMillis > path.getStallTimeoutMillis();
+    }
+
+    private void addUnreceivedBytes(SentChunk chunk, long byteCount) {
+        unreceivedBytes += byteCount;
+        path.addUnreceivedBytes(chunk.stripeIndex(), byteCount);
     }
 
     private void addUnacknowledgedBytes(long byteCount) {
