@@ -40,6 +40,7 @@ final class DeltaReceiver implements ChunkReceiver.Target {
 
     private void recordIfResyncing(SlidingSum sum, long byteCount) {
         if (context.getProposed().getCustody().atFork()) {
+            context.getShard().scans().yieldToResync();
             sum.addBytes(context.getLoop().getMonotonicMillis(), byteCount);
         }
     }

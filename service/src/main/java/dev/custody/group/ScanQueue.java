@@ -1,14 +1,21 @@
 package dev.custody.group;
 
 import dev.custody.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
 
 /** Runs a shard's long scans in turn, one bounded step per task, so that other work on the loop is not held up. */
 final class ScanQueue {
+    /** A step may wait for a cold disk, and the loop's time is what bounds a resync on a fast link. */
+    private static final int PAUSES_PER_STEP_DURING_RESYNC = 19;
+
+    private static final long RESYNC_IDLE_MILLIS = 1_000;
+
     private final EventLoop loop;
     private final Deque<BooleanSupplier> scans = new ArrayDeque<>();
+    private long yieldUntilMillis = Long.MIN_VALUE;
 
     ScanQueue(EventLoop loop) {
         this.loop = loop;
@@ -22,7 +29,13 @@ final class ScanQueue {
         scans.addLast(step);
     }
 
+    /** Limits the scans to a twentieth of the loop's time, until a second after the last call. */
+    void yieldToResync() {
+        yieldUntilMillis = loop.getMonotonicMillis() + RESYNC_IDLE_MILLIS;
+    }
+
     private void runStep() {
+        long startMillis = loop.getMonotonicMillis();
         // The scan stays queued during its step, so that a scan started by it schedules no second task.
         BooleanSupplier step = scans.getFirst();
         if (step.getAsBoolean()) {
@@ -30,7 +43,11 @@ final class ScanQueue {
         }
         scans.removeFirst();
         if (!scans.isEmpty()) {
-            loop.execute(this::runStep);
+            long nowMillis = loop.getMonotonicMillis();
+            long pauseMillis =
+                    nowMillis < yieldUntilMillis ? PAUSES_PER_STEP_DURING_RESYNC * (nowMillis - startMillis) : 0;
+            // A timer runs after the sockets are polled. A chain of queued tasks would keep them waiting for a second.
+            loop.schedule(Duration.ofMillis(Math.min(pauseMillis, RESYNC_IDLE_MILLIS)), this::runStep);
         }
     }
 }
