@@ -86,6 +86,13 @@
       <version>7.3.0</version>
     </dependency>
     <dependency>
+      <!-- The console's view library. ConsolePages and console/package.json name the same version. -->
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>preact</artifactId>
+      <version>10.28.0</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
@@ -121,6 +128,10 @@
       <resource>
         <directory>src/main/filtered-resources</directory>
         <filtering>true</filtering>
+      </resource>
+      <resource>
+        <directory>../console/src/main</directory>
+        <targetPath>dev/custody/api/console</targetPath>
       </resource>
     </resources>
     <plugins>

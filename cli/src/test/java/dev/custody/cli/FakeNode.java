@@ -46,7 +46,9 @@ public final class FakeNode implements AutoCloseable {
             throw new UncheckedIOException(exception);
         }
         setHandler("/v1/ready", _ -> new Readiness(true));
-        setHandler("/v1/region", _ -> new RegionView(regionName, new UUID(0, 1), Map.of(), null, null));
+        setHandler(
+                "/v1/region",
+                _ -> new RegionView(regionName, new UUID(0, 1), Map.of(), List.of(), null, null, List.of()));
         server.createContext("/", this::serveExchange);
         server.setExecutor(executor);
         server.start();

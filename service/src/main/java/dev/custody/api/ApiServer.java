@@ -44,6 +44,7 @@ public final class ApiServer implements AutoCloseable {
     private final NodeMonitor monitor;
     private final List<Route> routes = new ArrayList<>();
     private final RequestAuditor auditor;
+    private final ConsolePages console;
     private final Javalin javalin;
 
     private ApiServer(
@@ -57,6 +58,7 @@ public final class ApiServer implements AutoCloseable {
         this.settings = settings;
         this.monitor = monitor;
         auditor = new RequestAuditor(auditTrail);
+        console = new ConsolePages(region, settings.tls() != null);
         GroupCalls calls = new GroupCalls(groupClient);
         GroupFinder finder = new GroupFinder(region, calls);
         routes.addAll(new MonitoringRoutes(monitor).listRoutes());
@@ -112,6 +114,8 @@ public final class ApiServer implements AutoCloseable {
         }
         routes.forEach(route ->
                 config.routes.addHttpHandler(route.method(), route.path(), context -> serveRoute(route, context)));
+        console.addHandlers(config.routes);
+        CrossOriginAccess.addHandlers(config.routes);
         // Javalin has its own handler for HttpResponseException, which only one for the same class replaces.
         config.routes.exception(HttpResponseException.class, ApiServer::serveError);
         config.routes.exception(Exception.class, ApiServer::serveError);

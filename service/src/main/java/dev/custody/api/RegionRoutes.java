@@ -1,5 +1,7 @@
 package dev.custody.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.custody.api.model.Counts;
 import dev.custody.api.model.NodeList;
 import dev.custody.api.model.PairRequest;
@@ -43,19 +45,23 @@ final class RegionRoutes {
 
     private RegionView describeRegion(@Nullable RegionPair pair) {
         RegionIdentity identity = region.getIdentity();
+        RegionIdentity peer = region.findPeerIdentity();
         return new RegionView(
                 identity.name(),
                 identity.id(),
                 identity.linkAddresses(),
+                identity.apiAddresses(),
                 pair == null ? null : pair.peerRegion(),
-                pair == null ? null : pair.issuesOddEpochs());
+                pair == null ? null : pair.issuesOddEpochs(),
+                peer == null ? List.of() : peer.apiAddresses());
     }
 
     private RegionView pairRegion(PairRequest peer) {
         checkPairRequest(peer);
         // Both regions derive the parity from the two names, so they cannot choose the same one.
         boolean issuesOddEpochs = region.getName().compareTo(peer.name()) < 0;
-        RegionIdentity identity = new RegionIdentity(peer.name(), peer.regionId(), peer.linkAddresses());
+        RegionIdentity identity = new RegionIdentity(
+                peer.name(), peer.regionId(), peer.linkAddresses(), requireNonNullElse(peer.apiAddresses(), List.of()));
         return describeRegion(
                 peer.replace()
                         ? region.replacePeer(identity, issuesOddEpochs)
@@ -76,6 +82,12 @@ final class RegionRoutes {
                         "link_addresses: node %s has address \"%s\", expected HOST:PORT".formatted(node, address));
             }
         });
+        List<String> apiAddresses = requireNonNullElse(peer.apiAddresses(), List.of());
+        if (apiAddresses.size() > MAX_NODE_COUNT
+                || !apiAddresses.stream().map(String::valueOf).allMatch(Addresses::isValidAddress)) {
+            throw ApiException.createInvalidRequest(
+                    "api_addresses: expected at most " + MAX_NODE_COUNT + " entries of the form HOST:PORT");
+        }
     }
 
     private RegionStatus summarizeRegion() {

@@ -165,7 +165,11 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         listRegistrations().stream()
                 .filter(NodeRegistration::storage)
                 .forEach(node -> linkAddresses.put(node.name(), node.linkAddress()));
-        return new RegionIdentity(name, getId(), linkAddresses);
+        List<String> apiAddresses = listRegistrations().stream()
+                .map(NodeRegistration::apiAddress)
+                .sorted()
+                .toList();
+        return new RegionIdentity(name, getId(), linkAddresses, apiAddresses);
     }
 
     @Override

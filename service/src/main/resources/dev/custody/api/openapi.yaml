@@ -962,6 +962,10 @@ components:
         name: {$ref: '#/components/schemas/Name'}
         region_id: {type: string, format: uuid}
         link_addresses: {type: object, additionalProperties: {type: string}}
+        api_addresses:
+          description: If absent, they are learnt across the link
+          type: [array, 'null']
+          items: {type: string}
         replace:
           description: Adopt a new region of the same name in place of the stored peer
           type: boolean
@@ -1034,8 +1038,10 @@ components:
         name: {type: string}
         region_id: {type: string, format: uuid}
         link_addresses: {type: object, additionalProperties: {type: string}}
+        api_addresses: {type: array, items: {type: string}, description: The HOST:PORT of each node's API}
         peer_region: {type: [string, 'null']}
         issues_odd_epochs: {type: [boolean, 'null']}
+        peer_api_addresses: {type: array, items: {type: string}, description: The peer's api_addresses when it was last heard}
     GroupSpec:
       type: object
       properties:

@@ -53,6 +53,7 @@ final class FakeRegion implements Region, GroupClient {
     private final Map<UUID, Group> groups = new ConcurrentHashMap<>();
     final List<GroupRequest<?>> changes = new CopyOnWriteArrayList<>();
     volatile RegionPair pair = new RegionPair("north", "south", true);
+    RegionIdentity peerIdentity;
 
     Group getGroup(String name) {
         return groups.get(Names.deriveGroupId(name));
@@ -218,7 +219,7 @@ final class FakeRegion implements Region, GroupClient {
 
     @Override
     public RegionIdentity getIdentity() {
-        return new RegionIdentity(getName(), getId(), Map.of("north-1", "host:4"));
+        return new RegionIdentity(getName(), getId(), Map.of("north-1", "host:4"), List.of("north-1.example.com:7400"));
     }
 
     @Override
@@ -228,7 +229,7 @@ final class FakeRegion implements Region, GroupClient {
 
     @Override
     public RegionIdentity findPeerIdentity() {
-        throw new AssertionError("the API does not read the peer's identity");
+        return peerIdentity;
     }
 
     @Override
@@ -241,6 +242,7 @@ final class FakeRegion implements Region, GroupClient {
         if (pair != null && !pair.peerRegion().equals(peer.name())) {
             throw RegionException.createRefusal("already paired");
         }
+        peerIdentity = peer;
         pair = new RegionPair(getName(), peer.name(), issuesOddEpochs);
         return pair;
     }

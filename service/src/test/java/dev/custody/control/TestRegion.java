@@ -17,7 +17,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The control planes of a region's nodes, in the test's process, on a ZooKeeper ensemble of one member. */
 final class TestRegion implements Closeable {
-    static final RegionIdentity PEER = new RegionIdentity("south", new UUID(1, 2), Map.of("south-1", "127.0.0.1:1"));
+    static final RegionIdentity PEER =
+            new RegionIdentity("south", new UUID(1, 2), Map.of("south-1", "127.0.0.1:1"), List.of());
     private static final String MEMBER_NAME = "member";
     private static final long CAPACITY_BYTES = 1L << 40;
 

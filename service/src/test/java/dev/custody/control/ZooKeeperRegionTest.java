@@ -57,10 +57,13 @@ class ZooKeeperRegionTest {
     @Test
     void pairsOnceAndThenOnlyRefreshesAddresses() throws InterruptedException {
         Region node = region.startNode("n1");
-        RegionIdentity movedPeer = new RegionIdentity("south", PEER.id(), Map.of("south-2", "127.0.0.1:2"));
-        assertThatThrownBy(() -> node.pairWith(new RegionIdentity("north", PEER.id(), PEER.linkAddresses()), true))
+        RegionIdentity movedPeer =
+                new RegionIdentity("south", PEER.id(), Map.of("south-2", "127.0.0.1:2"), List.of("127.0.0.1:3"));
+        assertThatThrownBy(() ->
+                        node.pairWith(new RegionIdentity("north", PEER.id(), PEER.linkAddresses(), List.of()), true))
                 .hasMessageContaining("same name");
-        assertThatThrownBy(() -> node.pairWith(new RegionIdentity("south", PEER.id(), Map.of("a", "no-port")), true))
+        assertThatThrownBy(() ->
+                        node.pairWith(new RegionIdentity("south", PEER.id(), Map.of("a", "no-port"), List.of()), true))
                 .hasMessageContaining("not HOST:PORT");
         assertThat(node.findRegionPair()).isNull();
 
@@ -68,7 +71,8 @@ class ZooKeeperRegionTest {
         node.pairWith(movedPeer, true);
 
         assertThatThrownBy(() -> node.pairWith(PEER, false)).hasMessageContaining("issues_odd_epochs=true");
-        assertThatThrownBy(() -> node.pairWith(new RegionIdentity("south", new UUID(3, 4), PEER.linkAddresses()), true))
+        assertThatThrownBy(() -> node.pairWith(
+                        new RegionIdentity("south", new UUID(3, 4), PEER.linkAddresses(), List.of()), true))
                 .hasMessageContaining("already paired");
         Region laterNode = region.startNode("n2");
         assertThat(laterNode.findRegionPair()).isEqualTo(new RegionPair("north", "south", true));

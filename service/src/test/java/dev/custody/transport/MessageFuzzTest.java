@@ -129,6 +129,7 @@ final class MessageFuzzTest {
                         new ServerMessage.ServerDirective(
                                 id, "orders", version, 1, assignments, ServerMessage.Action.STOP),
                         new ServerMessage.ServerReport(id, version, true, List.of("db")),
-                        new PeerDirectoryMessage(new RegionIdentity("north", id, Map.of("north-1", "127.0.0.1:1")))));
+                        new PeerDirectoryMessage(new RegionIdentity(
+                                "north", id, Map.of("north-1", "127.0.0.1:1"), List.of("127.0.0.1:2")))));
     }
 }

@@ -56,8 +56,12 @@ public record RegionReplacement(RegionView survivor, RegionView replacement, Lis
     /** The survivor goes first, so that a repeat after a failure halfway still finds one unpaired region. */
     public void replacePeer(ClusterClient cluster) {
         cluster.getRegion(survivor.name())
-                .pairRegion(
-                        new PairRequest(replacement.name(), replacement.regionId(), replacement.linkAddresses(), true));
+                .pairRegion(new PairRequest(
+                        replacement.name(),
+                        replacement.regionId(),
+                        replacement.linkAddresses(),
+                        replacement.apiAddresses(),
+                        true));
     }
 
     private static boolean reachesPeer(GroupView group) {

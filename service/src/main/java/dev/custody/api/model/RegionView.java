@@ -1,5 +1,6 @@
 package dev.custody.api.model;
 
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -8,11 +9,15 @@ import org.jspecify.annotations.Nullable;
  * The response of {@code GET /v1/region} and {@code POST /v1/region/pair}.
  *
  * @param linkAddresses the HOST:PORT at which the peer region reaches each storage node, by node name
+ * @param apiAddresses the HOST:PORT of each node's API
  * @param peerRegion like {@code issuesOddEpochs}, null until the region is paired
+ * @param peerApiAddresses the peer's {@code apiAddresses} when it was last heard
  */
 public record RegionView(
         String name,
         UUID regionId,
         Map<String, String> linkAddresses,
+        List<String> apiAddresses,
         @Nullable String peerRegion,
-        @Nullable Boolean issuesOddEpochs) {}
+        @Nullable Boolean issuesOddEpochs,
+        List<String> peerApiAddresses) {}

@@ -1,0 +1,55 @@
+import { needsTakeover, findLosingRegion } from '../model/plan.js';
+import { getClient } from './session.js';
+
+/** @import { Session } from './session.js' */
+
+const TAKEOVER_SUFFIX = ':takeover';
+
+// A takeover that is unfinished by then delays only its own group, whose stand-down is refused.
+const TAKEOVER_TIMEOUT_MILLIS = 30_000;
+const LONG_POLL_SECONDS = 2;
+
+/**
+ * Dry-runs every step of a plan, and returns the first objection for each group that has one.
+ * @param {Session} session @param {string} requestId @param {Schema<'PlanRow'>[]} plan
+ * @returns {Promise<Map<string, Schema<'JobView.Result'>>>}
+ */
+export async function checkPlan(session, requestId, plan) {
+  const jobs = await Promise.all([
+    ...submitStandDowns(session, requestId, plan, true),
+    ...submitTakeovers(session, requestId, plan, true),
+  ]);
+  const refusals = jobs.flatMap((job) => job.results).filter((result) => result.outcome !== 'done');
+  return new Map(refusals.map((result) => [result.group, result]));
+}
+
+/**
+ * Runs a plan's takeovers, then submits its stand-downs. A second call with the same arguments joins the same jobs.
+ * @param {Session} session @param {string} requestId @param {Schema<'PlanRow'>[]} plan
+ */
+export async function applyPlan(session, requestId, plan) {
+  const takeovers = await Promise.all(submitTakeovers(session, requestId, plan, false));
+  const deadlineMillis = Date.now() + TAKEOVER_TIMEOUT_MILLIS;
+  for (let job of takeovers) {
+    while (!job.finished && Date.now() < deadlineMillis) {
+      job = (await getClient(session, job.region).findJob(job.request_id, LONG_POLL_SECONDS)) ?? job;
+    }
+  }
+  await Promise.all(submitStandDowns(session, requestId, plan, false));
+}
+
+/** @param {Session} session @param {string} requestId @param {Schema<'PlanRow'>[]} plan @param {boolean} dryRun */
+function submitTakeovers(session, requestId, plan, dryRun) {
+  return session.clients
+    .filter(({ region }) => plan.some((row) => row.keep === region && needsTakeover(row)))
+    .map((client) =>
+      client.submitJob({ request_id: requestId + TAKEOVER_SUFFIX, action: 'takeover', plan, dry_run: dryRun }),
+    );
+}
+
+/** @param {Session} session @param {string} requestId @param {Schema<'PlanRow'>[]} plan @param {boolean} dryRun */
+function submitStandDowns(session, requestId, plan, dryRun) {
+  return session.clients
+    .filter(({ region }) => plan.some((row) => findLosingRegion(row) === region))
+    .map((client) => client.submitJob({ request_id: requestId, action: 'resync', plan, dry_run: dryRun }));
+}

@@ -1,0 +1,164 @@
+const PROBE_TIMEOUT_MILLIS = 3_000;
+const QUERY_TIMEOUT_MILLIS = 8_000;
+// A submission waits 10 s for groups that have no primary.
+const CHANGE_TIMEOUT_MILLIS = 30_000;
+const MAX_ATTEMPT_COUNT = 3;
+const JOB_LIST_LIMIT = 200;
+
+/** An error that the API answered with. */
+export class ApiError extends Error {
+  /** @param {number} status @param {Schema<'ApiError'>} body */
+  constructor(status, body) {
+    super(body.message);
+    this.status = status;
+  }
+}
+
+/**
+ * Sends one request to one node. It is a POST if it has a body.
+ * @param {string} url @param {string} token @param {object} [body]
+ * @returns {Promise<any>}
+ */
+export async function sendRequest(url, token, body) {
+  const response = await fetch(url, {
+    method: body ? 'POST' : 'GET',
+    headers: { Authorization: `Bearer ${token}` },
+    body: JSON.stringify(body),
+    cache: 'no-store',
+    redirect: 'error',
+    signal: AbortSignal.timeout(body ? CHANGE_TIMEOUT_MILLIS : QUERY_TIMEOUT_MILLIS),
+  });
+  const content = await response.json();
+  if (!response.ok) {
+    throw new ApiError(response.status, content);
+  }
+  return content;
+}
+
+/** One region's API, through whichever of its nodes is ready. Every request is safe to send again. */
+export class RegionClient {
+  #origins;
+  #token;
+  /** @type {string | null} */
+  #currentOrigin = null;
+
+  /** @param {string} region @param {string[]} origins @param {string} token */
+  constructor(region, origins, token) {
+    this.region = region;
+    this.#origins = origins;
+    this.#token = token;
+  }
+
+  /** @returns {Promise<Schema<'GroupList'>>} */
+  listGroups() {
+    return this.#callApi('/groups');
+  }
+
+  /** @param {string} name @returns {Promise<Schema<'GroupDetail'> | null>} */
+  findGroup(name) {
+    return this.#findItem('groups', name);
+  }
+
+  /** @param {string} name @returns {Promise<Schema<'GroupHistory'> | null>} */
+  findHistory(name) {
+    return this.#findItem('groups', name, '/history');
+  }
+
+  /** @returns {Promise<Schema<'BackupList'>>} */
+  listBackups() {
+    return this.#callApi('/backups');
+  }
+
+  /** @param {string} id @returns {Promise<Schema<'BackupView'> | null>} */
+  findBackup(id) {
+    return this.#findItem('backups', id);
+  }
+
+  /** @returns {Promise<Schema<'NodeList'>>} */
+  listNodes() {
+    return this.#callApi('/nodes');
+  }
+
+  /** @param {Record<string, string>} query @returns {Promise<Schema<'AuditPage'>>} */
+  readAuditPage(query) {
+    return this.#callApi(`/audit?${new URLSearchParams(query)}`);
+  }
+
+  /** @returns {Promise<Schema<'JobList'>>} */
+  listJobs(limit = JOB_LIST_LIMIT) {
+    return this.#callApi(`/jobs?limit=${limit}`);
+  }
+
+  /** @param {string} requestId @returns {Promise<Schema<'JobView'> | null>} */
+  findJob(requestId, waitSeconds = 0) {
+    return this.#findItem('jobs', requestId, `?wait_seconds=${waitSeconds}`);
+  }
+
+  /** @param {string} requestId @returns {Promise<Schema<'JobProgress'> | null>} */
+  findProgress(requestId) {
+    return this.#findItem('jobs', requestId, '/progress');
+  }
+
+  /**
+   * The attempt is fixed, so that a resend joins the job and never retries a group that a node failure interrupted.
+   * @param {Schema<'JobRequest'>} request
+   * @returns {Promise<Schema<'JobView'>>}
+   */
+  submitJob(request) {
+    return this.#callApi('/jobs', { ...request, attempt: 1 });
+  }
+
+  /** @param {string} requestId */
+  cancelJob(requestId) {
+    return this.#callApi(`/jobs/${encodeURIComponent(requestId)}/cancel`, {});
+  }
+
+  /** @param {string} requestId @param {number} priority */
+  setJobPriority(requestId, priority) {
+    return this.#callApi(`/jobs/${encodeURIComponent(requestId)}/priority`, { priority });
+  }
+
+  /** @param {string} collection @param {string} id */
+  async #findItem(collection, id, suffix = '') {
+    try {
+      return await this.#callApi(`/${collection}/${encodeURIComponent(id)}${suffix}`);
+    } catch (error) {
+      if (error instanceof ApiError && error.status === 404) {
+        return null;
+      }
+      throw error;
+    }
+  }
+
+  /** @param {string} path @param {object} [body] */
+  async #callApi(path, body) {
+    for (let attempt = 1; ; attempt++) {
+      const origin = (this.#currentOrigin ??= await this.#findReadyOrigin());
+      try {
+        return await sendRequest(`${origin}/v1${path}`, this.#token, body);
+      } catch (error) {
+        if (error instanceof ApiError && error.status < 500) {
+          throw error;
+        }
+        this.#currentOrigin = null;
+        if (attempt === MAX_ATTEMPT_COUNT) {
+          throw error;
+        }
+      }
+    }
+  }
+
+  /** Probes all nodes at once, so that a silent region costs one timeout however many nodes it has. */
+  async #findReadyOrigin() {
+    const probes = this.#origins.map(async (origin) => {
+      const signal = AbortSignal.timeout(PROBE_TIMEOUT_MILLIS);
+      const response = await fetch(`${origin}/v1/ready`, { cache: 'no-store', signal });
+      return (await response.json()).ready ? origin : Promise.reject(new Error(`${origin} is not ready`));
+    });
+    try {
+      return await Promise.any(probes);
+    } catch (cause) {
+      throw new Error(`no node of ${this.region} is reachable from this browser and ready`, { cause });
+    }
+  }
+}

@@ -1,0 +1,52 @@
+import { h } from 'preact';
+import { formatDuration } from '../model/format.js';
+import { ItemLink, Labels } from './basics.js';
+import { Custody, PROTECTIONS, ProtectionBadge } from './status.js';
+
+/** @typedef {import('./table.js').Column<import('../model/fleet.js').Group>} GroupColumn */
+
+const PROTECTION_ORDER = Object.keys(PROTECTIONS);
+
+/** @satisfies {Record<string, GroupColumn>} */
+export const GROUP_COLUMNS = {
+  name: {
+    title: 'Group',
+    getValue: (group) => group.name,
+    renderCell: (group) => h(ItemLink, { section: 'groups', id: group.name }),
+  },
+  protection: {
+    title: 'Protection',
+    getValue: (group) => PROTECTION_ORDER.indexOf(group.protection),
+    renderCell: ({ protection }) => h(ProtectionBadge, { protection }),
+  },
+  labels: {
+    title: 'Labels',
+    getValue: (group) => group.labels.join(),
+    renderCell: ({ labels }) => h(Labels, { labels }),
+  },
+  priority: { title: 'Priority', layout: 'numeric', getValue: (group) => group.priority },
+  lag: {
+    title: 'Lag',
+    layout: 'numeric',
+    getValue: (group) => group.lagSeconds,
+    renderCell: (group) => formatDuration(group.lagSeconds),
+  },
+  age: {
+    title: 'Age',
+    layout: 'numeric',
+    getValue: (group) => group.ageSeconds,
+    renderCell: (group) => formatDuration(group.ageSeconds),
+  },
+};
+
+/** @param {string} region @returns {GroupColumn} */
+export function createCustodyColumn(region) {
+  return {
+    title: region,
+    getValue(group) {
+      const side = group.sides.get(region);
+      return side && `${side.state} ${side.epoch}`;
+    },
+    renderCell: (group) => h(Custody, { group, region }),
+  };
+}

@@ -1,0 +1,73 @@
+import { h } from 'preact';
+import { useEffect, useLayoutEffect, useRef, useState } from 'preact/hooks';
+import { isSettled } from '../api/hooks.js';
+import { ApiError } from '../api/region-client.js';
+import { formatDuration, formatShortTime } from '../model/format.js';
+import { Badge, Notice } from './basics.js';
+
+/** @typedef {import('../api/hooks.js').Poll<unknown>} Poll */
+
+const STALE_AGE_SECONDS = 15;
+
+/**
+ * A page's heading and the age of its data. The content appears once each region has answered or failed.
+ * @param {{title: string, parent?: import('preact').ComponentChild, polls: Poll[], children?: import('preact').ComponentChildren}} props
+ */
+export function Page({ title, parent, polls, children }) {
+  const heading = useRef(/** @type {HTMLHeadingElement | null} */ (null));
+  useLayoutEffect(() => {
+    document.title = `${title} · Custody`;
+    heading.current?.focus();
+  }, [title]);
+  return h(
+    'main',
+    null,
+    h(
+      'div',
+      { class: 'page-heading' },
+      h('div', null, parent, h('h1', { ref: heading, tabIndex: -1 }, title)),
+      h(DataAge, { polls }),
+    ),
+    polls.map((poll) => poll.error && h(RegionError, { key: poll.region, poll, error: poll.error })),
+    polls.every(isSettled) ? children : h('p', { class: 'empty' }, 'Loading…'),
+  );
+}
+
+/** @param {{polls: Poll[]}} props */
+function DataAge({ polls }) {
+  const [, setTickMillis] = useState(0);
+  useEffect(() => {
+    const timer = setInterval(() => setTickMillis(Date.now()), 1000);
+    return () => clearInterval(timer);
+  }, []);
+  return h(
+    'div',
+    { class: 'data-age', role: 'group', 'aria-label': 'Age of the data' },
+    polls.map(({ region, timeMillis, error }) => {
+      if (timeMillis === null) {
+        return h(Badge, { tone: error ? 'danger' : 'neutral' }, `${region}: no data`);
+      }
+      const ageSeconds = Math.max(0, Math.round((Date.now() - timeMillis) / 1000));
+      const isStale = error !== null || ageSeconds > STALE_AGE_SECONDS;
+      return h(
+        Badge,
+        { tone: isStale ? 'danger' : 'good' },
+        `${region}: ${isStale ? 'stale, ' : ''}${formatDuration(ageSeconds)} ago`,
+      );
+    }),
+  );
+}
+
+/** @param {{poll: Poll, error: Error}} props */
+function RegionError({ poll: { region, timeMillis }, error }) {
+  if (error instanceof ApiError && error.status === 401) {
+    return h(
+      Notice,
+      { tone: 'danger', title: `${region} does not accept the token.` },
+      `Sign out, then sign in with a valid token for ${region}.`,
+    );
+  }
+  const title = error instanceof ApiError ? `${region} answered with an error.` : `${region} is unreachable.`;
+  const lastAnswer = timeMillis === null ? '' : ` Its last answer is from ${formatShortTime(timeMillis)} UTC.`;
+  return h(Notice, { tone: 'danger', title }, `Cause: ${error.message}.${lastAnswer} The console keeps trying.`);
+}

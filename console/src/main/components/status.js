@@ -1,0 +1,65 @@
+import { h } from 'preact';
+import { formatEnum, formatNumber } from '../model/format.js';
+import { Badge } from './basics.js';
+
+/** @import { Tone } from './basics.js' */
+
+/** In the order of urgency. @type {Record<Schema<'Protection'>, {tone: Tone, meaning: string}>} */
+export const PROTECTIONS = {
+  split: { tone: 'danger', meaning: 'Both regions hold custody, and nothing is mirrored' },
+  source_damaged: { tone: 'danger', meaning: 'The mirror has stopped at a block that no replica can supply' },
+  no_common_snapshot: { tone: 'danger', meaning: 'The standby has to be reseeded' },
+  standby_full: { tone: 'danger', meaning: 'The standby has no space for deltas' },
+  peer_unreachable: { tone: 'warning', meaning: 'The regions cannot reach each other' },
+  unknown: { tone: 'warning', meaning: 'The active side did not answer' },
+  paused: { tone: 'neutral', meaning: 'An operator has paused the mirror' },
+  resyncing: { tone: 'busy', meaning: 'The survivor’s changes are on their way' },
+  catching_up: { tone: 'busy', meaning: 'The standby is older than the recovery point objective' },
+  seeding: { tone: 'busy', meaning: 'The first snapshot has not arrived' },
+  protected: { tone: 'good', meaning: 'The standby is within the recovery point objective' },
+};
+
+/** In the order of urgency. @type {Record<Schema<'Outcome'>, Tone>} */
+export const OUTCOME_TONES = {
+  failed: 'danger',
+  refused: 'danger',
+  interrupted: 'warning',
+  cancelled: 'neutral',
+  running: 'busy',
+  queued: 'neutral',
+  done: 'good',
+};
+
+/** @param {{protection: Schema<'Protection'>}} props */
+export function ProtectionBadge({ protection }) {
+  return h(Badge, { tone: PROTECTIONS[protection].tone }, formatEnum(protection));
+}
+
+/** @param {{counts: Record<string, number>}} props */
+export function OutcomeCounts({ counts }) {
+  return h(
+    'span',
+    { class: 'badges' },
+    Object.entries(OUTCOME_TONES).map(
+      ([outcome, tone]) => counts[outcome] > 0 && h(Badge, { tone }, `${formatNumber(counts[outcome])} ${outcome}`),
+    ),
+  );
+}
+
+/**
+ * One region's state and epoch. For a region that did not answer, it shows what the other one last saw of it.
+ * @param {{group: import('../model/fleet.js').Group, region: string}} props
+ */
+export function Custody({ group, region }) {
+  const side = group.sides.get(region);
+  if (side) {
+    return h(
+      'span',
+      { class: side.state === 'standby' ? 'muted' : '' },
+      `${formatEnum(side.state)}, epoch ${side.epoch}`,
+    );
+  }
+  const [otherSide] = group.sides.values();
+  const lastSeen = otherSide?.peer;
+  return h('em', { class: 'muted' }, lastSeen ? `Last seen ${lastSeen.state}, epoch ${lastSeen.epoch}` : 'No answer');
+}

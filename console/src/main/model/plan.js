@@ -1,0 +1,72 @@
+import { sumBy } from './collections.js';
+
+/** @import { Fleet, Group, Status } from './fleet.js' */
+
+/** A split group with its survivor. @typedef {{row: Schema<'PlanRow'>, survivor: Status, loser: Status}} Decision */
+
+/** A plan needs the current custody of both regions. @param {Group} group */
+export function canChooseSurvivor(group) {
+  return group.sides.size === 2 && [...group.sides.values()].every((side) => side.state !== 'standby');
+}
+
+/** @param {Group} group @param {string} keep @returns {Schema<'PlanRow'>} */
+export function createPlanRow(group, keep) {
+  const regions = Object.fromEntries([...group.sides].map(([region, { state, epoch }]) => [region, { state, epoch }]));
+  return { group: group.name, keep, regions };
+}
+
+/**
+ * Returns null unless `row` was chosen under the group's current custody: a choice never applies to a later split.
+ * @param {Group} group @param {Schema<'PlanRow'> | undefined} row
+ * @returns {Decision | null}
+ */
+export function findDecision(group, row) {
+  if (!row) {
+    return null;
+  }
+  const [survivor, loser] = [row.keep, findLosingRegion(row)].map((region) => {
+    const side = group.sides.get(region);
+    return side?.state === row.regions[region].state && side.epoch === row.regions[region].epoch ? side : null;
+  });
+  return survivor && loser && { row, survivor, loser };
+}
+
+/** @param {Schema<'PlanRow'>} row */
+export function findLosingRegion(row) {
+  return Object.keys(row.regions).filter((region) => region !== row.keep)[0];
+}
+
+/** A region stands down only to a peer that is active at a higher epoch. @param {Schema<'PlanRow'>} row */
+export function needsTakeover(row) {
+  const survivor = row.regions[row.keep];
+  return survivor.state !== 'active' || survivor.epoch <= row.regions[findLosingRegion(row)].epoch;
+}
+
+/** Returns whether only the losing side has been written since the fork, which suggests a mistake. @param {Decision} decision */
+export function keepsIdleSide({ survivor, loser }) {
+  return survivor.diverged_bytes === 0 && loser.diverged_bytes > 0;
+}
+
+/**
+ * Returns the totals for each region that survives in at least one group.
+ * @param {Decision[]} decisions @param {Fleet['polls']} polls
+ */
+export function sumCosts(decisions, polls) {
+  return polls.flatMap(({ region, data }) => {
+    const kept = decisions.filter(({ row }) => row.keep === region);
+    if (kept.length === 0) {
+      return [];
+    }
+    const transferBytes = sumBy(kept, ({ survivor }) => survivor.diverged_bytes);
+    return {
+      survivingRegion: region,
+      losingRegion: findLosingRegion(kept[0].row),
+      groupCount: kept.length,
+      takeoverCount: kept.filter(({ row }) => needsTakeover(row)).length,
+      stoppedServerCount: sumBy(kept, ({ loser }) => loser.running_servers.length),
+      backupBytes: sumBy(kept, ({ loser }) => loser.diverged_bytes),
+      transferBytes,
+      transferSeconds: data?.link_bytes_per_second ? transferBytes / data.link_bytes_per_second : null,
+    };
+  });
+}

@@ -1,0 +1,58 @@
+/** @import { JobProposal } from '../components/job-dialog.js' */
+
+/**
+ * Returns the changes that apply to one stored copy of a backup.
+ * @param {Schema<'BackupView'>} backup
+ * @param {string | undefined} regionWithoutCopy
+ * @param {boolean} isActive whether the group is active in the region that stores this copy
+ * @returns {JobProposal[]}
+ */
+export function listBackupProposals({ id, group, held, stored_in: region }, regionWithoutCopy, isActive) {
+  /** @type {(Omit<JobProposal, 'region' | 'groupNames'> | false)[]} */
+  const proposals = [
+    {
+      action: 'restore_as_group',
+      submitLabel: 'Restore as new group',
+      title: 'Restore the backup as a new group',
+      description: `The new group is writable at once in ${region}, and its servers do not start. ${group} does not change.`,
+    },
+    isActive && {
+      action: 'restore_in_place',
+      submitLabel: 'Restore in place',
+      title: `Replace the disks of ${group} in ${region}`,
+      description:
+        'The servers stop, the current disks are kept as a new backup, this backup replaces them, and the servers start again.',
+      confirmationText: group,
+    },
+    regionWithoutCopy !== undefined && {
+      action: 'copy_backup',
+      submitLabel: `Copy to ${regionWithoutCopy}`,
+      title: `Copy the backup to ${regionWithoutCopy}`,
+      description: `Only what ${regionWithoutCopy} lacks is sent, as background traffic.`,
+    },
+    held
+      ? {
+          action: 'unhold_backup',
+          submitLabel: 'Remove hold',
+          title: `Remove the hold in ${region}`,
+          description: 'This copy can then be deleted.',
+        }
+      : {
+          action: 'hold_backup',
+          submitLabel: 'Hold',
+          title: `Hold the backup in ${region}`,
+          description: 'This copy cannot be deleted until the hold is removed.',
+        },
+    !held && {
+      action: 'delete_backup',
+      submitLabel: 'Delete',
+      title: `Delete the backup in ${region}`,
+      description:
+        regionWithoutCopy === undefined
+          ? 'The other region keeps its copy.'
+          : 'This is the only known copy. The writes in it cannot be recovered afterwards.',
+      confirmationText: group,
+    },
+  ];
+  return proposals.flatMap((proposal) => (proposal ? { ...proposal, region, groupNames: [group], backupId: id } : []));
+}

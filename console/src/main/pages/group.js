@@ -1,0 +1,160 @@
+import { Fragment, h } from 'preact';
+import { useRegionPolls } from '../api/hooks.js';
+import { BackupTable } from '../components/backup-table.js';
+import { Card, Facts, ItemLink, Labels, ParentLink } from '../components/basics.js';
+import { HistoryDrawing } from '../components/history-drawing.js';
+import { Page } from '../components/page.js';
+import { Custody, PROTECTIONS, ProtectionBadge } from '../components/status.js';
+import { renderTable } from '../components/table.js';
+import { sumBy } from '../model/collections.js';
+import { isSplit, mergeGroup } from '../model/fleet.js';
+import { formatBytes, formatCount, formatDuration, formatEnum, formatTime, NO_VALUE } from '../model/format.js';
+import { buildTimeline } from '../model/timeline.js';
+import { formatLink } from '../routes.js';
+
+/** @import { Group } from '../model/fleet.js' */
+/** @typedef {Schema<'GroupDetail'> & import('../model/timeline.js').RegionHistory} GroupReport */
+
+/** @param {import('../app.js').PageProps} props */
+export function GroupPage({ session, fleet, route: { id: name } }) {
+  const polls = useRegionPolls(session, (client) => readReport(client, name));
+  const reports = polls.flatMap((poll) => (poll.data && !poll.error ? poll.data : []));
+  return h(
+    Page,
+    { title: name, parent: h(ParentLink, { section: 'groups', title: 'Groups' }), polls },
+    reports.length === 0
+      ? h('p', { class: 'empty' }, 'No region that answered has this group.')
+      : h(GroupContent, { name, reports, regions: fleet.regions }),
+  );
+}
+
+/**
+ * @param {import('../api/region-client.js').RegionClient} client @param {string} name
+ * @returns {Promise<GroupReport | null>}
+ */
+async function readReport(client, name) {
+  const detail = await client.findGroup(name);
+  const history = detail?.group.status ? await client.findHistory(name) : null;
+  return detail && { ...detail, status: detail.group.status, events: history?.events ?? [] };
+}
+
+/** @param {{name: string, reports: GroupReport[], regions: string[]}} props */
+function GroupContent({ name, reports, regions }) {
+  const group = mergeGroup(name, new Map(reports.flatMap(({ region, status }) => (status ? [[region, status]] : []))));
+  return h(
+    Fragment,
+    null,
+    h(
+      'div',
+      { class: 'toolbar' },
+      h(ProtectionBadge, { protection: group.protection }),
+      h('span', { class: 'muted' }, PROTECTIONS[group.protection].meaning),
+      isSplit(group) &&
+        h('a', { class: 'button push', href: formatLink('split', { filter: name }) }, 'Choose survivor'),
+    ),
+    h(
+      Card,
+      { title: 'History' },
+      h(HistoryDrawing, { regions, points: buildTimeline(reports.filter((report) => report.status)) }),
+    ),
+    h(
+      'div',
+      { class: 'columns' },
+      regions.map((region) =>
+        h(SideCard, { group, region, report: reports.find((report) => report.region === region) }),
+      ),
+      h(DefinitionCard, {
+        group,
+        spec: reports.find((report) => report.spec && report.status?.state === 'active')?.spec ?? reports[0].spec,
+      }),
+    ),
+    h('h2', null, 'Backups'),
+    h(BackupTable, { backups: reports.flatMap((report) => report.backups), emptyText: 'The group has no backup.' }),
+    h(
+      'div',
+      { class: 'toolbar' },
+      h('h2', null, 'Changes'),
+      h('a', { class: 'push', href: formatLink('audit', { group: name }) }, 'Audit trail'),
+    ),
+    h(EventTable, { reports }),
+  );
+}
+
+/** @param {{group: Group, region: string, report?: GroupReport}} props */
+function SideCard({ group, region, report }) {
+  const status = report?.status;
+  const inSyncReplicas = report?.group.in_sync_replicas;
+  return h(
+    Card,
+    { title: region },
+    h(Facts, {
+      facts: {
+        Custody: h(Custody, { group, region }),
+        ...(status && {
+          Diverged: formatBytes(status.diverged_bytes),
+          'Last write (UTC)': formatTime(status.last_write_time_millis),
+          'Running servers': status.running_servers.join(', ') || 'None',
+        }),
+        ...(report && {
+          Primary: report.group.primary ?? 'None',
+          Replicas: report.group.replicas
+            .map((node) => (inSyncReplicas?.includes(node) ? node : `${node} (not in sync)`))
+            .join(', '),
+        }),
+      },
+    }),
+  );
+}
+
+/** @param {{group: Group, spec: Schema<'GroupSpec'> | null}} props */
+function DefinitionCard({ group, spec }) {
+  const disks = spec?.servers.flatMap((server) => server.disks) ?? [];
+  return (
+    spec &&
+    h(
+      Card,
+      { title: 'Definition' },
+      h(Facts, {
+        facts: {
+          RPO: `${formatDuration(spec.rpo_millis / 1000)}, ${spec.rpo_policy === 'enforce' ? 'enforced' : 'reported'}`,
+          Lag: formatDuration(group.lagSeconds),
+          Priority: spec.priority,
+          'Automatic takeover': spec.auto_takeover_millis
+            ? `After ${formatDuration(spec.auto_takeover_millis / 1000)}`
+            : 'Off',
+          Content: `${formatCount(spec.servers.length, 'server')}, ${formatCount(disks.length, 'disk')}, ${formatBytes(sumBy(disks, (disk) => disk.size_bytes))}`,
+          Labels: group.labels.length > 0 ? h(Labels, { labels: group.labels }) : NO_VALUE,
+        },
+      }),
+    )
+  );
+}
+
+/** @param {{reports: GroupReport[]}} props */
+function EventTable({ reports }) {
+  return renderTable({
+    label: 'Changes',
+    rows: reports.flatMap(({ region, events }) =>
+      events.map((event, index) => ({ ...event, region, key: `${region}/${index}` })),
+    ),
+    getKey: (event) => event.key,
+    emptyText: 'No change is recorded.',
+    initialOrder: { title: 'Time (UTC)', descending: true },
+    columns: [
+      {
+        title: 'Time (UTC)',
+        getValue: (event) => event.time_millis,
+        renderCell: (event) => formatTime(event.time_millis),
+      },
+      { title: 'Region', getValue: (event) => event.region },
+      { title: 'Action', getValue: (event) => formatEnum(event.action) },
+      { title: 'Epoch', layout: 'numeric', getValue: (event) => event.epoch },
+      { title: 'Operator', getValue: (event) => event.operator },
+      {
+        title: 'Request ID',
+        getValue: (event) => event.request_id,
+        renderCell: ({ request_id: id }) => id && h(ItemLink, { section: 'jobs', id }),
+      },
+    ],
+  });
+}

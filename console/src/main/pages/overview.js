@@ -1,0 +1,160 @@
+import { h } from 'preact';
+import { useRegionPolls } from '../api/hooks.js';
+import { Badge, Card, Facts, Icon } from '../components/basics.js';
+import { JobTable } from '../components/job-tables.js';
+import { Page } from '../components/page.js';
+import { PROTECTIONS, ProtectionBadge } from '../components/status.js';
+import { hasTransfers, isTransferComplete, TransferProgress } from '../components/transfer.js';
+import { countBy } from '../model/collections.js';
+import { isSplit } from '../model/fleet.js';
+import { formatCount, formatDuration, formatEnum, formatNumber, NO_VALUE } from '../model/format.js';
+import { formatLink } from '../routes.js';
+
+/** @import { Fleet, Group } from '../model/fleet.js' */
+
+const RECENT_JOB_COUNT = 3;
+
+/** @param {import('../app.js').PageProps} props */
+export function OverviewPage({ session, fleet }) {
+  const polls = useRegionPolls(session, readActivity);
+  return h(
+    Page,
+    { title: 'Overview', polls: fleet.polls },
+    h(
+      'section',
+      { class: 'card', 'aria-label': 'Protection' },
+      h(Headline, { groups: fleet.groups }),
+      h(ProtectionChart, { groups: fleet.groups }),
+    ),
+    h(
+      'div',
+      { class: 'columns' },
+      polls.map(({ region, data, error }) => h(RegionCard, { region, fleet, nodes: error ? undefined : data?.nodes })),
+    ),
+    h(
+      'div',
+      { class: 'columns' },
+      polls.map(
+        ({ region, data, error }) =>
+          !error &&
+          data?.transfers.map((progress) =>
+            h(
+              Card,
+              {
+                title: `Resync into ${region}`,
+                actions: h('a', { href: formatLink('jobs', { id: progress.request_id }) }, 'Show job'),
+              },
+              h(TransferProgress, { progress }),
+            ),
+          ),
+      ),
+    ),
+    h('h2', null, 'Recent jobs'),
+    h(JobTable, { lists: polls.map((poll) => poll.data?.jobs) }),
+  );
+}
+
+/** @param {import('../api/region-client.js').RegionClient} client */
+async function readActivity(client) {
+  const [{ nodes }, jobs] = await Promise.all([client.listNodes(), client.listJobs(RECENT_JOB_COUNT)]);
+  const progresses = await Promise.all(
+    jobs.jobs.filter((job) => hasTransfers(job.action)).map((job) => client.findProgress(job.request_id)),
+  );
+  return {
+    nodes,
+    jobs,
+    transfers: progresses.filter((progress) => progress !== null).filter((progress) => !isTransferComplete(progress)),
+  };
+}
+
+/** @param {{groups: Group[]}} props */
+function Headline({ groups }) {
+  const splitCount = groups.filter(isSplit).length;
+  const unprotectedCount = groups.filter((group) => group.protection !== 'protected').length;
+  /** @param {import('../components/basics.js').Tone} tone @param {string} text @param {import('preact').ComponentChild} [link] */
+  const renderHeadline = (tone, text, link) =>
+    h('div', { class: 'headline' }, h(Icon, { tone }), h('h2', null, text), link);
+  /** @param {number} count */
+  const formatShare = (count) =>
+    `${formatNumber(count)} of ${formatCount(groups.length, 'group')} ${count === 1 ? 'is' : 'are'}`;
+  if (groups.length === 0) {
+    return renderHeadline('neutral', 'No groups to show');
+  }
+  if (splitCount > 0) {
+    return renderHeadline(
+      'danger',
+      `${formatShare(splitCount)} split`,
+      h('a', { class: 'button primary push', href: formatLink('split') }, 'Choose survivors'),
+    );
+  }
+  return unprotectedCount > 0
+    ? renderHeadline('warning', `${formatShare(unprotectedCount)} not protected`)
+    : renderHeadline('good', `${formatShare(groups.length)} protected`);
+}
+
+/** @param {{groups: Group[]}} props */
+function ProtectionChart({ groups }) {
+  const counts = countBy(groups, (group) => group.protection);
+  const shares = /** @type {Schema<'Protection'>[]} */ (Object.keys(PROTECTIONS))
+    .map((protection) => ({ protection, count: counts.get(protection) ?? 0, ...PROTECTIONS[protection] }))
+    .filter(({ count }) => count > 0);
+  return h(
+    'div',
+    { class: 'stack' },
+    h(
+      'div',
+      { class: 'share-bar', 'aria-hidden': true },
+      shares.map(({ tone, count }) => h('span', { class: tone, style: { flexGrow: count } })),
+    ),
+    h(
+      'div',
+      { class: 'shares' },
+      shares.map(({ protection, count, meaning }) =>
+        h(
+          'a',
+          { key: protection, href: formatLink('groups', { protection: formatEnum(protection) }) },
+          h('span', { class: 'toolbar' }, h('strong', null, formatNumber(count)), h(ProtectionBadge, { protection })),
+          h('span', { class: 'muted' }, meaning),
+        ),
+      ),
+    ),
+  );
+}
+
+/** @param {{region: string, fleet: Fleet, nodes?: Schema<'NodeList.NodeView'>[]}} props */
+function RegionCard({ region, fleet, nodes }) {
+  if (fleet.polls.some((poll) => poll.region === region && poll.error)) {
+    return h(
+      Card,
+      { title: region, actions: h(Badge, { tone: 'danger' }, 'No answer') },
+      h('p', { class: 'muted' }, 'Its current state is unknown.'),
+    );
+  }
+  const counts = countBy(fleet.groups, (group) => group.sides.get(region)?.state ?? 'unavailable');
+  const ages = fleet.groups.flatMap((group) => group.sides.get(region)?.age_seconds ?? []);
+  const liveCount = nodes?.filter((node) => node.live).length;
+  return h(
+    Card,
+    {
+      title: region,
+      actions:
+        nodes &&
+        h(
+          Badge,
+          { tone: liveCount === nodes.length ? 'good' : 'warning' },
+          `${liveCount} of ${formatCount(nodes.length, 'node')} up`,
+        ),
+    },
+    h(Facts, {
+      layout: 'figures',
+      facts: {
+        Active: formatNumber(counts.get('active') ?? 0),
+        Standby: formatNumber(counts.get('standby') ?? 0),
+        ...(counts.has('released') && { Released: formatNumber(counts.get('released') ?? 0) }),
+        Unavailable: formatNumber(counts.get('unavailable') ?? 0),
+        'Oldest unmirrored write':
+          ages.length === 0 ? NO_VALUE : formatDuration(ages.reduce((left, right) => Math.max(left, right))),
+      },
+    }),
+  );
+}
