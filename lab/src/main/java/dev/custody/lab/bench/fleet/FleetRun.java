@@ -160,13 +160,17 @@ final class FleetRun {
         return percents;
     }
 
-    void writeDisks(List<Fleet.Disk> disks) throws IOException {
-        List<LocalNode> gateways = cluster.listNodes(NORTH);
+    void writeBlocks(String region, List<Fleet.Disk> disks) throws IOException {
+        List<LocalNode> gateways = cluster.listNodes(region);
         ParallelTasks.runForEach(disks, NBD_CONCURRENCY, disk -> {
             try (NbdClient client = connectDisk(gateways, disk)) {
                 client.write(disk.computeBlockOffset(), disk.generateBlock());
             }
         });
+    }
+
+    private void writeDisks(List<Fleet.Disk> disks) throws IOException {
+        writeBlocks(NORTH, disks);
         boolean isMirrored = Polling.waitUntil(
                 operations.timeout(),
                 Duration.ofSeconds(1),
@@ -210,6 +214,9 @@ final class FleetRun {
                         == LocalCluster.REGIONS.size());
         if (!hasContact) {
             throw new IOException("timeout: the regions do not flag split_count=%d groups".formatted(splitCount));
+        }
+        if (splitCount == fleet.groupCount()) {
+            return;
         }
         operations.awaitGroups(
                 GroupSelection.selectNames(IntStream.range(splitCount, fleet.groupCount())

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 final class OperatorRun {
     private static final int INCIDENT_PERCENT = 15;
 
-    /** Every second group keeps north, which needs a takeover. The others then fail back. */
+    /** Both sides write one block to each group. Every second group keeps north, which needs a takeover. The others then fail back. */
     record Incident(int groupCount, double planSeconds, double applySeconds, Failover failback) {}
 
     /** {@code seconds} lasts until every group is protected again. */
@@ -48,14 +48,14 @@ final class OperatorRun {
 
     /** Throws if a command fails for any group, or a written block reads back wrong at the end. */
     Result measureCommands() throws IOException {
-        List<Fleet.Disk> disks = fleet.listDisks().subList(0, fleet.groupCount());
-        progressListener.accept("creating %d groups, and writing to each".formatted(fleet.groupCount()));
+
+        progressListener.accept("creating %d groups".formatted(fleet.groupCount()));
         steps.createGroups();
-        steps.writeDisks(disks);
+
         Incident smallIncident = measureIncident(Math.ceilDiv(fleet.groupCount() * INCIDENT_PERCENT, 100));
         Incident fullIncident = measureIncident(fleet.groupCount());
         Failover failover = measureFailover(SOUTH);
-        steps.verifyDisks(disks, fleet.groupCount());
+        steps.verifyDisks(fleet.listDisks().subList(0, fleet.groupCount()), fleet.groupCount());
         return new Result(smallIncident, fullIncident, failover);
     }
 
@@ -64,6 +64,9 @@ final class OperatorRun {
         GroupSelection groups = fleet.selectFirstGroups(groupCount);
         cluster.connectLink().cutLink();
         operations.runJob(JobAction.TAKEOVER, SOUTH, groups, true);
+        for (String region : LocalCluster.REGIONS) {
+            steps.writeBlocks(region, fleet.listDisks().subList(0, groupCount));
+        }
         cluster.connectLink().healLink();
         steps.awaitContact(groupCount);
         Path file = cluster.getLayout().directory().resolve("plan-" + groupCount + ".csv");
