@@ -37,3 +37,18 @@ knew only `release` as a way to inherit the peer's writes.
 - **One key cell instead of repairing values.** `007`, `7` and `7.0` are three valid names, and a spreadsheet saves all as `7`.
   No reader can undo that, and the operator would already have chosen by the wrong name. Such names get brackets, so the
   reader can also demand that `group` matches `key`, which catches a sort of only some columns.
+
+## Measured
+
+The times in docs/performance.md come from a machine with four to six runnable threads per core. During the failover of 4,000
+groups the six nodes used 101 CPU-seconds, which is 25 ms a group with their idle work. A profile of one node had 704 samples and no
+dominant method; the largest part was the primaries' periodic `advance`, at 16%. Nothing was tuned.
+
+With 512 groups in flight and the CPU saturated, a group's downtime is mostly queueing. A smaller window would shorten it, but
+would slow a fleet whose servers take seconds to stop. That was not measured.
+
+- The progress line first followed one region's job until it ended, so a mixed plan looked sequential. It now merges both.
+- `not_protected` was final at first. But a repeat after a crash can meet a mirror that is still catching up, and must be able
+  to finish later under the same ID.
+- A plan of 600 rows went through LibreOffice Calc with German number detection, to XLSX, and back as quoted semicolon CSV and as
+  UTF-16 with tabs. Both gave the original request ID.

@@ -109,7 +109,7 @@ final class FailoverSource {
     }
 
     private @Nullable Refusal checkBacklog() {
-        Protection protection = mirror.computeMirrorState();
+        Protection protection = judgeMirror();
         long ageMillis = mirror.measureAgeMillis();
         if (protection == Protection.PROTECTED && ageMillis <= MAX_AGE_MILLIS) {
             return null;
@@ -119,7 +119,16 @@ final class FailoverSource {
                 : "the group's protection is " + protection.name().toLowerCase(Locale.ROOT);
         return refuse(
                 RefusalReason.NOT_PROTECTED,
-                cause + ". Next: custody group wait {group} --for protected, then a new failover");
+                cause + ". Next: custody group wait {group} --for protected, then repeat this command");
+    }
+
+    /** A mirror that is blocked stays within its objective for a while, but could not deliver the final snapshot. */
+    private Protection judgeMirror() {
+        Protection protection = mirror.computeMirrorState();
+        if (mirror.getSender().isBlockedByDamage()) {
+            return Protection.SOURCE_DAMAGED;
+        }
+        return protection == Protection.PROTECTED && !mirror.canSendDeltas() ? Protection.STANDBY_FULL : protection;
     }
 
     /** The running entry holds the time that the servers took to stop, and names those that did not. */

@@ -27,6 +27,6 @@ public enum RefusalReason {
 
     /** Returns whether repeating the request with the same ID evaluates the group again. */
     public boolean isRetryable() {
-        return this == PEER_UNREACHABLE || this == TAKEOVER_PENDING;
+        return this == PEER_UNREACHABLE || this == TAKEOVER_PENDING || this == NOT_PROTECTED;
     }
 }

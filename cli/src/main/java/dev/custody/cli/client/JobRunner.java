@@ -90,9 +90,15 @@ public final class JobRunner {
         JobView job = submittedJob;
         while (!job.finished() && !deadline.hasExpired()) {
             progressListener.accept(job);
-            job = retrier.retryRequest(
-                    () -> region.pollJob(submittedJob.requestId(), deadline.limitDuration(POLL_DURATION)));
+            job = pollJob(job);
         }
         return job;
+    }
+
+    /** Returns the job's state once it is finished, or after about a second. */
+    public JobView pollJob(JobView job) {
+        return job.finished()
+                ? job
+                : retrier.retryRequest(() -> region.pollJob(job.requestId(), deadline.limitDuration(POLL_DURATION)));
     }
 }

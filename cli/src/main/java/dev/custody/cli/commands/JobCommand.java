@@ -19,6 +19,7 @@ import dev.custody.model.RefusalReason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import picocli.CommandLine.Mixin;
 
@@ -81,8 +82,12 @@ abstract class JobCommand extends ClusterCommand {
                 .toList();
         List<JobView> jobs = new ArrayList<>();
         runners.forEach(runner -> jobs.add(runner.submitJob(order)));
-        for (int index = 0; index < jobs.size() && shouldWait; index++) {
-            jobs.set(index, runners.get(index).awaitJob(jobs.get(index), JobReport.createProgressListener(output)));
+        Consumer<JobView> progressListener = JobReport.createProgressListener(output);
+        while (shouldWait && !jobs.stream().allMatch(JobView::finished) && !deadline.hasExpired()) {
+            progressListener.accept(JobView.mergeJobs(jobs));
+            for (int index = 0; index < jobs.size(); index++) {
+                jobs.set(index, runners.get(index).pollJob(jobs.get(index)));
+            }
         }
         return JobView.mergeJobs(jobs);
     }

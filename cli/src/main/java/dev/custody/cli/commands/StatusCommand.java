@@ -66,8 +66,8 @@ final class StatusCommand extends ClusterCommand {
             return "The regions are not paired. Run: custody region pair";
         }
         return groups.stream().anyMatch(group -> group.protection() == Protection.SPLIT)
-                ? "To compare the sides: custody group list --split\n"
-                        + "To end the split:     custody resync --split --stand-down REGION"
+                ? "To compare the sides: custody resync plan --split --keep REGION -o plan.csv\n"
+                        + "To end the split:     custody resync apply plan.csv"
                 : "";
     }
 }

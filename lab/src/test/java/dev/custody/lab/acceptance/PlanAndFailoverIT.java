@@ -89,7 +89,8 @@ class PlanAndFailoverIT {
             assertThat(refusal.parseJson().findValuesAsText("reason")).containsExactly("not_protected");
             OrderClient.waitForOrders(List.of(north), ORDER_COUNT, Operator.TIMEOUT);
 
-            CommandOutput partial = runCustody("failover %s --to south --partial --yes --json", selector);
+            CommandOutput partial =
+                    runCustody("failover %s --to south --partial --request-id entry --yes --json", selector);
             assertThat(listOutcomes(partial)).containsExactly("done", "refused");
             assertThat(partial.parseJson()
                             .requiredAt("/results/0/downtime_seconds")
@@ -97,6 +98,9 @@ class PlanAndFailoverIT {
                     .isPositive();
             OrderClient.waitForOrders(List.of(south), ORDER_COUNT, Operator.TIMEOUT);
 
+            runCustody("mirror resume entry-1").assertSuccess();
+            runCustody("group wait entry-1 --for mirrored").assertSuccess();
+            runCustody("failover %s --to south --request-id entry", selector).assertSuccess();
             runCustody("failover %s --to north --yes", selector).assertSuccess();
             OrderClient.waitForOrders(List.of(north), ORDER_COUNT, Operator.TIMEOUT);
             acknowledgedOrders.addAll(north.listAcknowledgedOrders());
