@@ -43,22 +43,36 @@ final class BackupCopies {
         }
     }
 
-    void putOutgoing(Outgoing copy) {
-        outgoingByRequestId.put(copy.requestId(), copy);
-    }
-
-    void removeOutgoing(String requestId) {
-        outgoingByRequestId.remove(requestId);
+    void apply(
+            long logIndex,
+            GroupCommand.CopyCommand command,
+            RequestTable requests,
+            BackupTable backups,
+            LayerEditor editor) {
+        switch (command) {
+            case GroupCommand.BeginOutgoingCopy(RequestTable.Entry request, Outgoing copy) -> {
+                requests.putEntry(request);
+                outgoingByRequestId.put(copy.requestId(), copy);
+            }
+            case GroupCommand.RebaseOutgoingCopy(Outgoing copy) -> outgoingByRequestId.put(copy.requestId(), copy);
+            case GroupCommand.EndOutgoingCopy(RequestTable.Entry request) -> {
+                requests.putEntry(request);
+                outgoingByRequestId.remove(request.requestId());
+            }
+            case GroupCommand.BeginIncomingCopy begin -> beginIncoming(logIndex, begin, editor);
+            case GroupCommand.StageCopyChunk chunk -> stageChunk(chunk, backups, editor);
+            case GroupCommand.DiscardIncomingCopy _ -> incoming = null;
+        }
     }
 
     /** The base stands in for the fork, which this region no longer retains. */
-    void beginIncoming(long logIndex, GroupCommand.BeginIncomingCopy begin, LayerEditor editor) {
+    private void beginIncoming(long logIndex, GroupCommand.BeginIncomingCopy begin, LayerEditor editor) {
         editor.createLayer(logIndex, begin.baseLayerId());
         var backup = new StoredBackup(begin.label(), begin.layout(), logIndex, begin.baseLayerId());
         incoming = new Incoming(begin.copyId(), backup, 0, begin.timeMillis());
     }
 
-    void stageChunk(GroupCommand.StageCopyChunk chunk, BackupTable backups, LayerEditor editor) {
+    private void stageChunk(GroupCommand.StageCopyChunk chunk, BackupTable backups, LayerEditor editor) {
         Incoming current = requireNonNull(incoming, "a chunk is staged after its copy has begun");
         editor.writeBlocks(current.backup().layerId());
         incoming = new Incoming(current.copyId(), current.backup(), chunk.endAddress(), chunk.timeMillis());
@@ -66,9 +80,5 @@ final class BackupCopies {
             backups.addBackup(current.backup());
             incoming = null;
         }
-    }
-
-    void discardIncoming() {
-        incoming = null;
     }
 }

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A group's backups in one region, and the other groups that read from them. It is part of {@link GroupState}. */
@@ -54,19 +53,31 @@ final class BackupTable {
         backups.put(backup.label().id(), backup);
     }
 
-    void updateBackup(String backupId, UnaryOperator<StoredBackup> update) {
-        backups.computeIfPresent(backupId, (_, backup) -> update.apply(backup));
-    }
-
-    void removeBackup(String backupId) {
-        backups.remove(backupId);
-    }
-
     void addClone(Clone clone) {
         clonesByRequestId.put(clone.requestId(), clone);
     }
 
-    void recordCloneCreation(String requestId, boolean created) {
+    void apply(GroupCommand.BackupCommand command, RequestTable requests) {
+        switch (command) {
+            case GroupCommand.RecordCloneCreation(RequestTable.Entry request) -> {
+                requests.putEntry(request);
+                recordCloneCreation(request.requestId(), request.hasActed());
+            }
+            case GroupCommand.EndClone(String requestId) -> removeClone(requestId);
+            case GroupCommand.SetHold(RequestTable.Entry request, String backupId, boolean held) -> {
+                requests.putEntry(request);
+                backups.computeIfPresent(backupId, (_, backup) -> backup.withHold(held));
+            }
+            case GroupCommand.DeleteBackup(RequestTable.Entry request, String backupId) -> {
+                requests.putEntry(request);
+                backups.remove(backupId);
+            }
+            case GroupCommand.RecordComparison(String backupId, long divergedBytes, long differingBytes) ->
+                backups.computeIfPresent(backupId, (_, backup) -> backup.withSizes(divergedBytes, differingBytes));
+        }
+    }
+
+    private void recordCloneCreation(String requestId, boolean created) {
         if (created) {
             clonesByRequestId.computeIfPresent(
                     requestId,
@@ -77,7 +88,7 @@ final class BackupTable {
         }
     }
 
-    void removeClone(String requestId) {
+    private void removeClone(String requestId) {
         Clone clone = clonesByRequestId.remove(requestId);
         if (clone != null && Names.isDrillName(clone.groupName())) {
             backups.remove(clone.backupId());

@@ -17,6 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 sealed interface GroupCommand {
+    /** Applied by {@link CloneState}. */
+    sealed interface CloneCommand extends GroupCommand {}
+
+    /** Applied by {@link BackupTable}. */
+    sealed interface BackupCommand extends GroupCommand {}
+
+    /** Applied by {@link BackupCopies}. */
+    sealed interface CopyCommand extends GroupCommand {}
+
     /** The entry's blocks are whole, even if the client's write was not aligned. */
     record WriteBlocks(int diskNumber, long sequence, long timeMillis) implements GroupCommand {}
 
@@ -30,19 +39,19 @@ sealed interface GroupCommand {
     /** Writes the entry's blocks, which are copied from the clone's origin. */
     record FillGap(long timeMillis) implements GroupCommand {}
 
-    record RecordCopiedAddress(long address) implements GroupCommand {}
+    record RecordCopiedAddress(long address) implements CloneCommand {}
 
-    record DetachOrigin() implements GroupCommand {}
+    record DetachOrigin() implements CloneCommand {}
 
     /** The former origin has released its backup. */
-    record ForgetOrigin(String requestId) implements GroupCommand {}
+    record ForgetOrigin(String requestId) implements CloneCommand {}
 
     /** Pins the source of a clone: a backup or, for a drill, the newest snapshot. */
     record BeginClone(RequestTable.Entry request, BackupTable.Clone order, String region) implements GroupCommand {}
 
-    record RecordCloneCreation(RequestTable.Entry request) implements GroupCommand {}
+    record RecordCloneCreation(RequestTable.Entry request) implements BackupCommand {}
 
-    record EndClone(String requestId) implements GroupCommand {}
+    record EndClone(String requestId) implements BackupCommand {}
 
     /** Erases the disks with the entry's blocks and releases custody, so that the peer follows as after any release. */
     record DeleteGroup(RequestTable.Entry request, UUID finalSnapshotId) implements GroupCommand {}
@@ -51,25 +60,25 @@ sealed interface GroupCommand {
     record RestoreInPlace(RequestTable.Entry request, String backupId, UUID takeoverId, String region)
             implements GroupCommand {}
 
-    record BeginOutgoingCopy(RequestTable.Entry request, BackupCopies.Outgoing copy) implements GroupCommand {}
+    record BeginOutgoingCopy(RequestTable.Entry request, BackupCopies.Outgoing copy) implements CopyCommand {}
 
-    record RebaseOutgoingCopy(BackupCopies.Outgoing copy) implements GroupCommand {}
+    record RebaseOutgoingCopy(BackupCopies.Outgoing copy) implements CopyCommand {}
 
-    record EndOutgoingCopy(RequestTable.Entry request) implements GroupCommand {}
+    record EndOutgoingCopy(RequestTable.Entry request) implements CopyCommand {}
 
     /** Replaces any other incoming copy. */
     record BeginIncomingCopy(UUID copyId, long baseLayerId, Backup label, Layout layout, long timeMillis)
-            implements GroupCommand {}
+            implements CopyCommand {}
 
-    record StageCopyChunk(long endAddress, long timeMillis) implements GroupCommand {}
+    record StageCopyChunk(long endAddress, long timeMillis) implements CopyCommand {}
 
-    record DiscardIncomingCopy() implements GroupCommand {}
+    record DiscardIncomingCopy() implements CopyCommand {}
 
     record SetPaused(RequestTable.Entry request, boolean paused) implements GroupCommand {}
 
-    record SetHold(RequestTable.Entry request, String backupId, boolean held) implements GroupCommand {}
+    record SetHold(RequestTable.Entry request, String backupId, boolean held) implements BackupCommand {}
 
-    record DeleteBackup(RequestTable.Entry request, String backupId) implements GroupCommand {}
+    record DeleteBackup(RequestTable.Entry request, String backupId) implements BackupCommand {}
 
     record ChangeSpec(GroupSpec spec, long timeMillis) implements GroupCommand {}
 
@@ -110,5 +119,5 @@ sealed interface GroupCommand {
 
     record UnpinSnapshot(UUID snapshotId) implements GroupCommand {}
 
-    record RecordComparison(String backupId, long divergedBytes, long differingBytes) implements GroupCommand {}
+    record RecordComparison(String backupId, long divergedBytes, long differingBytes) implements BackupCommand {}
 }

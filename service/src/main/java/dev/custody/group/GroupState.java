@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupState {
     static final Cbor CODEC = new Cbor(List.of(GroupCommand.class));
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
 
     /** A disk's only writing session, and the sequence number of its last write. */
     record Writer(long sessionId, long sequence) {
@@ -50,8 +50,7 @@ final class GroupState {
     private boolean paused;
     private boolean takeoverArmed;
     private RegionCustody custody = RegionCustody.UNCREATED;
-    private @Nullable CloneOrigin origin;
-    private final List<CloneOrigin> formerOrigins = new ArrayList<>();
+    private final CloneState clone = new CloneState();
     private final List<HistoryEvent> creations = new ArrayList<>();
     private final SnapshotChain chain = new SnapshotChain();
     private final ResyncState resync = new ResyncState();
@@ -92,7 +91,7 @@ final class GroupState {
 
     /** Returns whether no snapshot may be taken or sent: on an operator's order, or because the disks are incomplete. */
     boolean isMirrorSuspended() {
-        return paused || origin != null;
+        return paused || getOrigin() != null;
     }
 
     /** Returns whether a standby last heard that the group is protected, and may take over automatically. */
@@ -108,12 +107,12 @@ final class GroupState {
     /** Returns null unless the group is a clone that still reads from its origin. */
     @Nullable
     CloneOrigin getOrigin() {
-        return origin;
+        return clone.getOrigin();
     }
 
     /** Lists the origins that have not confirmed the release of their backup. */
     List<CloneOrigin> listFormerOrigins() {
-        return formerOrigins;
+        return clone.listFormerOrigins();
     }
 
     RegionCustody getCustody() {
@@ -236,62 +235,23 @@ final class GroupState {
             }
             case GroupCommand.CreateClone(RequestTable.Entry request, CloneOrigin newOrigin, UUID takeoverId) -> {
                 requests.putEntry(request);
-                origin = newOrigin;
+                clone.attachOrigin(newOrigin);
                 applyCreation(newOrigin.layout(), request.result().epoch(), takeoverId, request.timeMillis(), editor);
             }
             case GroupCommand.FillGap(long timeMillis) -> chain.writeHead(timeMillis, editor);
-            case GroupCommand.RecordCopiedAddress(long address) ->
-                origin = requireNonNull(origin).withCopiedAddress(address);
-            case GroupCommand.DetachOrigin _ -> detachOrigin();
-            case GroupCommand.ForgetOrigin(String requestId) ->
-                formerOrigins.removeIf(former -> former.requestId().equals(requestId));
+            case GroupCommand.CloneCommand cloneCommand -> clone.apply(cloneCommand);
             case GroupCommand.BeginClone begin -> applyBeginClone(begin);
-            case GroupCommand.RecordCloneCreation(RequestTable.Entry request) -> {
-                requests.putEntry(request);
-                backups.recordCloneCreation(request.requestId(), request.hasActed());
-            }
-            case GroupCommand.EndClone(String requestId) -> backups.removeClone(requestId);
+            case GroupCommand.BackupCommand backupCommand -> backups.apply(backupCommand, requests);
             case GroupCommand.DeleteGroup deletion -> applyDeletion(deletion, editor);
             case GroupCommand.RestoreInPlace restore -> applyRestore(restore, editor);
-            case GroupCommand.BeginOutgoingCopy(RequestTable.Entry request, BackupCopies.Outgoing copy) -> {
-                requests.putEntry(request);
-                copies.putOutgoing(copy);
-            }
-            case GroupCommand.RebaseOutgoingCopy(BackupCopies.Outgoing copy) -> copies.putOutgoing(copy);
-            case GroupCommand.EndOutgoingCopy(RequestTable.Entry request) -> {
-                requests.putEntry(request);
-                copies.removeOutgoing(request.requestId());
-            }
-            case GroupCommand.BeginIncomingCopy begin -> copies.beginIncoming(index, begin, editor);
-            case GroupCommand.StageCopyChunk chunk -> copies.stageChunk(chunk, backups, editor);
-            case GroupCommand.DiscardIncomingCopy _ -> copies.discardIncoming();
+            case GroupCommand.CopyCommand copyCommand -> copies.apply(index, copyCommand, requests, backups, editor);
             case GroupCommand.SetPaused(RequestTable.Entry request, boolean isPaused) -> {
                 requests.putEntry(request);
                 paused = isPaused;
             }
-            case GroupCommand.SetHold(RequestTable.Entry request, String backupId, boolean held) -> {
-                requests.putEntry(request);
-                backups.updateBackup(backupId, backup -> backup.withHold(held));
-            }
-            case GroupCommand.DeleteBackup(RequestTable.Entry request, String backupId) -> {
-                requests.putEntry(request);
-                backups.removeBackup(backupId);
-            }
             case GroupCommand.ChangeSpec(GroupSpec spec, long timeMillis) -> chain.changeSpec(spec, timeMillis);
-            case GroupCommand.TakeOver(RequestTable.Entry request, UUID takeoverId) -> {
-                requests.putEntry(request);
-                if (custody.current().isStandby()) {
-                    lastWriteMillis = SnapshotChain.NEVER;
-                }
-                if (!custody.current().isActive()) {
-                    chain.openHead(index, editor);
-                }
-                custody = custody.takeOver(
-                        request.result().epoch(),
-                        takeoverId,
-                        request.requestId(),
-                        chain.getNewest().snapshot().id());
-            }
+            case GroupCommand.TakeOver(RequestTable.Entry request, UUID takeoverId) ->
+                applyTakeover(request, takeoverId, editor);
             case GroupCommand.Release(RequestTable.Entry request, UUID finalSnapshotId) ->
                 applyRelease(request, finalSnapshotId);
             case GroupCommand.BeginStandDown(RequestTable.Entry request, Demotion demotion) -> {
@@ -311,20 +271,35 @@ final class GroupState {
                 chain.openHead(index, editor);
             }
             case GroupCommand.SetResyncPriority priority -> resync.setPriority(priority);
-            case GroupCommand.StageChunk chunk -> {
-                if (custody.atFork()) {
-                    resync.recordChunk(chain.getStagedAddress(chunk.delta()) == 0, chunk.dataBytes());
-                }
-                chain.stageChunk(index, chunk.delta(), chunk.endAddress(), chunk.completed(), editor);
-                if (chunk.completed() != null) {
-                    custody = custody.follow(chunk.delta().epoch(), false);
-                }
-            }
+            case GroupCommand.StageChunk chunk -> applyChunk(chunk, editor);
             case GroupCommand.PinSnapshot(UUID snapshotId) ->
                 pinnedSnapshots.put(snapshotId, requireNonNull(chain.findSnapshot(snapshotId)));
             case GroupCommand.UnpinSnapshot(UUID snapshotId) -> pinnedSnapshots.remove(snapshotId);
-            case GroupCommand.RecordComparison(String backupId, long divergedBytes, long differingBytes) ->
-                backups.updateBackup(backupId, backup -> backup.withSizes(divergedBytes, differingBytes));
+        }
+    }
+
+    private void applyTakeover(RequestTable.Entry request, UUID takeoverId, LayerEditor editor) {
+        requests.putEntry(request);
+        if (custody.current().isStandby()) {
+            lastWriteMillis = SnapshotChain.NEVER;
+        }
+        if (!custody.current().isActive()) {
+            chain.openHead(logIndex, editor);
+        }
+        custody = custody.takeOver(
+                request.result().epoch(),
+                takeoverId,
+                request.requestId(),
+                chain.getNewest().snapshot().id());
+    }
+
+    private void applyChunk(GroupCommand.StageChunk chunk, LayerEditor editor) {
+        if (custody.atFork()) {
+            resync.recordChunk(chain.getStagedAddress(chunk.delta()) == 0, chunk.dataBytes());
+        }
+        chain.stageChunk(logIndex, chunk.delta(), chunk.endAddress(), chunk.completed(), editor);
+        if (chunk.completed() != null) {
+            custody = custody.follow(chunk.delta().epoch(), false);
         }
     }
 
@@ -363,18 +338,11 @@ final class GroupState {
                 deletion.request().timeMillis(),
                 editor);
         editor.writeBlocks(logIndex);
-        detachOrigin();
+        clone.detachOrigin();
         applyRelease(deletion.request(), deletion.finalSnapshotId());
         if (Names.isDrillName(spec.name())) {
             // No peer ever acknowledges a drill's snapshot.
             chain.resetTo(chain.getNewest());
-        }
-    }
-
-    private void detachOrigin() {
-        if (origin != null) {
-            formerOrigins.add(origin);
-            origin = null;
         }
     }
 
@@ -419,25 +387,7 @@ final class GroupState {
 
     private void keepHeadAsBackup(
             String backupId, Backup.Cause cause, Retained fork, RequestTable.Entry request, String region) {
-        Layout layout = requireNonNull(chain.getLayout(), "a group that is backed up has a spec");
-        Backup label = new Backup(
-                backupId,
-                layout.spec().name(),
-                region,
-                custody.current().epoch(),
-                custody.heldEpochs().stream()
-                        .filter(epoch -> epoch >= fork.snapshot().epoch())
-                        .toList(),
-                fork.snapshot().id(),
-                fork.snapshot().timeMillis(),
-                request.timeMillis(),
-                request.requestId(),
-                request.operator(),
-                layout.spec(),
-                0,
-                null,
-                cause,
-                false);
-        backups.addBackup(new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId()));
+        backups.addBackup(StoredBackup.captureHead(
+                chain, custody, fork, new StoredBackup.Order(backupId, cause, request, region)));
     }
 }
