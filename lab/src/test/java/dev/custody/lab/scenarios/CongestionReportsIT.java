@@ -1,15 +1,12 @@
 package dev.custody.lab.scenarios;
 
 import static dev.custody.lab.local.LocalCluster.NORTH;
-import static dev.custody.lab.local.LocalCluster.REGIONS;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static dev.custody.lab.scenarios.Scenario.KIB;
 import static dev.custody.lab.scenarios.Scenario.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
 
 import dev.custody.api.model.GroupFile;
-import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.GroupView;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.Polling;
@@ -31,6 +28,9 @@ class CongestionReportsIT {
     private static final String GROUP_NAME = "orders";
     private static final List<String> GROUP_NAMES = List.of(GROUP_NAME);
     private static final int LINK_BYTES_PER_SECOND = 2 * MIB;
+
+    /** The time that the link needs for the resync of 600 groups. */
+    private static final int BACKLOG_SECONDS = Integer.getInteger("scenarios.backlog.seconds", 14);
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster();
@@ -72,9 +72,9 @@ class CongestionReportsIT {
         // The healthy groups send in the direction that the resync fills.
         scenario.takeOver(SOUTH, splitGroups);
         scenario.raiseEpochs(NORTH, splitNames);
-        Scenario.runForEach(splitGroups, group -> group.appendWrites(NORTH, 2, 48 * KIB));
+        Scenario.runForEach(splitGroups, group -> group.appendWrites(NORTH, 2, 48 * KIB * BACKLOG_SECONDS / 14));
         scenario.limitLink(2L * LINK_BYTES_PER_SECOND);
-        List<Tuple> initialTerms = listTerms();
+        List<Tuple> initialTerms = scenario.listTerms();
 
         try (var _ = new WriteLoad(NORTH, healthyGroups, 1_000, Duration.ofMillis(100))) {
             scenario.standDown(SOUTH, splitGroups);
@@ -89,7 +89,7 @@ class CongestionReportsIT {
                     .isTrue();
         }
 
-        assertThat(listTerms()).isEqualTo(initialTerms);
+        assertThat(scenario.listTerms()).isEqualTo(initialTerms);
         scenario.assertConverged(
                 NORTH,
                 Stream.concat(splitGroups.stream(), healthyGroups.stream()).toList());
@@ -150,13 +150,5 @@ class CongestionReportsIT {
                 List.of(group),
                 LINK_BYTES_PER_SECOND / writesPerSecond * linkPercent / 100,
                 Duration.ofSeconds(1).dividedBy(writesPerSecond));
-    }
-
-    /** A failover raises a group's term. */
-    private List<Tuple> listTerms() {
-        return REGIONS.stream()
-                .flatMap(region -> scenario.getApi(region).queryGroups(GroupSelection.ALL).groups().stream())
-                .map(group -> tuple(group.name(), group.term(), group.primary()))
-                .toList();
     }
 }

@@ -46,6 +46,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.assertj.core.groups.Tuple;
 import org.awaitility.core.ThrowingRunnable;
 
 /** An operator's view of a test cluster: steps for many groups at once, which wait out node failures. */
@@ -200,6 +201,14 @@ final class Scenario {
                             && status.splitBrainRisk()
                             && status.peer().reachable());
         }
+    }
+
+    /** A failover raises a group's term. */
+    List<Tuple> listTerms() {
+        return REGIONS.stream()
+                .flatMap(region -> getApi(region).queryGroups(GroupSelection.ALL).groups().stream())
+                .map(group -> tuple(group.name(), group.term(), group.primary()))
+                .toList();
     }
 
     void waitUntilReplicated(String region, List<String> groupNames) {
