@@ -8,7 +8,6 @@ import dev.custody.lab.check.faults.NodeIsolation;
 import dev.custody.lab.check.faults.RpoAudits;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.HistoryFile;
-import dev.custody.lab.check.recording.Recorder;
 import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.LocalCluster;
@@ -54,6 +53,9 @@ final class CheckCommand {
         if (faults.contains(FaultKind.LINK_CUT)) {
             throw new IllegalArgumentException("faults: link_cut is not a node fault; every run cuts the link");
         }
+        if (auditsRpo && workload.usesAllOperations) {
+            throw new IllegalArgumentException("--audit-rpo has no random operator, so it excludes --operations");
+        }
         if (faults.contains(FaultKind.ISOLATE)) {
             NodeIsolation.checkNamespace();
         }
@@ -63,12 +65,12 @@ final class CheckCommand {
                 ScopedCluster scope = ScopedCluster.start(null, options)) {
             LocalCluster cluster = scope.getCluster();
             var schedule = new FaultSchedule(cluster, history, workload.seed, output::printProgress);
-            var recorder = new Recorder(cluster.createClient(), history, workload.seed, workload.groupCount);
+            var recorder = workload.createRecorder(cluster.createClient(), history);
             if (auditsRpo) {
                 var audits = new RpoAudits(cluster.connectLink(), schedule);
                 recorder.recordDrills(drill -> audits.auditAfterEachFault(faults, drill));
             } else {
-                recorder.recordHistory(() -> schedule.injectFaults(faults));
+                recorder.recordHistory(() -> schedule.injectFaults(faults, workload.usesAllOperations));
             }
             history.close();
             int exitCode = verifyHistory(workload.historyFile, output);
@@ -94,7 +96,7 @@ final class CheckCommand {
             throws IOException {
         ClusterClient client = ClusterClient.createFromFile(configurationFile);
         try (HistoryFile history = workload.createHistory(false)) {
-            new Recorder(client, history, workload.seed, workload.groupCount).recordHistory(() -> {
+            workload.createRecorder(client, history).recordHistory(() -> {
                 output.printProgress("the workload has started");
                 Polling.sleepFor(duration);
                 output.printProgress("the workload is ending; all nodes and the link must now be up");

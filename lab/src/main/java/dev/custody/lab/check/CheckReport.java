@@ -1,5 +1,6 @@
 package dev.custody.lab.check;
 
+import dev.custody.api.model.GroupHistory;
 import dev.custody.lab.check.history.Event;
 import dev.custody.lab.check.history.Event.BackupImage;
 import dev.custody.lab.check.history.Event.Fault;
@@ -12,10 +13,13 @@ import dev.custody.lab.check.history.Write;
 import dev.custody.lab.check.verification.HistoryChecker;
 import dev.custody.lab.check.verification.Promise;
 import dev.custody.lab.check.verification.Violation;
+import dev.custody.model.AuditEvent;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** What a history holds, the promises that it violates, and those that it cannot test. */
 record CheckReport(Map<String, Long> counts, List<Violation> violations, List<Promise> skippedPromises) {
@@ -40,10 +44,23 @@ record CheckReport(Map<String, Long> counts, List<Violation> violations, List<Pr
                 HistoryChecker.selectEvents(events, JobAnswer.class).count());
         counts.put(
                 "backups",
-                HistoryChecker.selectEvents(events, BackupImage.class).count());
+                HistoryChecker.selectEvents(events, BackupImage.class)
+                        .map(backup -> backup.label().id())
+                        .distinct()
+                        .count());
         counts.put("faults", HistoryChecker.selectEvents(events, Fault.class).count());
+        counts.put(
+                "resizes",
+                HistoryChecker.selectEvents(events, Event.Resize.class).count());
+        counts.putAll(HistoryChecker.selectEvents(events, Event.CustodyLog.class)
+                .flatMap(log -> log.changes().stream())
+                .collect(Collectors.groupingBy(CheckReport::nameChange, TreeMap::new, Collectors.counting())));
         return new CheckReport(
                 counts, HistoryChecker.findViolations(events), HistoryChecker.listSkippedPromises(events));
+    }
+
+    private static String nameChange(GroupHistory.Event change) {
+        return "logged_" + (change.operator().equals(AuditEvent.AUTOMATIC_ACTOR) ? "automatic_" : "") + change.action();
     }
 
     String formatText() {
@@ -65,6 +82,8 @@ record CheckReport(Map<String, Long> counts, List<Violation> violations, List<Pr
         if (violationCount > 0) {
             return "VIOLATED, count=" + violationCount;
         }
-        return skippedPromises.contains(promise) ? "skipped, the history does not record the faults" : "ok";
+        return skippedPromises.contains(promise)
+                ? "skipped, the history lacks the faults or operations that test it"
+                : "ok";
     }
 }

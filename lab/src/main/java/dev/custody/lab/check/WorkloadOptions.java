@@ -1,5 +1,6 @@
 package dev.custody.lab.check;
 
+import dev.custody.cli.client.ClusterClient;
 import dev.custody.lab.check.history.Event.Start;
 import dev.custody.lab.check.history.HistoryFile;
 import dev.custody.lab.check.recording.Recorder;
@@ -21,6 +22,16 @@ final class WorkloadOptions {
     @Option(names = "--groups", paramLabel = "COUNT", description = "Groups to create, of 3 disks each. Default: 8.")
     int groupCount = 8;
 
+    @Option(
+            names = "--operations",
+            description =
+                    "Also fail over, apply plans, restore, drill, resize, pause, copy and delete, with automatic takeover on.")
+    boolean usesAllOperations;
+
+    Recorder createRecorder(ClusterClient client, HistoryFile history) {
+        return new Recorder(client, history, seed, groupCount, usesAllOperations);
+    }
+
     HistoryFile createHistory(boolean faultsRecorded) throws IOException {
         if (groupCount < 2 || groupCount > MAX_GROUP_COUNT) {
             throw new IllegalArgumentException(
@@ -30,7 +41,12 @@ final class WorkloadOptions {
             throw new IllegalArgumentException("history=%s already exists; choose another file".formatted(historyFile));
         }
         var history = new HistoryFile(historyFile);
-        history.appendEvent(new Start(seed, System.currentTimeMillis(), faultsRecorded, Recorder.RPO.toMillis()));
+        history.appendEvent(new Start(
+                seed,
+                System.currentTimeMillis(),
+                faultsRecorded,
+                Recorder.RPO.toMillis(),
+                usesAllOperations ? Recorder.AUTO_TAKEOVER.toMillis() : null));
         return history;
     }
 }

@@ -52,6 +52,27 @@ class CheckIT {
 
     @Test
     @Timeout(value = 15, unit = TimeUnit.MINUTES)
+    void keepsEveryPromiseThroughFailoversRestoresAndDrills() throws IOException {
+        Path historyFile = directory.resolve("history.jsonl");
+
+        CommandOutput.runCustody(
+                        "check",
+                        "run",
+                        "--operations",
+                        "--groups=12",
+                        "--faults=pause,kill",
+                        "--history=" + historyFile)
+                .assertSuccess();
+
+        List<Event> events = HistoryFile.readEvents(historyFile);
+        assertThat(HistoryChecker.selectEvents(events, Event.CloneStep.class).findAny())
+                .isPresent();
+        assertThat(HistoryChecker.selectEvents(events, Event.Resize.class).findAny())
+                .isPresent();
+    }
+
+    @Test
+    @Timeout(value = 15, unit = TimeUnit.MINUTES)
     void holdsRecoveryPointAcrossFailoversWhileLinkIsCollapsed() throws IOException {
         Path historyFile = directory.resolve("history.jsonl");
 

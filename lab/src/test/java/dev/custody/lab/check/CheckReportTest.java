@@ -9,9 +9,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckReportTest {
     @ParameterizedTest
-    @CsvSource({"true, ''", "false, BOUNDED_LAG TRANSPARENT_FAILOVER"})
+    @CsvSource({"true, ''", "false, ' GUARDED_AUTO_TAKEOVER BOUNDED_LAG TRANSPARENT_FAILOVER'"})
     void reportsUntestedPromisesAsSkipped(boolean faultsRecorded, String expectedPromises) {
-        CheckReport report = CheckReport.checkHistory(List.of(new Event.Start(1, 0, faultsRecorded, 6000)));
+        CheckReport report = CheckReport.checkHistory(List.of(new Event.Start(1, 0, faultsRecorded, 6000, null)));
 
         List<String> skippedPromises = report.formatText()
                 .lines()
@@ -19,6 +19,8 @@ class CheckReportTest {
                 .map(line -> line.substring(0, line.indexOf(':')))
                 .toList();
 
-        assertEquals(expectedPromises, String.join(" ", skippedPromises));
+        assertEquals(
+                "EXACT_RESTORE ISOLATED_CLONE CLEAN_RESIZE LOSSLESS_FAILOVER" + expectedPromises,
+                String.join(" ", skippedPromises));
     }
 }

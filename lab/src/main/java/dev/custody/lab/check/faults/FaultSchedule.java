@@ -56,13 +56,13 @@ public final class FaultSchedule {
     }
 
     /** Injects each of {@code kinds}, in random order, and returns with every node running and the link healed. */
-    public void injectFaults(List<FaultKind> kinds) throws IOException {
+    public void injectFaults(List<FaultKind> kinds, boolean hasLongCuts) throws IOException {
         var linkFaults = new LinkFaults(cluster.connectLink(), history, new Random(random.nextLong()));
         List<FaultKind> shuffledKinds = new ArrayList<>(kinds);
         Collections.shuffle(shuffledKinds, random);
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             Future<Boolean> linkTask = executor.submit(() -> {
-                linkFaults.injectUntilStopped();
+                linkFaults.injectUntilStopped(hasLongCuts);
                 return true;
             });
             try {

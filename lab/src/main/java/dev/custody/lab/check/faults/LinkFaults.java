@@ -3,6 +3,7 @@ package dev.custody.lab.check.faults;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.HistoryFile;
+import dev.custody.lab.check.recording.Recorder;
 import dev.custody.lab.check.recording.Recorder.Activity;
 import dev.custody.lab.link.LinkControl;
 import dev.custody.lab.local.Polling;
@@ -26,10 +27,14 @@ final class LinkFaults {
         this.random = random;
     }
 
-    /** Returns with the link healed. */
-    void injectUntilStopped() throws IOException {
-        while (!stopped) {
+    /** Returns with the link healed. With {@code hasLongCuts}, every third cut outlasts the period of an automatic takeover. */
+    void injectUntilStopped(boolean hasLongCuts) throws IOException {
+        for (int cutIndex = 0; !stopped; cutIndex++) {
             Polling.sleepFor(Duration.ofMillis(random.nextInt(8000, 20_000)));
+            if (hasLongCuts && cutIndex % 3 == 0) {
+                cutLink(Recorder.AUTO_TAKEOVER.plusSeconds(6));
+                continue;
+            }
             if (random.nextBoolean()) {
                 cutLink(Duration.ofMillis(random.nextInt(4000, 10_000)));
                 continue;

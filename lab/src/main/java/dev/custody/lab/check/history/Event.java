@@ -8,6 +8,7 @@ import dev.custody.api.model.GroupView;
 import dev.custody.api.model.JobView;
 import dev.custody.model.JobAction;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One line of a history: something that a client sent or received, or a fault. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -23,11 +24,23 @@ import java.util.List;
     @JsonSubTypes.Type(Event.JobAnswer.class),
     @JsonSubTypes.Type(Event.CustodyLog.class),
     @JsonSubTypes.Type(Event.BackupImage.class),
+    @JsonSubTypes.Type(Event.StoredBackups.class),
+    @JsonSubTypes.Type(Event.CloneStep.class),
+    @JsonSubTypes.Type(Event.Resize.class),
     @JsonSubTypes.Type(Event.FinalImage.class)
 })
 public sealed interface Event {
-    /** The first event. If faults are injected from outside, neither a broken connection nor the lag bound can be judged. */
-    record Start(long seed, long wallClockMillis, boolean faultsRecorded, long rpoMillis) implements Event {}
+    /**
+     * The first event. If faults are injected from outside, neither a broken connection nor the lag bound can be judged.
+     *
+     * @param autoTakeoverMillis of every group; null if it is off
+     */
+    record Start(
+            long seed,
+            long wallClockMillis,
+            boolean faultsRecorded,
+            long rpoMillis,
+            @Nullable Long autoTakeoverMillis) implements Event {}
 
     /**
      * A fault. The interval of a link cut lies within the cut; that of a node fault lasts until the nodes are ready.
@@ -70,14 +83,30 @@ public sealed interface Event {
 
     /** The result of one attempt of a request. {@code time} starts before the attempt was first sent. */
     record JobAnswer(
-            String group, String region, JobAction action, String requestId, Interval time, JobView.Result result)
+            String group,
+            String region,
+            JobAction action,
+            String requestId,
+            @Nullable String targetBackupId,
+            Interval time,
+            JobView.Result result)
             implements GroupEvent {}
 
     /** The region's own list of custody changes, fetched after the last request. */
     record CustodyLog(String group, String region, List<GroupHistory.Event> changes) implements GroupEvent {}
 
-    /** A backup that {@code region} listed at the end of the run, with its content. */
+    /** A backup that {@code region} listed, with its content: at the end of the run, or before it was used. */
     record BackupImage(String group, String region, BackupView label, List<CellRun> image) implements GroupEvent {}
+
+    /** The IDs of the backups that {@code region} listed at the end of the run. */
+    record StoredBackups(String group, String region, List<String> backupIds) implements GroupEvent {}
+
+    /** The restored group or drill that {@code requestId} created acknowledged {@code writes}, in order, and then held {@code image}. */
+    record CloneStep(String group, String requestId, List<CellRun> writes, List<CellRun> image) implements GroupEvent {}
+
+    /** A disk was grown to {@code requestedBytes}. A new connection then saw these two figures. */
+    record Resize(String group, String region, long requestedBytes, long attachedBytes, long addedNonZeroBytes)
+            implements GroupEvent {}
 
     /** The disks after the last resync. There is one for each region, with a planned failover between them. */
     record FinalImage(String group, String region, long epoch, List<CellRun> image) implements GroupEvent {}

@@ -19,7 +19,7 @@ import java.util.function.Function;
 /** One connection to each disk of a group or a backup, all through one gateway. */
 final class DiskConnections implements Closeable {
     /** Short, so that a client moves on from a paused node. Waits for replies have their own timeouts. */
-    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(3);
+    static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(3);
 
     private final List<NbdClient> clients = new ArrayList<>();
     private final CellCodec codec;
@@ -30,6 +30,10 @@ final class DiskConnections implements Closeable {
 
     static DiskConnections connectGroup(Gateway gateway, String group, long epoch) throws IOException {
         return connectExports(gateway, group, disk -> group + "/" + disk + "@" + epoch);
+    }
+
+    static DiskConnections connectClone(Gateway gateway, String group, String cloneName) throws IOException {
+        return connectExports(gateway, group, disk -> cloneName + "/" + disk);
     }
 
     static DiskConnections connectBackup(Gateway gateway, BackupView backup) throws IOException {

@@ -1,11 +1,10 @@
 package dev.custody.lab.check.recording;
 
 import dev.custody.api.model.BackupView;
-import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupHistory;
 import dev.custody.api.model.GroupView;
 import dev.custody.cli.client.ApiClient;
-import dev.custody.lab.check.history.Event.BackupImage;
+import dev.custody.lab.check.history.Event;
 import dev.custody.lab.check.history.Event.CustodyLog;
 import dev.custody.lab.check.history.Event.FinalImage;
 import dev.custody.model.CustodyState;
@@ -101,30 +100,22 @@ final class GroupAudit {
 
     private void recordBackupsAndLog(String region) throws IOException {
         ApiClient api = context.client.getRegion(region);
-        GroupDetail detail = RecordingContext.retryStep(() -> api.findGroup(group)
-                .filter(answer -> answer.group().status() != null)
-                .orElseThrow(() -> createUnavailable(region)));
-        for (BackupView backup : detail.backups()) {
-            context.history.appendEvent(RecordingContext.retryStep(() -> {
-                try (var disks = DiskConnections.connectBackup(context.chooseGateway(region, random), backup)) {
-                    return new BackupImage(group, region, backup, disks.readImage());
-                }
-            }));
+        List<BackupView> backups = context.readDetail(group, region).backups();
+        for (BackupView backup : backups) {
+            context.recordBackupImage(backup, random);
         }
-        GroupHistory log =
-                RecordingContext.retryStep(() -> api.findHistory(group).orElseThrow(() -> createUnavailable(region)));
+        context.history.appendEvent(new Event.StoredBackups(
+                group, region, backups.stream().map(BackupView::id).toList()));
+        GroupHistory log = RecordingContext.retryStep(
+                () -> api.findHistory(group).orElseThrow(() -> RecordingContext.createUnavailable(group, region)));
         context.history.appendEvent(new CustodyLog(group, region, log.events()));
     }
 
     private GroupView.Status getStatus(String region) throws IOException {
         GroupView.Status status = context.sampleStatuses(region, List.of(group)).get(group);
         if (status == null) {
-            throw createUnavailable(region);
+            throw RecordingContext.createUnavailable(group, region);
         }
         return status;
-    }
-
-    private IOException createUnavailable(String region) {
-        return new IOException("group=%s is unavailable in region=%s".formatted(group, region));
     }
 }

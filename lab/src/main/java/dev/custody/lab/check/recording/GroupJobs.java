@@ -3,28 +3,42 @@ package dev.custody.lab.check.recording;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.JobView;
+import dev.custody.api.model.PlanRow;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.Deadline;
 import dev.custody.lab.bench.ParallelTasks;
 import dev.custody.lab.check.history.Event.JobAnswer;
-import dev.custody.lab.check.history.Interval;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one group's requests, and records the answer to each attempt. */
 final class GroupJobs {
     private static final Duration POLL_DURATION = Duration.ofSeconds(1);
 
     /** A request, which can be attempted any number of times. */
-    record Request(String requestId, String region, JobAction action, boolean force, AtomicInteger lastAttempt) {}
+    record Request(
+            String requestId,
+            String region,
+            JobAction action,
+            boolean force,
+            JobTarget target,
+            @Nullable PlanRow plan,
+            AtomicInteger lastAttempt) {}
 
     private final RecordingContext context;
     private final String group;
     private final List<Request> requests = new ArrayList<>();
+    private final Map<String, JobView.Result> lastResultsByRequestId = new ConcurrentHashMap<>();
+    private int cloneRequestCount;
 
     GroupJobs(RecordingContext context, String group) {
         this.context = context;
@@ -32,9 +46,25 @@ final class GroupJobs {
     }
 
     Request createRequest(String region, JobAction action, boolean force) {
-        var request = new Request(group + ":" + requests.size(), region, action, force, new AtomicInteger());
-        requests.add(request);
-        return request;
+        return addRequest(formatNextId(), region, action, force, JobTarget.NONE, null);
+    }
+
+    Request createRequest(String region, JobAction action, JobTarget target) {
+        return addRequest(formatNextId(), region, action, false, target, null);
+    }
+
+    /** Returns the plan's takeover, which has no group if the survivor needs none, and its resync. */
+    List<Request> createPlanRequests(PlanRow row) {
+        String requestId = formatNextId();
+        return List.of(
+                addRequest(
+                        requestId + PlanRow.TAKEOVER_SUFFIX,
+                        row.keep(),
+                        JobAction.TAKEOVER,
+                        false,
+                        JobTarget.NONE,
+                        row),
+                addRequest(requestId, row.findLosingRegion(), JobAction.RESYNC, false, JobTarget.NONE, row));
     }
 
     List<Request> listRequests() {
@@ -48,10 +78,17 @@ final class GroupJobs {
         List<Request> copies = new ArrayList<>(concurrentRequests);
         copies.addAll(concurrentRequests);
         ParallelTasks.runForEach(copies, copies.size(), request -> {
-            JobView.Result result = awaitResult(request);
-            Interval time = context.history.getIntervalSince(startMicros);
-            context.history.appendEvent(
-                    new JobAnswer(group, request.region(), request.action(), request.requestId(), time, result));
+            for (JobView.Result result : awaitResults(request, group)) {
+                lastResultsByRequestId.put(request.requestId(), result);
+                context.history.appendEvent(new JobAnswer(
+                        group,
+                        request.region(),
+                        request.action(),
+                        request.requestId(),
+                        request.target().backupId(),
+                        context.history.getIntervalSince(startMicros),
+                        result));
+            }
         });
     }
 
@@ -59,16 +96,53 @@ final class GroupJobs {
         runAttempts(List.of(createRequest(region, action, force)));
     }
 
-    private JobView.Result awaitResult(Request request) throws IOException {
+    /** Retries an interrupted request, so that no later retry can make it act. Returns null unless it is done. */
+    JobView.@Nullable Result runToCompletion(Request request) throws IOException {
+        JobView.Result result;
+        do {
+            runAttempts(List.of(request));
+            result = lastResultsByRequestId.get(request.requestId());
+        } while (result != null && result.outcome() == Outcome.INTERRUPTED);
+        return result != null && result.outcome() == Outcome.DONE ? result : null;
+    }
+
+    /** Runs an unrecorded request for a clone of the group. The list is empty if the action does not apply to it. */
+    List<JobView.Result> runForClone(String cloneName, String region, JobAction action) throws IOException {
+        String requestId = group + ":clone:" + cloneRequestCount++;
+        return awaitResults(
+                new Request(requestId, region, action, false, JobTarget.NONE, null, new AtomicInteger(1)), cloneName);
+    }
+
+    private String formatNextId() {
+        return group + ":" + requests.size();
+    }
+
+    private Request addRequest(
+            String requestId,
+            String region,
+            JobAction action,
+            boolean force,
+            JobTarget target,
+            @Nullable PlanRow plan) {
+        var request = new Request(requestId, region, action, force, target, plan, new AtomicInteger());
+        requests.add(request);
+        return request;
+    }
+
+    private List<JobView.Result> awaitResults(Request request, String groupName) throws IOException {
         ApiClient region = context.client.getRegion(request.region());
+        PlanRow plan = request.plan();
         var body = new JobRequest(
                 request.requestId(),
                 request.action(),
-                GroupSelection.selectNames(List.of(group)),
+                plan == null ? GroupSelection.selectNames(List.of(groupName)) : null,
                 request.force(),
                 false,
                 "checker",
-                request.lastAttempt().get());
+                request.lastAttempt().get(),
+                request.target(),
+                null,
+                plan == null ? null : List.of(plan));
         Deadline deadline = new Deadline(RecordingContext.STALL_TIMEOUT);
         JobView job = RecordingContext.retryStep(() -> region.submitJob(body));
         while (!job.finished()) {
@@ -77,6 +151,6 @@ final class GroupJobs {
             }
             job = RecordingContext.retryStep(() -> region.pollJob(request.requestId(), POLL_DURATION));
         }
-        return job.results().getFirst();
+        return job.results();
     }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /** Changes one group's custody at random, including requests that must be refused and repeats of old request IDs. */
 final class GroupOperator {
@@ -17,8 +18,16 @@ final class GroupOperator {
     private final String group;
     private final GroupJobs jobs;
     private final Random random;
+    private final @Nullable GroupOperations operations;
 
-    GroupOperator(RecordingContext context, String group, GroupJobs jobs, Random random) {
+    /** With {@code operations}, each of the steps is more likely to be one of those than a change of custody. */
+    GroupOperator(
+            RecordingContext context,
+            String group,
+            GroupJobs jobs,
+            Random random,
+            @Nullable GroupOperations operations) {
+        this.operations = operations;
         this.context = context;
         this.group = group;
         this.jobs = jobs;
@@ -28,14 +37,18 @@ final class GroupOperator {
     void operateUntilStopped() throws IOException {
         List<String> regions = context.client.listRegionNames();
         while (!context.isWorkloadStopped()) {
-            Polling.sleepFor(Duration.ofMillis(random.nextInt(MAX_DELAY_MILLIS)));
+            Polling.sleepFor(
+                    Duration.ofMillis(random.nextInt(operations == null ? MAX_DELAY_MILLIS : MAX_DELAY_MILLIS / 3)));
             GroupView.Status first = context.findLatestStatus(group, regions.getFirst());
             GroupView.Status second = context.findLatestStatus(group, regions.getLast());
             if (first == null || second == null) {
                 continue;
             }
             String newerRegion = isNewer(first, second) ? regions.getFirst() : regions.getLast();
-            if (first.state() != CustodyState.STANDBY && second.state() != CustodyState.STANDBY) {
+            boolean isSplit = first.state() != CustodyState.STANDBY && second.state() != CustodyState.STANDBY;
+            if (operations != null && random.nextInt(4) < (isSplit ? 2 : 3)) {
+                operations.runOperation(newerRegion, isSplit);
+            } else if (isSplit) {
                 operateSplitGroup(newerRegion, context.getPeerRegion(newerRegion));
             } else {
                 operateMirroredGroup(newerRegion, context.getPeerRegion(newerRegion));
@@ -43,6 +56,9 @@ final class GroupOperator {
             if (random.nextInt(3) == 0) {
                 retryRequest();
             }
+        }
+        if (operations != null) {
+            operations.finishClone();
         }
     }
 

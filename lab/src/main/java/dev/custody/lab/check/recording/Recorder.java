@@ -29,6 +29,9 @@ public final class Recorder {
     /** Short, so that a snapshot is taken about once a second. */
     public static final Duration RPO = Duration.ofSeconds(6);
 
+    /** The shortest period that a group file allows. */
+    public static final Duration AUTO_TAKEOVER = Duration.ofSeconds(10);
+
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
 
     /** Something that runs beside the clients, or one of them. */
@@ -40,9 +43,11 @@ public final class Recorder {
     private final RecordingContext context;
     private final List<String> groups;
     private final Random random;
+    private final boolean usesAllOperations;
 
     /** The groups are named after {@code seed}, and must not exist. */
-    public Recorder(ClusterClient client, HistoryFile history, long seed, int groupCount) {
+    public Recorder(ClusterClient client, HistoryFile history, long seed, int groupCount, boolean usesAllOperations) {
+        this.usesAllOperations = usesAllOperations;
         context = new RecordingContext(client, history);
         groups = IntStream.range(0, groupCount)
                 .mapToObj(index -> "check-%d-%d".formatted(seed, index))
@@ -87,7 +92,13 @@ public final class Recorder {
         }
         var jobs = new GroupJobs(context, group);
         if (hasOperator) {
-            var operator = new GroupOperator(context, group, jobs, new Random(random.nextLong()));
+            var operatorRandom = new Random(random.nextLong());
+            var operator = new GroupOperator(
+                    context,
+                    group,
+                    jobs,
+                    operatorRandom,
+                    usesAllOperations ? new GroupOperations(context, group, jobs, operatorRandom, lastId) : null);
             executor.execute(() -> runOrRecordStall(group, operator::operateUntilStopped));
         }
         return new GroupAudit(context, group, jobs, new Random(random.nextLong()));
@@ -119,20 +130,11 @@ public final class Recorder {
                     .formatted(groups.getFirst()));
         }
         List<String> regions = context.client.listRegionNames();
-        String diskSize = Integer.toString(CellCodec.CHECKED_BYTES + CellCodec.BLOCK_BYTES);
-        List<GroupFile.Disk> disks = IntStream.range(0, CellCodec.DISK_COUNT)
-                .mapToObj(diskIndex -> new GroupFile.Disk(CellCodec.formatDiskName(diskIndex), diskSize))
-                .toList();
-        List<GroupFile.Server> servers = List.of(new GroupFile.Server("server", null, null, null, null, disks));
         var file = new GroupFile(IntStream.range(0, groups.size())
-                .mapToObj(index -> new GroupFile.Group(
+                .mapToObj(index -> GroupDefinitions.defineGroup(
                         groups.get(index),
                         regions.get(index % regions.size()),
-                        null,
-                        RPO.toSeconds() + "s",
-                        null,
-                        null,
-                        servers))
+                        usesAllOperations ? Long.valueOf(CellCodec.BLOCK_BYTES) : null))
                 .toList());
         var applier = new GroupApplier(context.client, new Deadline(RecordingContext.STALL_TIMEOUT), _ -> {});
         for (GroupApplier.Result result : applier.applyFile(file, false)) {

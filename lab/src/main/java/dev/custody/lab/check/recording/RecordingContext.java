@@ -1,5 +1,7 @@
 package dev.custody.lab.check.recording;
 
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.GroupView;
@@ -7,6 +9,7 @@ import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
+import dev.custody.lab.check.history.Event;
 import dev.custody.lab.check.history.Event.Session;
 import dev.custody.lab.check.history.Event.StatusSample;
 import dev.custody.lab.check.history.HistoryFile;
@@ -108,6 +111,26 @@ final class RecordingContext {
         if (!Polling.waitUntil(STALL_TIMEOUT, () -> highestSessionEpochs.getOrDefault(group, 0L) >= epoch)) {
             throw new IOException("timeout: no writer attached to group=%s at epoch=%d".formatted(group, epoch));
         }
+    }
+
+    static IOException createUnavailable(String group, String region) {
+        return new IOException("group=%s is unavailable in region=%s".formatted(group, region));
+    }
+
+    /** The result has a status. */
+    GroupDetail readDetail(String group, String region) throws IOException {
+        return retryStep(() -> client.getRegion(region)
+                .findGroup(group)
+                .filter(answer -> answer.group().status() != null)
+                .orElseThrow(() -> createUnavailable(group, region)));
+    }
+
+    void recordBackupImage(BackupView backup, Random random) throws IOException {
+        history.appendEvent(retryStep(() -> {
+            try (var disks = DiskConnections.connectBackup(chooseGateway(backup.storedIn(), random), backup)) {
+                return new Event.BackupImage(backup.group(), backup.storedIn(), backup, disks.readImage());
+            }
+        }));
     }
 
     /** Records the status of those of {@code groups} that answer, and returns it by group. */

@@ -3,16 +3,18 @@ package dev.custody.lab.check.verification;
 import dev.custody.lab.check.history.Event.ConnectionFailure;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.Event.JobAnswer;
-import dev.custody.model.JobAction;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Checks that an NBD connection fails only because of its own node, or because its region gave up custody. */
 final class ConnectionCheck {
     private ConnectionCheck() {}
 
     static void checkFailures(GroupRecord record, List<Fault> faults) {
-        List<JobAnswer> fencingRequests = record.listCompletedRequests().stream()
-                .filter(answer -> answer.action() != JobAction.TAKEOVER)
+        List<JobAnswer> fencingRequests = Stream.concat(
+                        record.listCompletedRequests().stream(),
+                        record.listEvents(JobAnswer.class).stream().filter(RequestCheck::isFailedFailover))
+                .filter(GroupRecord::isFencing)
                 .toList();
         for (ConnectionFailure failure : record.listEvents(ConnectionFailure.class)) {
             boolean gatewayFailed = faults.stream()

@@ -2,7 +2,7 @@ package dev.custody.lab.check.verification;
 
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupView;
-import dev.custody.lab.check.history.Event.BackupImage;
+import dev.custody.lab.check.history.Event;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.Event.JobAnswer;
 import dev.custody.lab.check.history.Event.StatusSample;
@@ -41,10 +41,25 @@ final class CustodyCheck {
         }
         for (JobAnswer answer : record.listCompletedRequests()) {
             Long epoch = answer.result().epoch();
-            if (answer.action() == JobAction.TAKEOVER && epoch != null) {
+            if ((answer.action() == JobAction.TAKEOVER || answer.action() == JobAction.RESTORE_IN_PLACE)
+                    && epoch != null) {
                 observations.add(new Observation(answer.region(), epoch, true, answer.time()));
             }
         }
+        record.listEvents(Event.CustodyLog.class).forEach(this::addUnrequestedTakeovers);
+    }
+
+    /** No answer reports an automatic takeover or the one that ends a failover, so its time is unknown. */
+    private void addUnrequestedTakeovers(Event.CustodyLog log) {
+        Set<String> failoverIds = record.listEvents(JobAnswer.class).stream()
+                .filter(answer -> answer.action() == JobAction.FAILOVER)
+                .map(JobAnswer::requestId)
+                .collect(Collectors.toSet());
+        log.changes().stream()
+                .filter(change -> change.action().equals("takeover")
+                        && (GroupRecord.isAutomatic(change) || failoverIds.contains(change.requestId())))
+                .forEach(change -> observations.add(
+                        new Observation(log.region(), change.epoch(), true, new Interval(0, Long.MAX_VALUE))));
     }
 
     void checkCustody() {
@@ -57,7 +72,7 @@ final class CustodyCheck {
         for (JobAnswer answer : record.listCompletedRequests()) {
             if (GroupRecord.isStandDown(answer)) {
                 checkPeerWasReachable(answer);
-                record.listEvents(BackupImage.class).stream()
+                record.listOriginalBackups().stream()
                         .filter(backup -> backup.label().requestId().equals(answer.requestId()))
                         .forEach(backup -> checkStandDown(answer, backup.label()));
             }

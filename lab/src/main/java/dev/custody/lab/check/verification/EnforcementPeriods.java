@@ -1,10 +1,12 @@
 package dev.custody.lab.check.verification;
 
+import dev.custody.lab.check.history.Event;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.Event.JobAnswer;
 import dev.custody.lab.check.history.Event.StatusSample;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.Interval;
+import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import java.util.ArrayList;
@@ -34,9 +36,14 @@ final class EnforcementPeriods {
                                 && !fault.nodes().getFirst().startsWith(region + "-")))
                 .forEach(fault -> addExemption(fault.time()));
         record.listEvents(JobAnswer.class).stream()
-                .filter(answer -> answer.result().outcome() != Outcome.REFUSED)
+                .filter(answer -> answer.result().outcome() != Outcome.REFUSED && mayEndEnforcement(answer))
                 .forEach(answer -> addExemption(answer.time()));
         addPeerTimeouts();
+        if (record.listEvents(Event.CustodyLog.class).stream()
+                .flatMap(log -> log.changes().stream())
+                .anyMatch(GroupRecord::isAutomatic)) {
+            addSplits();
+        }
     }
 
     /** Returns the periods that began with a status at {@code epoch}. */
@@ -56,6 +63,24 @@ final class EnforcementPeriods {
             }
         }
         return periods;
+    }
+
+    private static boolean mayEndEnforcement(JobAnswer answer) {
+        return GroupRecord.isFencing(answer)
+                || answer.action() == JobAction.TAKEOVER
+                || answer.action() == JobAction.PAUSE_MIRROR;
+    }
+
+    /** An automatic takeover has no answer, so only the flag shows when the region learned of it. */
+    private void addSplits() {
+        for (int index = 1; index < samples.size(); index++) {
+            if (samples.get(index).status().splitBrainRisk()
+                    && !samples.get(index - 1).status().splitBrainRisk()) {
+                addExemption(new Interval(
+                        samples.get(index - 1).time().startMicros(),
+                        samples.get(index).time().endMicros()));
+            }
+        }
     }
 
     private void addPeerTimeouts() {

@@ -1,18 +1,24 @@
 package dev.custody.lab.check.verification;
 
+import dev.custody.api.model.GroupHistory;
+import dev.custody.lab.check.history.CellRun;
+import dev.custody.lab.check.history.Event.BackupImage;
 import dev.custody.lab.check.history.Event.CustodyLog;
 import dev.custody.lab.check.history.Event.GroupEvent;
 import dev.custody.lab.check.history.Event.JobAnswer;
 import dev.custody.lab.check.history.Event.Read;
 import dev.custody.lab.check.history.Event.Round;
 import dev.custody.lab.check.history.Event.Session;
+import dev.custody.model.AuditEvent;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One group's events, and the violations found in them. */
 final class GroupRecord {
@@ -52,6 +58,41 @@ final class GroupRecord {
             }
         }
         return List.copyOf(answersByRequestId.values());
+    }
+
+    List<JobAnswer> listCompletedRequests(JobAction action) {
+        return listCompletedRequests().stream()
+                .filter(answer -> answer.action() == action)
+                .toList();
+    }
+
+    /** Returns the first reading of each backup in the region that created it. */
+    List<BackupImage> listOriginalBackups() {
+        Map<String, BackupImage> backupsById = new LinkedHashMap<>();
+        listEvents(BackupImage.class).stream()
+                .filter(backup -> backup.label().isOriginal())
+                .forEach(backup -> backupsById.putIfAbsent(backup.label().id(), backup));
+        return List.copyOf(backupsById.values());
+    }
+
+    Optional<List<CellRun>> findBackupImage(@Nullable String backupId) {
+        return listEvents(BackupImage.class).stream()
+                .filter(backup -> backup.label().id().equals(backupId))
+                .map(BackupImage::image)
+                .findFirst();
+    }
+
+    static boolean isAutomatic(GroupHistory.Event change) {
+        return change.operator().equals(AuditEvent.AUTOMATIC_ACTOR);
+    }
+
+    static boolean createsBackup(JobAnswer answer) {
+        return isStandDown(answer) || answer.action() == JobAction.RESTORE_IN_PLACE;
+    }
+
+    /** Whether the action, if it acts, closes the region's NBD connections. */
+    static boolean isFencing(JobAnswer answer) {
+        return createsBackup(answer) || answer.action() == JobAction.RELEASE || answer.action() == JobAction.FAILOVER;
     }
 
     static boolean isStandDown(JobAnswer answer) {

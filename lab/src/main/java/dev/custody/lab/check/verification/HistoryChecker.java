@@ -5,8 +5,11 @@ import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.Event.GroupEvent;
 import dev.custody.lab.check.history.Event.Stall;
 import dev.custody.lab.check.history.Event.Start;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,11 +31,27 @@ public final class HistoryChecker {
         return violations;
     }
 
-    /** Returns the promises whose tests need the fault events, if {@code events} lacks those. */
+    /** Returns the promises whose tests need faults or operations that {@code events} lacks. */
     public static List<Promise> listSkippedPromises(List<Event> events) {
-        return getStart(events).faultsRecorded()
-                ? List.of()
-                : List.of(Promise.BOUNDED_LAG, Promise.TRANSPARENT_FAILOVER);
+        Set<JobAction> doneActions = selectEvents(events, Event.JobAnswer.class)
+                .filter(answer -> answer.result().outcome() == Outcome.DONE)
+                .map(Event.JobAnswer::action)
+                .collect(Collectors.toSet());
+        return Stream.of(Promise.values())
+                .filter(promise -> switch (promise) {
+                    case BOUNDED_LAG, TRANSPARENT_FAILOVER, GUARDED_AUTO_TAKEOVER ->
+                        !getStart(events).faultsRecorded();
+                    case EXACT_RESTORE ->
+                        !doneActions.contains(JobAction.RESTORE_IN_PLACE)
+                                && !doneActions.contains(JobAction.RESTORE_AS_GROUP);
+                    case ISOLATED_CLONE ->
+                        selectEvents(events, Event.CloneStep.class).findAny().isEmpty();
+                    case CLEAN_RESIZE ->
+                        selectEvents(events, Event.Resize.class).findAny().isEmpty();
+                    case LOSSLESS_FAILOVER -> !doneActions.contains(JobAction.FAILOVER);
+                    default -> false;
+                })
+                .toList();
     }
 
     public static <T extends Event> Stream<T> selectEvents(List<Event> events, Class<T> type) {
@@ -48,15 +67,19 @@ public final class HistoryChecker {
 
     private static List<Violation> checkGroup(GroupRecord record, Start start, List<Fault> faults) {
         var lineage = new Lineage(record.sessions);
-        new ImageCheck(record, lineage).checkImages();
+        var restores = new Restores(record, lineage);
+        new ImageCheck(record, lineage, restores).checkImages();
         record.sessions.forEach(log -> ReadCheck.checkReads(record, log));
-        var lagCheck = new LagCheck(record, lineage, start.rpoMillis());
+        var lagCheck = new LagCheck(record, lineage, restores, start.rpoMillis());
         lagCheck.checkStatuses();
         new CustodyCheck(record, faults).checkCustody();
         RequestCheck.checkRequests(record);
+        BackupCheck.checkBackups(record);
+        new OperationCheck(record, lineage, lagCheck).checkOperations();
         if (start.faultsRecorded()) {
             lagCheck.checkAcknowledgements(faults);
             ConnectionCheck.checkFailures(record, faults);
+            AutomaticTakeoverCheck.checkTakeovers(record, start);
         }
         if (!record.isAudited()) {
             record.reportViolation(Promise.RECOVERY, "the history ends before the group's final state was read");

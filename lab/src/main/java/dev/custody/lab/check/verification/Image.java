@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The value of every cell of a group. A new image is all zeroes. */
@@ -41,6 +42,11 @@ final class Image {
             cell = endCell;
         }
         return differences;
+    }
+
+    /** Returns the first of {@code runs} that this image does not hold. */
+    Optional<CellRun> findDifference(List<CellRun> runs) {
+        return runs.stream().filter(run -> !holdsCells(run)).findFirst();
     }
 
     boolean holdsCells(CellRun run) {

@@ -2,29 +2,35 @@ package dev.custody.lab.check.verification;
 
 import dev.custody.lab.check.history.Event.BackupImage;
 import dev.custody.lab.check.history.Event.FinalImage;
+import dev.custody.lab.check.history.Event.JobAnswer;
 import dev.custody.lab.check.history.Event.Session;
 import dev.custody.lab.check.history.Event.StatusSample;
 import dev.custody.lab.check.history.Interval;
 import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /** Checks every complete image that was read: at the start of a session, from a backup, or at the end of the run. */
 final class ImageCheck {
     private final GroupRecord record;
     private final Lineage lineage;
+    private final Restores restores;
     private final List<BackupImage> backups;
 
-    ImageCheck(GroupRecord record, Lineage lineage) {
+    ImageCheck(GroupRecord record, Lineage lineage, Restores restores) {
+        this.restores = restores;
         this.record = record;
         this.lineage = lineage;
-        this.backups = record.listEvents(BackupImage.class);
+        this.backups = record.listOriginalBackups();
     }
 
     void checkImages() {
         record.sessions.forEach(this::checkSession);
         record.sessions.forEach(this::checkHandover);
         backups.forEach(this::checkBackup);
+        record.listCompletedRequests(JobAction.FAILOVER).forEach(this::checkFailover);
         record.listEvents(FinalImage.class).forEach(this::checkFinalImage);
     }
 
@@ -37,6 +43,7 @@ final class ImageCheck {
         checkWritesKept(
                 subject,
                 origin,
+                session.epoch(),
                 Promise.NO_LOST_WRITE,
                 earlier -> earlier.region().equals(session.region())
                         && earlier.sessionId() < session.sessionId()
@@ -57,10 +64,10 @@ final class ImageCheck {
         }
         record.sessions.stream()
                 .filter(later -> later.session.epoch() > session.epoch() && isFollowedBy(later.session, standby))
-                .flatMap(later ->
-                        lineage
-                                .findMissingWrite(lineage.getInitialOrigin(later), log, log.listConfirmedWrites())
-                                .stream())
+                .flatMap(later -> restores
+                        .findLostWrite(
+                                lineage.getInitialOrigin(later), later.session.epoch(), log, log.listConfirmedWrites())
+                        .stream())
                 .findFirst()
                 .ifPresent(write -> record.reportViolation(
                         Promise.GUARDED_STAND_DOWN,
@@ -84,6 +91,21 @@ final class ImageCheck {
                         && answer.time().overlaps(time));
     }
 
+    private void checkFailover(JobAnswer failover) {
+        long epoch = Objects.requireNonNull(failover.result().epoch());
+        record.sessions.stream()
+                .filter(log -> log.session.epoch() >= epoch)
+                .findFirst()
+                .ifPresent(log -> checkWritesKept(
+                        "the first image after failover " + failover.requestId(),
+                        lineage.getInitialOrigin(log),
+                        log.session.epoch(),
+                        Promise.LOSSLESS_FAILOVER,
+                        earlier -> earlier.region().equals(failover.region())
+                                && earlier.epoch() < epoch
+                                && !mayBeInBackup(earlier, epoch)));
+    }
+
     private void checkBackup(BackupImage backup) {
         long epoch = backup.label().epoch();
         String subject =
@@ -93,6 +115,7 @@ final class ImageCheck {
         checkWritesKept(
                 subject,
                 origin,
+                epoch,
                 Promise.EXACT_BACKUP,
                 session -> session.region().equals(backup.region())
                         && session.epoch() <= epoch
@@ -103,7 +126,12 @@ final class ImageCheck {
         String subject = "the final image of region=%s at epoch=%d".formatted(image.region(), image.epoch());
         Lineage.Origin origin = lineage.locateImage(image.image());
         checkOrigin(subject, origin, image.epoch(), Promise.CRASH_CONSISTENCY, Promise.NO_SILENT_OVERWRITE);
-        checkWritesKept(subject, origin, Promise.NO_LOST_WRITE, session -> !mayBeInBackup(session, Long.MAX_VALUE));
+        checkWritesKept(
+                subject,
+                origin,
+                image.epoch(),
+                Promise.NO_LOST_WRITE,
+                session -> !mayBeInBackup(session, Long.MAX_VALUE));
     }
 
     private void checkOrigin(
@@ -118,17 +146,17 @@ final class ImageCheck {
     }
 
     private void checkWritesKept(
-            String subject, Lineage.Origin origin, Promise promise, Predicate<Session> mustBeContained) {
+            String subject, Lineage.Origin origin, long epoch, Promise promise, Predicate<Session> mustBeContained) {
         for (SessionLog log : record.sessions) {
             if (mustBeContained.test(log.session)) {
-                lineage.findMissingWrite(origin, log, log.listConfirmedWrites())
+                restores.findLostWrite(origin, epoch, log, log.listConfirmedWrites())
                         .ifPresent(write ->
                                 record.reportViolation(promise, "%s lacks %s", subject, log.describeWrite(write)));
             }
         }
     }
 
-    /** Whether the session's region stood down before {@code laterEpoch}. That backup answers for the writes. */
+    /** Whether the session's region stood down, or restored in place, before {@code laterEpoch}. That backup answers for the writes. */
     private boolean mayBeInBackup(Session session, long laterEpoch) {
         if (!record.isAudited()) {
             return session.epoch() < laterEpoch;

@@ -3,6 +3,7 @@ package dev.custody.lab.check.verification;
 import dev.custody.api.model.GroupView;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.Event.FinalImage;
+import dev.custody.lab.check.history.Event.JobAnswer;
 import dev.custody.lab.check.history.Event.Session;
 import dev.custody.lab.check.history.Event.StatusSample;
 import dev.custody.lab.check.history.Interval;
@@ -31,13 +32,13 @@ final class LagCheck {
     private record ObservedImage(String region, long epoch, Lineage.Origin origin) {}
 
     private final GroupRecord record;
-    private final Lineage lineage;
+    private final Restores restores;
     private final long rpoMicros;
     private final List<ObservedImage> images;
 
-    LagCheck(GroupRecord record, Lineage lineage, long rpoMillis) {
+    LagCheck(GroupRecord record, Lineage lineage, Restores restores, long rpoMillis) {
         this.record = record;
-        this.lineage = lineage;
+        this.restores = restores;
         this.rpoMicros = TimeUnit.MILLISECONDS.toMicros(rpoMillis);
         this.images = Stream.concat(
                         record.sessions.stream()
@@ -50,18 +51,32 @@ final class LagCheck {
     }
 
     void checkStatuses() {
+        checkStatuses(images, Long.MAX_VALUE);
+    }
+
+    /** A drill's first image must hold what was reported as mirrored before it was requested. */
+    void checkDrill(JobAnswer drill, Lineage.Origin origin) {
+        checkStatuses(
+                List.of(new ObservedImage(drill.region(), Long.MAX_VALUE, origin)),
+                drill.time().startMicros());
+    }
+
+    private void checkStatuses(List<ObservedImage> laterImages, long endMicros) {
         for (SessionLog log : record.sessions) {
             List<StatusSample> samples = record.listEvents(StatusSample.class).stream()
                     .filter(sample -> sample.region().equals(log.session.region())
                             && sample.status().epoch() == log.session.epoch()
-                            && sample.status().state() != CustodyState.STANDBY)
+                            && sample.status().state() != CustodyState.STANDBY
+                            && sample.time().endMicros() < endMicros)
                     .toList();
             checkStrongestClaim(
                     Promise.HONEST_LAG,
+                    laterImages,
                     log,
                     samples.stream().map(sample -> createClaim(computeMirroredMicros(sample, log), sample)));
             checkStrongestClaim(
                     Promise.HONEST_PROTECTION,
+                    laterImages,
                     log,
                     samples.stream()
                             .filter(sample -> sample.status().protection() == Protection.PROTECTED)
@@ -84,23 +99,25 @@ final class LagCheck {
                             .map(write -> new Claim(
                                     subtractRpo(write.time()),
                                     () -> other.describeWrite(write) + " was acknowledged under enforcement")));
-            checkStrongestClaim(Promise.BOUNDED_LAG, log, claims);
+            checkStrongestClaim(Promise.BOUNDED_LAG, images, log, claims);
         }
     }
 
-    private void checkStrongestClaim(Promise promise, SessionLog log, Stream<Claim> claims) {
-        claims.max(Comparator.comparingLong(Claim::mirroredMicros)).ifPresent(claim -> checkClaim(promise, log, claim));
+    private void checkStrongestClaim(
+            Promise promise, List<ObservedImage> laterImages, SessionLog log, Stream<Claim> claims) {
+        claims.max(Comparator.comparingLong(Claim::mirroredMicros))
+                .ifPresent(claim -> checkClaim(promise, laterImages, log, claim));
     }
 
-    private void checkClaim(Promise promise, SessionLog log, Claim claim) {
+    private void checkClaim(Promise promise, List<ObservedImage> laterImages, SessionLog log, Claim claim) {
         List<Write> mirroredWrites = log.writes.stream()
                 .filter(write -> write.acknowledged() && write.time().endMicros() < claim.mirroredMicros())
                 .toList();
-        for (ObservedImage later : images) {
+        for (ObservedImage later : laterImages) {
             if (later.epoch() <= log.session.epoch()) {
                 continue;
             }
-            Optional<Write> missingWrite = lineage.findMissingWrite(later.origin(), log, mirroredWrites);
+            Optional<Write> missingWrite = restores.findLostWrite(later.origin(), later.epoch(), log, mirroredWrites);
             if (missingWrite.isPresent()) {
                 record.reportViolation(
                         promise,

@@ -6,8 +6,8 @@ import dev.custody.api.model.JobView;
 import dev.custody.lab.check.history.Event.BackupImage;
 import dev.custody.lab.check.history.Event.CustodyLog;
 import dev.custody.lab.check.history.Event.JobAnswer;
+import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
-import dev.custody.model.RefusalReason;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -29,12 +29,17 @@ final class RequestCheck {
                 });
     }
 
+    /** Such a failover may have released custody. */
+    static boolean isFailedFailover(JobAnswer answer) {
+        return answer.action() == JobAction.FAILOVER && answer.result().outcome() == Outcome.FAILED;
+    }
+
     private static void checkAnswersAgree(GroupRecord record, List<JobAnswer> answers) {
         for (int index = 1; index < answers.size(); index++) {
             JobView.Result earlier = answers.get(index - 1).result();
             JobView.Result later = answers.get(index).result();
-            boolean isRetryable =
-                    earlier.outcome() == Outcome.INTERRUPTED || earlier.reason() == RefusalReason.PEER_UNREACHABLE;
+            boolean isRetryable = earlier.outcome() == Outcome.INTERRUPTED
+                    || (earlier.reason() != null && earlier.reason().isRetryable());
             boolean isSame = earlier.outcome() == later.outcome()
                     && Objects.equals(earlier.epoch(), later.epoch())
                     && Objects.equals(earlier.backupId(), later.backupId());
@@ -49,18 +54,23 @@ final class RequestCheck {
         String requestId = lastAnswer.requestId();
         boolean isDone = lastAnswer.result().outcome() == Outcome.DONE;
         List<GroupHistory.Event> changes = record.listEvents(CustodyLog.class).stream()
+                // A failover's ID also names the peer's takeover.
+                .filter(log -> lastAnswer.action() != JobAction.FAILOVER
+                        || log.region().equals(lastAnswer.region()))
                 .flatMap(log -> log.changes().stream())
                 .filter(change -> change.requestId().equals(requestId))
                 .toList();
-        List<String> backupIds = record.listEvents(BackupImage.class).stream()
+        List<String> backupIds = record.listOriginalBackups().stream()
                 .map(BackupImage::label)
                 .filter(label -> label.requestId().equals(requestId))
                 .map(BackupView::id)
                 .toList();
-        List<String> expectedBackupIds = isDone && GroupRecord.isStandDown(lastAnswer)
+        List<String> expectedBackupIds = isDone && GroupRecord.createsBackup(lastAnswer)
                 ? List.of(String.valueOf(lastAnswer.result().backupId()))
                 : List.of();
-        if (changes.size() != (isDone ? 1 : 0) || !backupIds.equals(expectedBackupIds)) {
+        boolean hasExpectedChanges =
+                changes.size() == (isDone ? 1 : 0) || (changes.size() == 1 && isFailedFailover(lastAnswer));
+        if (!hasExpectedChanges || !backupIds.equals(expectedBackupIds)) {
             record.reportViolation(
                     Promise.REQUEST_ACTS_ONCE,
                     "changes=%s and backups=%s do not match %s",

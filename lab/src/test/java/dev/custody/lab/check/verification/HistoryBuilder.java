@@ -20,6 +20,7 @@ import dev.custody.lab.check.history.Event.StatusSample;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.Interval;
 import dev.custody.lab.check.history.Write;
+import dev.custody.model.AuditEvent;
 import dev.custody.model.Backup;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
@@ -37,11 +38,14 @@ final class HistoryBuilder {
     static final String SOUTH = "south";
     static final long STEP_MICROS = 1_000_000;
     private static final long RPO_MILLIS = 6_000;
-    private static final String GROUP = "orders";
+    private static final long AUTO_TAKEOVER_MILLIS = 10_000;
+    static final String GROUP = "orders";
 
-    private final List<Event> events = new ArrayList<>(List.of(new Start(1, 0, true, RPO_MILLIS)));
+    private final List<Event> events =
+            new ArrayList<>(List.of(new Start(1, 0, true, RPO_MILLIS, AUTO_TAKEOVER_MILLIS)));
     private final Map<String, Integer> sessionIdsByRegion = new HashMap<>();
     private final List<GroupHistory.Event> custodyChanges = new ArrayList<>();
+    private final List<GroupHistory.Event> southChanges = new ArrayList<>();
     private long nowMicros;
     private int lastWriteId;
     private int lastSessionId;
@@ -119,7 +123,25 @@ final class HistoryBuilder {
     void answerRequest(String region, JobAction action, String requestId, Outcome outcome, long epoch) {
         String backupId = action == JobAction.RESYNC && outcome == Outcome.DONE ? "backup-" + requestId : null;
         var result = new JobView.Result(GROUP, outcome, null, backupId, epoch, "");
-        addEvent(new JobAnswer(GROUP, region, action, requestId, advanceTime(), result));
+        addEvent(new JobAnswer(GROUP, region, action, requestId, null, advanceTime(), result));
+    }
+
+    /** Adds a request that is done, with its logged change. {@code backupId} is its target. */
+    void completeRequest(String region, JobAction action, String backupId, long epoch) {
+        String requestId = action.name();
+        String newBackupId = action == JobAction.RESTORE_IN_PLACE ? "backup-" + requestId : null;
+        var result = new JobView.Result(GROUP, Outcome.DONE, null, newBackupId, epoch, "");
+        addEvent(new JobAnswer(GROUP, region, action, requestId, backupId, advanceTime(), result));
+        (region.equals(NORTH) ? custodyChanges : southChanges).add(new GroupHistory.Event("change", epoch, 0, requestId, ""));
+    }
+
+    void logAutomaticTakeover(long epoch) {
+        custodyChanges.add(
+                new GroupHistory.Event("takeover", epoch, nowMicros / 1000, "automatic", AuditEvent.AUTOMATIC_ACTOR));
+    }
+
+    void readClone(JobAction creation, List<CellRun> writes, int... cells) {
+        addEvent(new Event.CloneStep(GROUP, creation.name(), writes, toRuns(cells)));
     }
 
     void logCustodyChange(String requestId, long epoch) {
@@ -130,8 +152,12 @@ final class HistoryBuilder {
     void standDown(String region, String labelRegion, long labelEpoch, int... backupCells) {
         answerRequest(region, JobAction.RESYNC, "resync", Outcome.DONE, 2);
         logCustodyChange("resync", 2);
+        readBackup(region, labelRegion, labelEpoch, "resync", backupCells);
+    }
+
+    void readBackup(String region, String labelRegion, long labelEpoch, String requestId, int... backupCells) {
         var label = new BackupView(
-                "backup-resync",
+                "backup-" + requestId,
                 GROUP,
                 labelRegion,
                 labelEpoch,
@@ -141,12 +167,12 @@ final class HistoryBuilder {
                 0,
                 0,
                 null,
-                "resync",
+                requestId,
                 "",
                 null,
                 Backup.Cause.STAND_DOWN,
                 false,
-                "north");
+                labelRegion);
         addEvent(new BackupImage(GROUP, region, label, toRuns(backupCells)));
     }
 
@@ -164,7 +190,7 @@ final class HistoryBuilder {
     List<Promise> finishHistory(String region, long epoch, int... cells) {
         addEvent(new FinalImage(GROUP, region, epoch, toRuns(cells)));
         addEvent(new CustodyLog(GROUP, NORTH, custodyChanges));
-        addEvent(new CustodyLog(GROUP, SOUTH, List.of()));
+        addEvent(new CustodyLog(GROUP, SOUTH, southChanges));
         return listViolatedPromises();
     }
 

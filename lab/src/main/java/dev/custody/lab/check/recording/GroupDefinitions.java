@@ -1,0 +1,35 @@
+package dev.custody.lab.check.recording;
+
+import dev.custody.api.model.GroupFile;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The group file entries of the checked groups. */
+final class GroupDefinitions {
+    /** Only resizes write to it, so they do not fence the group's writer. */
+    static final String GROWING_DISK = "growing";
+
+    private GroupDefinitions() {}
+
+    /** {@code growingBytes} is null for a run with custody changes only, which has no such disk and no automatic takeover. */
+    static GroupFile.Group defineGroup(String group, String region, @Nullable Long growingBytes) {
+        String diskSize = Integer.toString(CellCodec.CHECKED_BYTES + CellCodec.BLOCK_BYTES);
+        List<GroupFile.Disk> disks = new ArrayList<>();
+        for (int diskIndex = 0; diskIndex < CellCodec.DISK_COUNT; diskIndex++) {
+            disks.add(new GroupFile.Disk(CellCodec.formatDiskName(diskIndex), diskSize));
+        }
+        if (growingBytes != null) {
+            disks.add(new GroupFile.Disk(GROWING_DISK, growingBytes.toString()));
+        }
+        return new GroupFile.Group(
+                group,
+                region,
+                null,
+                Recorder.RPO.toSeconds() + "s",
+                null,
+                null,
+                List.of(new GroupFile.Server("server", null, null, null, null, disks)),
+                growingBytes == null ? null : Recorder.AUTO_TAKEOVER.toSeconds() + "s");
+    }
+}

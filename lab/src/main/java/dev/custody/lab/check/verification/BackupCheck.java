@@ -1,0 +1,61 @@
+package dev.custody.lab.check.verification;
+
+import dev.custody.lab.check.history.Event.BackupImage;
+import dev.custody.lab.check.history.Event.JobAnswer;
+import dev.custody.lab.check.history.Event.StoredBackups;
+import dev.custody.model.JobAction;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a backup and its copy never change, and stay until they are deleted without a hold. */
+final class BackupCheck {
+    private BackupCheck() {}
+
+    static void checkBackups(GroupRecord record) {
+        for (BackupImage backup : record.listEvents(BackupImage.class)) {
+            new Image(record.findBackupImage(backup.label().id()).orElseThrow())
+                    .findDifference(backup.image())
+                    .ifPresent(run -> record.reportViolation(
+                            Promise.KEPT_BACKUP,
+                            "backup=%s in region=%s holds %s, unlike its first reading",
+                            backup.label().id(),
+                            backup.region(),
+                            run));
+        }
+        record.listEvents(StoredBackups.class).forEach(stored -> checkList(record, stored));
+    }
+
+    /** A group's requests for backups do not overlap, so the order of their answers is that of their effects. */
+    private static void checkList(GroupRecord record, StoredBackups stored) {
+        Set<@Nullable String> expectedIds = new HashSet<>();
+        Set<@Nullable String> heldIds = new HashSet<>();
+        for (JobAnswer answer : record.listCompletedRequests()) {
+            String backupId = answer.targetBackupId();
+            if (!answer.region().equals(stored.region())) {
+                if (answer.action() == JobAction.COPY_BACKUP) {
+                    expectedIds.add(backupId);
+                }
+            } else if (GroupRecord.createsBackup(answer)) {
+                expectedIds.add(answer.result().backupId());
+            } else if (answer.action() == JobAction.HOLD_BACKUP) {
+                heldIds.add(backupId);
+            } else if (answer.action() == JobAction.UNHOLD_BACKUP) {
+                heldIds.remove(backupId);
+            } else if (answer.action() == JobAction.DELETE_BACKUP) {
+                expectedIds.remove(backupId);
+                if (heldIds.remove(backupId)) {
+                    record.reportViolation(Promise.KEPT_BACKUP, "a held backup was deleted: %s", answer);
+                }
+            }
+        }
+        if (!expectedIds.equals(new HashSet<>(stored.backupIds()))) {
+            record.reportViolation(
+                    Promise.KEPT_BACKUP,
+                    "region=%s stores backups=%s, expected %s",
+                    stored.region(),
+                    stored.backupIds(),
+                    expectedIds);
+        }
+    }
+}
