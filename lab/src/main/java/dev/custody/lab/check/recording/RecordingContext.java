@@ -106,9 +106,10 @@ final class RecordingContext {
         highestSessionEpochs.merge(session.group(), session.epoch(), Math::max);
     }
 
-    /** Waits until a writer has recorded the group's disks at {@code epoch} or later. */
+    /** Waits until a writer has recorded the group's disks at {@code epoch} or later, or the writers have stopped. */
     void awaitSession(String group, long epoch) throws IOException {
-        if (!Polling.waitUntil(STALL_TIMEOUT, () -> highestSessionEpochs.getOrDefault(group, 0L) >= epoch)) {
+        if (!Polling.waitUntil(
+                STALL_TIMEOUT, () -> workloadStopped || highestSessionEpochs.getOrDefault(group, 0L) >= epoch)) {
             throw new IOException("timeout: no writer attached to group=%s at epoch=%d".formatted(group, epoch));
         }
     }

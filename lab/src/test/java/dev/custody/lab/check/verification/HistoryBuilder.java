@@ -132,7 +132,8 @@ final class HistoryBuilder {
         String newBackupId = action == JobAction.RESTORE_IN_PLACE ? "backup-" + requestId : null;
         var result = new JobView.Result(GROUP, Outcome.DONE, null, newBackupId, epoch, "");
         addEvent(new JobAnswer(GROUP, region, action, requestId, backupId, advanceTime(), result));
-        (region.equals(NORTH) ? custodyChanges : southChanges).add(new GroupHistory.Event("change", epoch, 0, requestId, ""));
+        (region.equals(NORTH) ? custodyChanges : southChanges)
+                .add(new GroupHistory.Event("change", epoch, 0, requestId, ""));
     }
 
     void logAutomaticTakeover(long epoch) {
