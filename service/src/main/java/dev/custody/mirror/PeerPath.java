@@ -7,6 +7,10 @@ final class PeerPath {
     /** Above the 100 MB that 10 Gb/s holds at 80 ms. It counts uncompressed bytes, which the receiver must hold. */
     static final long MAX_UNACKNOWLEDGED_BYTES = 160 << 20;
 
+    /** Divided among the peer's nodes: the more there are, the less of the link any one of them is likely to carry. */
+    private static final long REGION_INITIAL_WINDOW_BYTES = 128 << 20;
+
+    private static final long MIN_INITIAL_WINDOW_BYTES = 2 << 20;
     private static final int MAX_STRIPE_COUNT = 48;
 
     /** Opening takes a few round trips, so stripes are opened ahead of their use. */
@@ -35,6 +39,12 @@ final class PeerPath {
     long getAvailableBytes() {
         long stripeCapacityBytes = 2 * bytesPerStripe * openStripeCount;
         return Math.min(MAX_UNACKNOWLEDGED_BYTES - unacknowledgedBytes, stripeCapacityBytes - unreceivedBytes);
+    }
+
+    /** Returns how many unreceived bytes a transfer may have before any receipt. */
+    long getInitialWindowBytes() {
+        int nodeCount = Math.max(1, link.listNodes().size());
+        return Math.max(MIN_INITIAL_WINDOW_BYTES, REGION_INITIAL_WINDOW_BYTES / nodeCount);
     }
 
     /** Returns how long a transfer may go without an acknowledgement before the link is not to blame. */

@@ -14,13 +14,16 @@ import org.jspecify.annotations.Nullable;
  * committed it, but the region's only until its receipt, so that slow commits are not taken for a slow link.
  */
 final class SendWindow {
-    /**
-     * What a transfer may have in flight beyond its bandwidth-delay product. It bounds what a crash makes it resend,
-     * and how much of the region's window a transfer to one slow standby can occupy.
-     */
+    /** What a transfer may have in flight beyond its bandwidth-delay product. It bounds what a crash makes it resend. */
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
     private static final long RATE_INTERVAL_MILLIS = 250;
+
+    /**
+     * Half the time that the region's window holds. A transfer that its own nodes limit then leaves room for the next
+     * in order. If it could fill that window, the region would take its rate for the link's (journal/real-machines.md).
+     */
+    private static final long RECEIPT_INTERVAL_MILLIS = 200;
 
     /** {@code chargedBytes} is what the chunk costs on the link; {@code byteCount} is its uncompressed size. */
     record SentChunk(
@@ -32,6 +35,7 @@ final class SendWindow {
     private final Deque<SentChunk> chunks = new ArrayDeque<>();
     private final Map<Long, SentChunk> unreceivedChunksByEndAddress = new HashMap<>();
     private final SlidingSum acknowledgements = new SlidingSum(RATE_INTERVAL_MILLIS);
+    private final SlidingSum receipts = new SlidingSum(RECEIPT_INTERVAL_MILLIS);
     private long unacknowledgedBytes;
     private long unreceivedBytes;
     private long progressMillis;
@@ -55,7 +59,13 @@ final class SendWindow {
     }
 
     long getAvailableBytes() {
-        return isStalled() ? 0 : Math.min(windowBytes - unacknowledgedBytes, path.getAvailableBytes());
+        if (isStalled()) {
+            return 0;
+        }
+        long maxUnreceivedBytes = path.getInitialWindowBytes() + receipts.getBytes(loop.getMonotonicMillis());
+        return Math.min(
+                Math.min(windowBytes - unacknowledgedBytes, maxUnreceivedBytes - unreceivedBytes),
+                path.getAvailableBytes());
     }
 
     /** A stalled transfer's chunks are lost or wait for admission, and must not keep other transfers off the link. */
@@ -77,6 +87,7 @@ final class SendWindow {
         SentChunk chunk = unreceivedChunksByEndAddress.remove(endAddress);
         if (chunk != null) {
             addUnreceivedBytes(chunk, -chunk.chargedBytes());
+            receipts.addBytes(loop.getMonotonicMillis(), chunk.chargedBytes());
             scheduler.recordDelivery(chunk.chargedBytes());
         }
     }

@@ -46,8 +46,13 @@ final class CreditAllocator {
     }
 
     void handleReport(
-            ShardId shardId, DemandReport report, long ceilingBytesPerSecond, Consumer<CreditGrant> grantSender) {
+            ShardId shardId,
+            DemandReport report,
+            long ceilingBytesPerSecond,
+            int nodeCount,
+            Consumer<CreditGrant> grantSender) {
         capacity.setCeiling(ceilingBytesPerSecond);
+        capacity.setNodeCount(nodeCount);
         shards.computeIfAbsent(shardId, _ -> new ShardAccounts(report, grantSender))
                 .applyReport(report, loop.getMonotonicMillis(), capacity);
         scheduleRound();

@@ -14,6 +14,9 @@ final class LinkCapacity {
 
     private static final long MIN_WINDOW_BYTES = 2 << 20;
 
+    /** In a large region, the credit that one slow node holds must not be the whole window. */
+    private static final long MIN_WINDOW_BYTES_PER_NODE = 512 << 10;
+
     /** The window shrinks gradually, so that a short pause of the standby is not followed by a slow start. */
     private static final double WINDOW_HALF_LIFE_MILLIS = 500;
 
@@ -22,6 +25,7 @@ final class LinkCapacity {
     private final SlidingSum windowDeliveries = new SlidingSum(WINDOW_MILLIS);
     private final SlidingSum recentDeliveries = new SlidingSum(1000);
     private long ceilingBytesPerSecond;
+    private long minWindowBytes = MIN_WINDOW_BYTES;
     private long updateMillis;
     private double windowBytes = MIN_WINDOW_BYTES;
 
@@ -34,6 +38,10 @@ final class LinkCapacity {
 
     void setCeiling(long bytesPerSecond) {
         ceilingBytesPerSecond = bytesPerSecond;
+    }
+
+    void setNodeCount(int nodeCount) {
+        minWindowBytes = Math.max(MIN_WINDOW_BYTES, nodeCount * MIN_WINDOW_BYTES_PER_NODE);
     }
 
     void recordDelivery(long nowMillis, long byteCount) {
@@ -52,7 +60,7 @@ final class LinkCapacity {
         double bytesPerMillisecond = ceilingBytesPerSecond / 1000.0;
         tokenBytes = Math.min(tokenBytes + bytesPerMillisecond * elapsedMillis, bytesPerMillisecond * BURST_MILLIS);
         windowBytes = Math.max(
-                (double) (MIN_WINDOW_BYTES + windowDeliveries.getBytes(nowMillis)),
+                (double) (minWindowBytes + windowDeliveries.getBytes(nowMillis)),
                 windowBytes * StrictMath.pow(0.5, elapsedMillis / WINDOW_HALF_LIFE_MILLIS));
     }
 

@@ -37,10 +37,12 @@ public final class LinkCoordinator {
     private void forwardReport(
             NodeId sender, int shardIndex, DemandReport report, EventLoop shardLoop, Network regionNetwork) {
         long shareBytesPerSecond = computeShare(regionNetwork);
+        int nodeCount = regionNetwork.listNodes().size();
         allocatorLoop.execute(() -> allocator.handleReport(
                 new CreditAllocator.ShardId(sender, shardIndex),
                 report,
                 shareBytesPerSecond,
+                nodeCount,
                 grant -> shardLoop.execute(() -> regionNetwork.send(sender.name(), grant))));
     }
 
