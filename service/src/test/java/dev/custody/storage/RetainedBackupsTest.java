@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.simulation.InMemoryVolume;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,15 @@ class RetainedBackupsTest {
 
         assertThat(volume.getAllocatedBytes()).isEqualTo((expectedVersions.size() + 2L) * BLOCK_BYTES);
         assertThat(fixture.readVersions(HEAD)).isEqualTo(expectedVersions);
+    }
+
+    @Test
+    void replacesPathIndexWhoseRunsAreFolded() {
+        fixture.retainLayers(LongStream.rangeClosed(BACKUP_COUNT, HEAD).boxed().toArray(Long[]::new));
+        fixture.finishBackgroundWork();
+
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).hasSize(1);
+        assertHeadIsIndexed();
     }
 
     private void assertHeadIsIndexed() {

@@ -86,7 +86,7 @@ final class CopyBenchmark {
         prepareColdStart();
         cluster.startNode(node.name());
         long remainingBytes = parameters.countTotalBytes() - measureWrittenBytes(List.of(refreshNode(node)));
-        return measureRow("rebuild", remainingBytes, 1, () -> awaitMembership(node, true));
+        return measureRow("rebuild", Math.max(0, remainingBytes), 1, () -> awaitMembership(node, true));
     }
 
     private CopyReport.Result measureExport() throws IOException {
