@@ -12,6 +12,9 @@ final class SegmentWriter {
     /** Only a batch this small gains more from {@link #padSegment} than the padding costs. */
     private static final int MAX_PADDED_BATCH_BYTES = 16 << 10;
 
+    /** Under load, small batches alternate with large ones, which would overwrite the padding at once. */
+    private static final int MIN_SMALL_BATCH_COUNT = 32;
+
     record PlacedRecord(LogRecord record, long segmentNumber, int position) {}
 
     /** Obsolete segments. Overwriting one needs no block allocation, which makes each sync cheaper. */
@@ -23,6 +26,7 @@ final class SegmentWriter {
     private final int paddingBytes;
     private String fileName = "";
     private long fileLength;
+    private long smallBatchCount;
     private int bufferPosition;
 
     SegmentWriter(Volume volume, long salt, ByteBuffer buffer, int paddingBytes) {
@@ -100,10 +104,11 @@ final class SegmentWriter {
         volume.syncFiles(List.of(fileName));
     }
 
-    /** Extends the file past a small batch, so that the syncs of the next ones need not write its inode too. */
+    /** Extends the file past a series of small batches, so that the syncs of the next ones need not write its inode too. */
     private void padSegment(int batchPosition) {
         int endPosition = bufferPosition + buffer.position();
-        if (endPosition > fileLength && endPosition - batchPosition <= MAX_PADDED_BATCH_BYTES) {
+        smallBatchCount = endPosition - batchPosition <= MAX_PADDED_BATCH_BYTES ? smallBatchCount + 1 : 0;
+        if (endPosition > fileLength && smallBatchCount >= MIN_SMALL_BATCH_COUNT) {
             appendBytes(ByteBuffer.allocate(paddingBytes));
             fileLength = (long) endPosition + paddingBytes;
         }

@@ -155,7 +155,7 @@ class RecoveryTest {
         for (int seed = 0; seed < 20; seed++) {
             InMemoryVolume paddedVolume = new InMemoryVolume();
             StoreFixture padded = new StoreFixture(paddedVolume, StorageOptions.DEFAULT);
-            int entryCount = 20 + seed;
+            int entryCount = 55 + seed;
             for (int index = 0; index < entryCount; index++) {
                 padded.appendWrite(TestBlocks.createData(index, 1, 1));
             }
