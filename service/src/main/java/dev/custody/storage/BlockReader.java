@@ -100,9 +100,11 @@ final class BlockReader {
                 missedRanges.add(range);
             }
         }
-        if (missedRanges.size() > 1) {
-            // Announcing all the reads first lets the device work on them together.
-            missedRanges.forEach(range -> volume.prefetch(range.fileName(), range.position(), range.length()));
+        // Announcing the reads lets the device work on them together, and keeps the kernel from reading ahead.
+        for (FileRange range : missedRanges) {
+            if (missedRanges.size() > 1 || FileKind.isShared(range.fileName())) {
+                volume.prefetch(range.fileName(), range.position(), range.length());
+            }
         }
         for (FileRange range : missedRanges) {
             volume.readIfPresent(range.fileName(), range.position(), range.wrapTarget(target));

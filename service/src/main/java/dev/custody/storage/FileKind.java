@@ -37,6 +37,11 @@ enum FileKind {
         return Arrays.stream(values()).anyMatch(kind -> kind.matchesName(fileName));
     }
 
+    /** Returns whether the file interleaves many groups, so that reading ahead would fetch the blocks of others. */
+    static boolean isShared(String fileName) {
+        return SEGMENT.matchesName(fileName) || INDEX.matchesName(fileName);
+    }
+
     String formatName(long number) {
         return number + "." + extension;
     }

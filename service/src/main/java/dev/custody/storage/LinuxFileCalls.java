@@ -26,6 +26,7 @@ final class LinuxFileCalls {
     private static final int FALLOC_FL_PUNCH_HOLE = 2;
     private static final int SEEK_DATA = 3;
     private static final int RWF_NOWAIT = 8;
+    private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_WILLNEED = 3;
     private static final int POSIX_FADV_DONTNEED = 4;
     private static final int ENOENT = 2;
@@ -90,6 +91,11 @@ final class LinuxFileCalls {
     /** Starts reading a range into the page cache. It is advice, so a failure is ignored. */
     static void prefetch(int descriptor, long position, long length) {
         invokeCall(state -> (int) FADVISE.invokeExact(state, descriptor, position, length, POSIX_FADV_WILLNEED));
+    }
+
+    /** Makes reads through this descriptor fetch only what they ask for. It is advice, so a failure is ignored. */
+    static void disableReadahead(int descriptor) {
+        invokeCall(state -> (int) FADVISE.invokeExact(state, descriptor, 0L, 0L, POSIX_FADV_RANDOM));
     }
 
     /** Drops a file's clean pages from the page cache. It is advice, so a failure is ignored. */

@@ -80,7 +80,11 @@ final class OpenFileCache {
     private static OpenFile openFile(Path path) throws IOException {
         FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
         try {
-            return new OpenFile(channel, LinuxFileCalls.openFile(path), new AtomicInteger(2));
+            int descriptor = LinuxFileCalls.openFile(path);
+            if (FileKind.isShared(path.getFileName().toString())) {
+                LinuxFileCalls.disableReadahead(descriptor);
+            }
+            return new OpenFile(channel, descriptor, new AtomicInteger(2));
         } catch (IOException exception) {
             channel.close();
             throw exception;
