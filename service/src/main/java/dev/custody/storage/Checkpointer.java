@@ -84,7 +84,8 @@ final class Checkpointer {
         long nowMillis = context.loop().getMonotonicMillis();
         boolean isIdle = writeAheadLog.getEndOffset() == previousTickOffset;
         writeAheadLog.recycleSegments();
-        if (isVolumeFull) {
+        boolean isSpaceLow = space.isSpaceLow(countLogBytes());
+        if (isSpaceLow) {
             writeAheadLog.discardSpareSegments();
         } else if (isIdle) {
             writeAheadLog.discardSpareSegmentsIfUnneeded();
@@ -92,13 +93,14 @@ final class Checkpointer {
         writeAheadLog.appendSyncMarkerIfIdle();
         startIfLogIsLong();
         previousTickOffset = writeAheadLog.getEndOffset();
+        long minReclaimedBytes = context.options().checkpointBytes() / IDLE_THRESHOLD_DIVISOR;
         if (dirtyGroups.isEmpty() && countLogBytes() == 0) {
             lastCleanMillis = nowMillis;
         } else if (nowMillis - lastCleanMillis
                         >= context.options().checkpointInterval().toMillis()
                 || (isVolumeFull && countReclaimableBytes() > 0)
-                || (isIdle
-                        && countReclaimableBytes() >= context.options().checkpointBytes() / IDLE_THRESHOLD_DIVISOR)) {
+                || (isIdle && countReclaimableBytes() >= minReclaimedBytes)
+                || (isSpaceLow && countReclaimableBytes() - countLogBytes() >= minReclaimedBytes)) {
             startCheckpoint();
         }
     }

@@ -5,6 +5,7 @@ import dev.custody.model.Shards;
 /** Divides a volume's free space between new block data and the checkpoints that must follow it. */
 final class SpaceMonitor {
     private static final long MEASUREMENT_INTERVAL_MILLIS = 10;
+    private static final int LOW_SPACE_TO_RESERVE_RATIO = 3;
 
     private final StorageContext context;
 
@@ -20,6 +21,11 @@ final class SpaceMonitor {
     long getAvailableBytes(long logBytes) {
         measureIfDue();
         return Math.max(0, freeBytes - reservedBytes - estimateCheckpointBytes(logBytes));
+    }
+
+    /** Returns whether files that are no longer needed should be deleted at once, before writers are refused. */
+    boolean isSpaceLow(long logBytes) {
+        return getAvailableBytes(logBytes) <= LOW_SPACE_TO_RESERVE_RATIO * reservedBytes;
     }
 
     boolean canFitCheckpoint(long logBytes) {
