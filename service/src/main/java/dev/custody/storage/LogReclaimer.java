@@ -55,7 +55,7 @@ final class LogReclaimer {
         this.roundPlanner = roundPlanner;
         intervalMillis = context.options().checkpointInterval().toMillis();
         roundCheck = new CoalescedTask(context.loop(), this::startRoundIfDue);
-        queue = new RewriteQueue(context, writeAheadLog, _ -> isStepDue(), rewrite -> {
+        queue = new RewriteQueue(context, writeAheadLog, _ -> choosePace(), rewrite -> {
             onEnd.accept(rewrite);
             roundCheck.scheduleRun();
         });
@@ -97,7 +97,7 @@ final class LogReclaimer {
             if (countExcessBytes() >= 0) {
                 pressureEndMillis = getNowMillis() + intervalMillis;
             } else if (getNowMillis() - generations.element().millis() < MAX_AGE_INTERVAL_COUNT * intervalMillis
-                    && !load.allowsFullSpeed(writeAheadLog.getEndOffset() - reclaimedOffset)) {
+                    && !load.allowsEarlyRound(writeAheadLog.getEndOffset() - reclaimedOffset)) {
                 return;
             }
             startRound();
@@ -116,11 +116,14 @@ final class LogReclaimer {
     }
 
     /** A round that size does not drive is spread over one checkpoint interval. */
-    private boolean isStepDue() {
-        return round == null
-                || countExcessBytes() >= 0
-                || getNowMillis() - round.startMillis() >= (1 - getRemainingFraction(round)) * intervalMillis
-                || load.allowsFullSpeed(writeAheadLog.getEndOffset() - reclaimedOffset + round.logBytes());
+    private Pace choosePace() {
+        if (round == null) {
+            return Pace.FULL_STEP;
+        }
+        long logBytes = writeAheadLog.getEndOffset() - reclaimedOffset + round.logBytes();
+        return Pace.choosePace(
+                countExcessBytes() >= 0 || load.allowsFullSpeed(logBytes),
+                getNowMillis() - round.startMillis() >= (1 - getRemainingFraction(round)) * intervalMillis);
     }
 
     /** Returns by how much the log exceeds its target, counting the finished part of the round as reclaimed. */

@@ -39,8 +39,8 @@ final class Maintenance {
         this.groups = groups;
         WriteAheadLog writeAheadLog = load.writeAheadLog();
         reclaimer = new LogReclaimer(context, writeAheadLog, load, this::planLogReclaim, this::completeRewrite);
-        smallRewrites = new RewriteQueue(context, writeAheadLog, load::isStepDue, this::completeRewrite);
-        largeRewrites = new RewriteQueue(context, writeAheadLog, load::isStepDue, this::completeRewrite);
+        smallRewrites = new RewriteQueue(context, writeAheadLog, load::choosePace, this::completeRewrite);
+        largeRewrites = new RewriteQueue(context, writeAheadLog, load::choosePace, this::completeRewrite);
     }
 
     /** {@code firstSegmentNumber} is that of the manifest that was loaded. */

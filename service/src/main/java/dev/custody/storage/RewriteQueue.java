@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /**
  * Runs rewrites in order, a few megabytes per step. Each step syncs what it wrote, so a sync of the log never waits
@@ -16,7 +16,6 @@ import java.util.function.Predicate;
  */
 final class RewriteQueue {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
-    private static final int BATCHES_PER_STEP = 4;
     private static final int MAX_REWRITES_PER_STEP = 32;
 
     /** @param costBytes see {@link Rewrite#advance} */
@@ -24,7 +23,7 @@ final class RewriteQueue {
 
     private final StorageContext context;
     private final WriteAheadLog writeAheadLog;
-    private final Predicate<RewriteQueue> isStepDue;
+    private final Function<RewriteQueue, Pace> pacer;
     private final Consumer<Rewrite> onEnd;
     private final Queue<Rewrite> rewrites = new ArrayDeque<>();
     private Step lastStep = new Step(Long.MIN_VALUE, Long.MIN_VALUE, 0, 0);
@@ -34,11 +33,11 @@ final class RewriteQueue {
     RewriteQueue(
             StorageContext context,
             WriteAheadLog writeAheadLog,
-            Predicate<RewriteQueue> isStepDue,
+            Function<RewriteQueue, Pace> pacer,
             Consumer<Rewrite> onEnd) {
         this.context = context;
         this.writeAheadLog = writeAheadLog;
-        this.isStepDue = isStepDue;
+        this.pacer = pacer;
         this.onEnd = onEnd;
     }
 
@@ -67,22 +66,25 @@ final class RewriteQueue {
     private void runStepWhenDue() {
         if (rewrites.isEmpty()) {
             running = false;
-        } else if (isStepDue.test(this)) {
+            return;
+        }
+        Pace pace = pacer.apply(this);
+        if (pace != Pace.WAIT) {
             List<Rewrite> candidates =
                     rewrites.stream().limit(MAX_REWRITES_PER_STEP).toList();
             // A read from before a fold was planned may lack the runs that hide what the fold overwrites.
-            context.reads().runAfterPendingReads(() -> startStep(candidates));
+            context.reads().runAfterPendingReads(() -> startStep(candidates, pace));
         } else {
             context.loop().schedule(POLL_INTERVAL, this::runStepWhenDue);
         }
     }
 
-    private void startStep(List<Rewrite> candidates) {
+    private void startStep(List<Rewrite> candidates, Pace pace) {
         long startMillis = context.loop().getMonotonicMillis();
         long startLogOffset = writeAheadLog.getEndOffset();
         long previousBytes = sumRemainingBytes(candidates);
         candidates.stream().filter(rewrite -> rewrite.getGroup().isRetired()).forEach(Rewrite::cancel);
-        context.loop().runInBackground(() -> writeStep(candidates), costBytes -> {
+        context.loop().runInBackground(() -> writeStep(candidates, pace), costBytes -> {
             lastStep = new Step(startMillis, context.loop().getMonotonicMillis(), startLogOffset, costBytes);
             remainingBytes -= previousBytes - sumRemainingBytes(candidates);
             while (!rewrites.isEmpty() && rewrites.element().getOutcome() != null) {
@@ -92,8 +94,8 @@ final class RewriteQueue {
         });
     }
 
-    private long writeStep(List<Rewrite> candidates) {
-        long maxCostBytes = (long) BATCHES_PER_STEP
+    private long writeStep(List<Rewrite> candidates, Pace pace) {
+        long maxCostBytes = (long) pace.batchCount
                 * Math.max(context.options().runSegmentBlockCount(), 8 * Rewrite.SEEK_BLOCK_COUNT)
                 * BLOCK_BYTES;
         long costBytes = 0;
