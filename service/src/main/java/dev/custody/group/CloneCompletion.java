@@ -3,13 +3,20 @@ package dev.custody.group;
 import dev.custody.model.Blocks;
 import dev.custody.model.Names;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Makes a restored group independent: copies the rest of its origin in the background, then releases the backup. */
 final class CloneCompletion {
+    /** The copies that run at once while the origin has no holes, so that the position of each is known in advance. */
+    private static final int DENSE_COPY_COUNT = 16;
+
     private final PrimaryContext context;
     private final CloneBlocks blocks;
     private boolean isCopying;
     private boolean isReleasing;
+    private boolean isDense;
 
     CloneCompletion(PrimaryContext context, CloneBlocks blocks) {
         this.context = context;
@@ -32,18 +39,42 @@ final class CloneCompletion {
     private void copyNextBlocks(CloneOrigin origin) {
         long address = origin.copiedAddress();
         for (int diskNumber = 0; diskNumber < origin.layout().diskNames().size(); diskNumber++) {
-            if (address
-                    < Blocks.toEndAddress(
-                            diskNumber, origin.attachDisk(diskNumber).sizeBytes())) {
-                blocks.copyBlocks(
-                        origin,
-                        diskNumber,
-                        Math.max(address, Blocks.toAddress(diskNumber, 0)),
-                        endAddress -> finishStep(origin, new GroupCommand.RecordCopiedAddress(endAddress)));
+            long diskEndAddress = Blocks.toEndAddress(
+                    diskNumber, origin.attachDisk(diskNumber).sizeBytes());
+            if (address < diskEndAddress) {
+                copyRanges(origin, diskNumber, Math.max(address, Blocks.toAddress(diskNumber, 0)), diskEndAddress);
                 return;
             }
         }
         finishStep(origin, new GroupCommand.DetachOrigin());
+    }
+
+    private void copyRanges(CloneOrigin origin, int diskNumber, long startAddress, long diskEndAddress) {
+        int copyCount = (int) Math.min(
+                isDense ? DENSE_COPY_COUNT : 1,
+                Math.ceilDiv(diskEndAddress - startAddress, DiskReader.EXPORT_BLOCK_COUNT));
+        SortedMap<Long, Long> endAddressByStart = new TreeMap<>();
+        for (int index = 0; index < copyCount; index++) {
+            long copyStart = startAddress + (long) index * DiskReader.EXPORT_BLOCK_COUNT;
+            blocks.copyBlocks(origin, diskNumber, copyStart, endAddress -> {
+                endAddressByStart.put(copyStart, endAddress);
+                if (endAddressByStart.size() == copyCount) {
+                    long copiedAddress = findContiguousEnd(endAddressByStart);
+                    isDense = copiedAddress - startAddress == (long) copyCount * DiskReader.EXPORT_BLOCK_COUNT;
+                    finishStep(origin, new GroupCommand.RecordCopiedAddress(copiedAddress));
+                }
+            });
+        }
+    }
+
+    private static long findContiguousEnd(SortedMap<Long, Long> endAddressByStart) {
+        long endAddress = endAddressByStart.firstKey();
+        for (Map.Entry<Long, Long> range : endAddressByStart.entrySet()) {
+            if (range.getKey() <= endAddress) {
+                endAddress = Math.max(endAddress, range.getValue());
+            }
+        }
+        return endAddress;
     }
 
     private void finishStep(CloneOrigin origin, GroupCommand command) {

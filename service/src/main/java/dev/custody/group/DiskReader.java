@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers attachments and reads of live disks and backups from the committed state. */
 final class DiskReader {
     private static final int MAX_LISTED_EXTENTS = 4096;
-    private static final int EXPORT_BLOCK_COUNT = 256;
+    static final int EXPORT_BLOCK_COUNT = 256;
 
     private final PrimaryContext context;
 

@@ -60,7 +60,12 @@ final class GroupChanges {
     }
 
     private void setPaused(AttemptRun run, boolean paused) {
-        if (isAllowed(run, () -> rules.checkOwnership(run.attempt().expectedEpoch()))) {
+        if (isAllowed(
+                run,
+                () -> context.getRules()
+                        .checkRelease(
+                                context.getProposed().getCustody(),
+                                run.attempt().expectedEpoch()))) {
             run.finish(
                     createDone(paused ? "mirroring is paused" : "mirroring is resumed"),
                     entry -> new GroupCommand.SetPaused(entry, paused));

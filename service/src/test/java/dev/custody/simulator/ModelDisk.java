@@ -60,6 +60,14 @@ final class ModelDisk {
         results.forEach(result -> assertThat(awaitResult(result)).isNull());
     }
 
+    void writeDenseRange(int offset, int length) {
+        byte[] data = new byte[length];
+        scheduler.getRandom().nextBytes(data);
+        System.arraycopy(data, 0, expected, offset, length);
+        assertThat(this.<DiskError>awaitCallback(callback -> handle.writeData(offset, data, callback)))
+                .isNull();
+    }
+
     DiskError tryWrite() {
         return awaitCallback(callback -> handle.writeData(0, new byte[] {1}, callback));
     }

@@ -217,6 +217,9 @@ final class RestoreTest {
         south = pair.south;
         ModelDisk loser = new ModelDisk(north, GROUP_NAME, null, new byte[DISK_BYTES]);
         loser.writeRandomRanges(60);
+        if (seed % 2 == 1) {
+            loser.writeDenseRange(1 << 20, 4 << 20);
+        }
         pair.awaitMirrored();
         pair.cutLink();
         pair.runJob(south, JobAction.TAKEOVER);
