@@ -194,7 +194,7 @@ class FlappingLinkIT {
         scenario.waitUntilSplit(groupNames);
         long deltaBytes = loserByPartition.entrySet().stream()
                 .mapToLong(entry -> listGroups(entry.getKey()).stream()
-                        .mapToLong(group -> group.countDivergedBytes(getPeerRegion(entry.getValue())))
+                        .mapToLong(group -> group.countIncompressibleBytes(getPeerRegion(entry.getValue())))
                         .sum())
                 .sum();
         long initialBytes = scenario.readSentBytes(NORTH) + scenario.readSentBytes(SOUTH);

@@ -80,6 +80,12 @@ final class GroupModel {
                 getHistory(getPeerRegion(region)).listWrites());
     }
 
+    long countIncompressibleBytes(String region) {
+        return WriteHistory.countIncompressibleBytes(
+                getHistory(region).listWrites(),
+                getHistory(getPeerRegion(region)).listWrites());
+    }
+
     Writer openWriter(String region) {
         return new Writer(region);
     }

@@ -107,4 +107,15 @@ final class WriteHistory {
                         .distinct()
                         .count();
     }
+
+    /** Returns the least that any compression makes of the writes that {@code otherWrites} lacks: 7 bits a byte. */
+    static long countIncompressibleBytes(List<Write> writes, List<Write> otherWrites) {
+        Set<Write> sharedWrites = Set.copyOf(otherWrites);
+        return writes.stream()
+                        .filter(write -> !sharedWrites.contains(write))
+                        .mapToLong(Write::length)
+                        .sum()
+                * 7
+                / 8;
+    }
 }
