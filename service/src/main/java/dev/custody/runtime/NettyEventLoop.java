@@ -15,6 +15,8 @@ import java.util.random.RandomGenerator;
 
 /** An {@link EventLoop} on one Netty thread, which also serves the shard's sockets. */
 public final class NettyEventLoop implements EventLoop {
+    private static final long MAX_ALIGNMENT_NANOS = Duration.ofMillis(250).toNanos();
+
     private final IoEventLoop thread;
     private final Executor backgroundPool;
     private final Consumer<Throwable> fatalHandler;
@@ -36,6 +38,22 @@ public final class NettyEventLoop implements EventLoop {
     @Override
     public void schedule(Duration delay, Runnable task) {
         submitUnlessClosed(() -> thread.schedule(() -> runGuarded(task), delay.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    /** Rounds each deadline to a common grid, so that the timers of an idle loop share their wake-ups. */
+    @Override
+    public void scheduleRepeatedly(Duration interval, Runnable task) {
+        schedule(alignDelay(interval, System.nanoTime()), () -> {
+            task.run();
+            scheduleRepeatedly(interval, task);
+        });
+    }
+
+    /** The result differs from {@code interval} by at most half of it, and by at most 125 ms. */
+    static Duration alignDelay(Duration interval, long nowNanos) {
+        long gridNanos = Math.min(interval.toNanos(), MAX_ALIGNMENT_NANOS);
+        long deadlineNanos = nowNanos + interval.toNanos() + gridNanos / 2;
+        return Duration.ofNanos(deadlineNanos - Math.floorMod(deadlineNanos, gridNanos) - nowNanos);
     }
 
     @Override

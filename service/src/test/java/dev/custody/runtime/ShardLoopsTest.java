@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ShardLoopsTest {
     private final Queue<Throwable> fatalFailures = new ConcurrentLinkedQueue<>();
@@ -56,6 +58,23 @@ final class ShardLoopsTest {
         } finally {
             release.complete(true);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # intervalMillis, nowMillis, expectedDelayMillis
+            100,  1000, 100
+            100,  1049, 51
+            100,  1050, 150
+            100,  -30,  130
+            5000, 1124, 4876
+            5000, 1125, 5125
+            """)
+    void alignsRepeatedTimers(long intervalMillis, long nowMillis, long expectedDelayMillis) {
+        assertThat(NettyEventLoop.alignDelay(
+                        Duration.ofMillis(intervalMillis),
+                        Duration.ofMillis(nowMillis).toNanos()))
+                .hasMillis(expectedDelayMillis);
     }
 
     /** A slow machine only lowers the count. */
