@@ -70,11 +70,25 @@ The longest request at peak load, loaded, with each of three nodes failing in tu
 | Fault | Before | After |
 |---|---|---|
 | SIGKILL | 2.59, 2.61, 2.57 s | not repeated |
-| SIGSTOP | 2.48, 4.69, 5.08 s | not repeated |
+| SIGSTOP | 2.48, 4.69, 5.08 s | 2.33, 2.28, 4.00 s |
 
 The long ones were freezes of ZooKeeper's leader: 3 s until its followers gave up, and then 1.3 to 1.9 s until the client was back.
 ZooKeeper's client pauses for a second after each round of hosts, and for a random second before each attempt. `MemberSelector`
 removes the first pause, and the members' timeout is now 2.5 s. The random pause cannot be configured.
+
+## The compiler
+
+Benchmarks start new nodes. Over one short storm (200 groups, 768 MiB, 4 Gb/s), start-up and verification included, the
+optimizing compiler took 40% of the nodes' CPU and the quick compiler 7%. One loaded run each:
+
+| JVM options | Load average | Standby's CPU in the resync | Last group | User CPU per 4 KiB write; per read, warmed up |
+|---|---|---|---|---|
+| Default | 114 | 39.3 s | 8.6 s | 189 and 119 µs; 53 µs |
+| `-XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` | 105 | 31.5 s | 8.9 s | not measured |
+| `-XX:TieredStopAtLevel=1` | 62 | 20.9 s | 3.8 s | 183 and 189 µs; 100 µs |
+
+The last column is from other runs, at a load average of about 55. The default stays: a node runs for months, and the loads
+differ too much for these runs to decide more. A storm of a few seconds on new nodes overstates the CPU that it needs.
 
 ## Wrong guesses
 
