@@ -73,7 +73,6 @@ async function createIncident(cluster) {
       }),
     ),
   );
-  await cluster.runLocalCommand('link', 'set', '--link-rate', '200mbit');
   await cluster.runLocalCommand('link', 'heal');
   await cluster.runCommand(
     'group',
@@ -139,12 +138,16 @@ async function measureListPages(page) {
     });
     await saveScreenshots(page, title.toLowerCase());
   }
+  await timeStep('load_older_audit', async () => {
+    await page.getByRole('link', { name: 'Older events' }).click();
+    await page.getByRole('link', { name: 'Newest events' }).waitFor();
+  });
 }
 
 const cluster = await Cluster.create();
 const browser = await launchBrowser();
 try {
-  await cluster.startNodes();
+  await cluster.startNodes('--link-rate', '200mbit');
   await createIncident(cluster);
   const { page, errors } = await openConsole(browser, cluster.nodes[0].api_url);
   await signIn(page, cluster.operatorToken);

@@ -26,8 +26,9 @@ export class Cluster {
     return new Cluster(await mkdtemp(join(tmpdir(), 'console-test-')));
   }
 
-  async startNodes() {
-    this.nodes = (await this.runLocalCommand('up')).nodes;
+  /** @param {string[]} options for `custody local up` */
+  async startNodes(...options) {
+    this.nodes = (await this.runLocalCommand('up', ...options)).nodes;
     const credentialsDirectory = join(this.directory, 'config/credentials');
     await this.runCommand('credentials', 'create', '--dir', credentialsDirectory, '--viewer', 'dashboard');
     this.operatorToken = (await readFile(join(this.directory, 'config/token'), 'utf8')).trim();

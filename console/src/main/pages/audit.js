@@ -10,16 +10,25 @@ import { formatLink } from '../routes.js';
 
 const MAX_EVENT_COUNT = 500;
 const FILTER_TITLES = { group: 'Group', actor: 'Actor', action: 'Action', request_id: 'Request ID' };
+const END_OF_TRAIL = 'end';
 
-/** @param {import('../app.js').PageProps} props */
+/** @param {string} region */
+const formatCursorKey = (region) => `cursor.${region}`;
+
+/**
+ * A trail is in the order of recording, which is not exactly that of time, so each region is paged by its own cursor.
+ * @param {import('../app.js').PageProps} props
+ */
 export function AuditPage({ session, route: { query } }) {
-  const filters = Object.fromEntries(
-    [...query].filter(([name]) => Object.hasOwn(FILTER_TITLES, name) || name === 'until_millis'),
+  const filters = Object.fromEntries([...query].filter(([name]) => Object.hasOwn(FILTER_TITLES, name)));
+  const polls = useRegionPolls(session, (client) =>
+    readEvents(client, filters, query.get(formatCursorKey(client.region))),
   );
-  const polls = useRegionPolls(session, (client) => readEvents(client, filters));
-  // Before this time, the events of at least one region are missing.
-  const cutoffMillis = Math.max(...polls.map((poll) => poll.data?.cutoffMillis ?? 0));
-  const rows = polls.flatMap((poll) => poll.data?.events ?? []);
+  const nextCursors = Object.fromEntries(
+    polls.map(({ region, data }) => [formatCursorKey(region), data?.nextCursor ?? END_OF_TRAIL]),
+  );
+  const hasOlderEvents = Object.values(nextCursors).some((cursor) => cursor !== END_OF_TRAIL);
+  const hasNewerEvents = Object.keys(nextCursors).some((key) => query.has(key));
   return h(
     Page,
     { title: 'Audit trail', polls },
@@ -30,27 +39,15 @@ export function AuditPage({ session, route: { query } }) {
         h('input', { name, placeholder: title, 'aria-label': title, defaultValue: filters[name], spellcheck: false }),
       ),
       h('button', null, 'Search'),
-      cutoffMillis > 0 &&
-        h(
-          'span',
-          { class: 'muted push' },
-          `Incomplete before ${formatTime(cutoffMillis)}. `,
-          h(
-            'a',
-            {
-              href: formatLink('audit', { ...filters, until_millis: String(computeNextLimit(cutoffMillis, filters)) }),
-            },
-            'Older events',
-          ),
-        ),
+      h(
+        'span',
+        { class: 'toolbar push' },
+        hasNewerEvents && h('a', { href: formatLink('audit', filters) }, 'Newest events'),
+        hasOlderEvents && h('a', { href: formatLink('audit', { ...filters, ...nextCursors }) }, 'Older events'),
+      ),
     ),
-    h(AuditTable, { rows }),
+    h(AuditTable, { rows: polls.flatMap((poll) => poll.data?.events ?? []) }),
   );
-}
-
-/** Repeats the boundary's millisecond, unless that would repeat the page. @param {number} cutoffMillis @param {Record<string, string>} filters */
-function computeNextLimit(cutoffMillis, filters) {
-  return Number(filters.until_millis) === cutoffMillis + 1 ? cutoffMillis : cutoffMillis + 1;
 }
 
 /** @param {Event} event */
@@ -63,24 +60,21 @@ function submitFilters(event) {
   location.hash = formatLink('audit', Object.fromEntries(fields.filter(([, value]) => value !== '')));
 }
 
-/** @param {import('../api/region-client.js').RegionClient} client @param {Record<string, string>} filters */
-async function readEvents(client, filters) {
+/**
+ * @param {import('../api/region-client.js').RegionClient} client @param {Record<string, string>} filters
+ * @param {string | null} firstCursor null for the newest events
+ */
+async function readEvents(client, filters, firstCursor) {
   /** An event can be stored twice under one ID. @type {Map<string, AuditRow>} */
   const eventsById = new Map();
-  /** @type {number | null} */
-  let cursor = null;
-  do {
-    /** @type {Schema<'AuditPage'>} */
-    const page = await client.readAuditPage({
-      ...filters,
-      limit: String(MAX_EVENT_COUNT),
-      ...(cursor !== null && { cursor: String(cursor) }),
-    });
+  let cursor = firstCursor;
+  while (cursor !== END_OF_TRAIL && eventsById.size < MAX_EVENT_COUNT) {
+    const limit = String(MAX_EVENT_COUNT - eventsById.size);
+    const page = await client.readAuditPage({ ...filters, limit, ...(cursor !== null && { cursor }) });
     page.events.forEach((event) => eventsById.set(event.id, { ...event, region: client.region }));
-    cursor = page.next_cursor;
-  } while (cursor !== null && eventsById.size < MAX_EVENT_COUNT);
-  const events = [...eventsById.values()];
-  return { events, cutoffMillis: cursor === null ? 0 : events[events.length - 1].time_millis };
+    cursor = String(page.next_cursor ?? END_OF_TRAIL);
+  }
+  return { events: [...eventsById.values()], nextCursor: cursor };
 }
 
 /** @param {{rows: AuditRow[]}} props */

@@ -124,7 +124,7 @@ function CostCard({ cost }) {
       ),
       renderStep(
         `${survivor} sends its changes.`,
-        `Each replica in ${loser} needs that much space. The time assumes the full link rate and no compression.`,
+        `The replicas in ${loser} need space for them. The time assumes the configured link rate and no compression.`,
       ),
     ),
   );
@@ -175,7 +175,7 @@ function ApplyForm({ session, requestId, plan }) {
         'label',
         { class: 'field' },
         h('input', { type: 'checkbox', checked: isConfirmed, onChange: () => setConfirmed(!isConfirmed) }),
-        'Stop the servers on the side that stands down',
+        'I confirm that the side that stands down stops serving these groups',
       ),
       h('span', { class: 'muted push' }, 'Request ID ', h('code', null, requestId)),
       h(
