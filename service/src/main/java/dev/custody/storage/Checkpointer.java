@@ -84,7 +84,7 @@ final class Checkpointer {
         long nowMillis = context.loop().getMonotonicMillis();
         boolean isIdle = writeAheadLog.getEndOffset() == previousTickOffset;
         writeAheadLog.recycleSegments();
-        boolean isSpaceLow = space.isSpaceLow(countLogBytes());
+        boolean isSpaceLow = space.computeHeadroom(countLogBytes()) < 1;
         if (isSpaceLow) {
             writeAheadLog.discardSpareSegments();
         } else if (isIdle) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * writers see a steady load on the disk.
  */
 final class LogReclaimer {
-    /** The log that is kept, in eighths of a checkpoint: four, and time for the last of them to complete. */
+    /** The log that is kept while space is ample, in eighths of a checkpoint: four, and time for the last of them to complete. */
     private static final int TARGET_EIGHTHS = 33;
 
     /** Writers wait once the log exceeds its target by this many checkpoints. */
@@ -132,7 +132,7 @@ final class LogReclaimer {
         return writeAheadLog.getEndOffset()
                 - reclaimedOffset
                 + roundBytes
-                - context.options().checkpointBytes() * TARGET_EIGHTHS / 8;
+                - (long) (load.computeHeadroom() * context.options().checkpointBytes() * TARGET_EIGHTHS / 8);
     }
 
     private double getRemainingFraction(Round current) {

@@ -22,6 +22,9 @@ final class Maintenance {
     /** The input of a fold that writers may have to wait for, in checkpoints. */
     private static final int DIRECT_FOLD_CHECKPOINT_COUNT = 4;
 
+    /** Below this, a fold is worth its scattered writes for the overwritten blocks that it frees. */
+    private static final double FORCED_FOLD_HEADROOM = 0.25;
+
     private final StorageContext context;
     private final ShardLoad load;
     private final Collection<DiskGroupStore> groups;
@@ -91,7 +94,7 @@ final class Maintenance {
     }
 
     private boolean allowsScatteredFolds() {
-        return reclaimer.hasSpareCapacity() || load.isVolumeFull();
+        return reclaimer.hasSpareCapacity() || load.computeHeadroom() < FORCED_FOLD_HEADROOM;
     }
 
     private void runPeriodicCheck() {

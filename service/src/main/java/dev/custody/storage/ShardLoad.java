@@ -16,6 +16,11 @@ record ShardLoad(StorageContext context, WriteAheadLog writeAheadLog, WriteActiv
     /** Large work runs unpaced after this many checkpoint intervals without a write. */
     private static final int LONG_IDLE_INTERVAL_COUNT = 4;
 
+    /** See {@link SpaceMonitor#computeHeadroom}. */
+    double computeHeadroom() {
+        return space.computeHeadroom(writeAheadLog.countUncheckpointedBytes());
+    }
+
     boolean isVolumeFull() {
         return space.getAvailableBytes(writeAheadLog.countUncheckpointedBytes()) == 0;
     }

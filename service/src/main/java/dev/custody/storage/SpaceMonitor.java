@@ -5,7 +5,7 @@ import dev.custody.model.Shards;
 /** Divides a volume's free space between new block data and the checkpoints that must follow it. */
 final class SpaceMonitor {
     private static final long MEASUREMENT_INTERVAL_MILLIS = 10;
-    private static final int LOW_SPACE_TO_RESERVE_RATIO = 3;
+    private static final int AMPLE_SPACE_TO_RESERVE_RATIO = 3;
 
     private final StorageContext context;
 
@@ -23,9 +23,10 @@ final class SpaceMonitor {
         return Math.max(0, freeBytes - reservedBytes - estimateCheckpointBytes(logBytes));
     }
 
-    /** Returns whether files that are no longer needed should be deleted at once, before writers are refused. */
-    boolean isSpaceLow(long logBytes) {
-        return getAvailableBytes(logBytes) <= LOW_SPACE_TO_RESERVE_RATIO * reservedBytes;
+    /** Returns 1 while space is ample, and falls to 0 as writers come close to being refused. */
+    double computeHeadroom(long logBytes) {
+        double availableBytes = (double) getAvailableBytes(logBytes);
+        return Math.min(1, availableBytes / (double) Math.max(1, AMPLE_SPACE_TO_RESERVE_RATIO * reservedBytes));
     }
 
     boolean canFitCheckpoint(long logBytes) {

@@ -34,6 +34,17 @@ class LogReclaimTest {
     }
 
     @Test
+    void shortensLogInsteadOfRefusingOverwrites() {
+        volume.setCapacityBytes(8L * CHECKPOINT_BYTES);
+        for (int version = 1; version <= 300; version++) {
+            fixture.write(ROOT, TestBlocks.createData(0, 16, version));
+            fixture.scheduler.runFor(Duration.ofMillis(100));
+
+            assertThat(fixture.getStore().getAvailableBytes()).isPositive();
+        }
+    }
+
+    @Test
     void writesNewSequentialBlocksTwice() {
         int writeCount = 200;
         for (int index = 0; index < writeCount; index++) {
