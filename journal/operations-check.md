@@ -32,8 +32,9 @@ A clone's writes take their IDs from the origin's counter but are not recorded a
 | A clone took any entry under its request ID for its own creation, such as one of a failover from the peer region, and would have reported `done` | Reading; not reproduced |
 | A deposed primary of a clone could pass on `unknown_backup` from its origin, after its successor had released the backup | Reading; not reproduced |
 
-Two failures were the checks' own. A simulated client attached with the epoch of a deleted group that was then created again, so
-its session was ordered before the creation. The recorder waited for a session after a restore although the writers had stopped.
+Three failures were the checks' own. A simulated client attached with the epoch of a deleted group that was then created again, so
+its session was ordered before the creation. The recorder waited for a session after a restore although the writers had stopped. In seed 1527 a delayed
+spec change acted after the expected spec had been read, so the standby may now also have the active region's later spec.
 
 ## Changes to fault tests
 
@@ -48,4 +49,5 @@ its session was ordered before the creation. The recorder waited for a session a
 | `DamageTest` | As strict. An export must deliver nothing after the damage, where it had to throw |
 | `InvalidUseTest`, `ReferenceLayers`, `RandomWorkload` | Stricter. A query between unrelated layers is now legal, and is compared with the reference |
 | `MessageFuzzTest`, `FaultScenario`, `NetworkFabric`, `InMemoryVolume` | As strict or stricter: the wire codec, shutdowns in a separate test, reordering between stripes, cache misses |
+| `FlappingLinkIT`: link bytes from the data's entropy, not from its blocks | The old lower bound is wrong on a link that compresses. The upper bound, which shows that the resync is incremental, is tighter |
 | `MemoryBudgetTest` | Follows a new division of the budget, with the same two properties |

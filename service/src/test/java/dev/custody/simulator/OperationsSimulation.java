@@ -179,9 +179,10 @@ final class OperationsSimulation implements SeededRun {
         assertThat(standby.awaitVerifiedDisks(groupName))
                 .as("standby of %s", groupName)
                 .isEqualTo(survivor);
+        // The administrator's last change may have been delayed until now.
         assertThat(standby.awaitDetail(groupName).spec())
                 .as("spec of the standby")
-                .isEqualTo(survivingSpec);
+                .isIn(survivingSpec, active.awaitDetail(groupName).spec());
         deployment.healLink();
     }
 
