@@ -11,7 +11,10 @@ final class ScanQueue {
     /** A step may wait for a cold disk, and the loop's time is what bounds a resync on a fast link. */
     private static final int PAUSES_PER_STEP_DURING_RESYNC = 19;
 
-    private static final long RESYNC_IDLE_MILLIS = 1_000;
+    /** The node's other shards may still be receiving, and their commits wait behind a scan's reads on the same disk. */
+    private static final long RESYNC_IDLE_MILLIS = 10_000;
+
+    private static final long MAX_PAUSE_MILLIS = 1_000;
 
     private final EventLoop loop;
     private final Deque<BooleanSupplier> scans = new ArrayDeque<>();
@@ -29,7 +32,7 @@ final class ScanQueue {
         scans.addLast(step);
     }
 
-    /** Limits the scans to a twentieth of the loop's time, until a second after the last call. */
+    /** Limits the scans to a twentieth of the loop's time, until {@link #RESYNC_IDLE_MILLIS} after the last call. */
     void yieldToResync() {
         yieldUntilMillis = loop.getMonotonicMillis() + RESYNC_IDLE_MILLIS;
     }
@@ -47,7 +50,7 @@ final class ScanQueue {
             long pauseMillis =
                     nowMillis < yieldUntilMillis ? PAUSES_PER_STEP_DURING_RESYNC * (nowMillis - startMillis) : 0;
             // A timer runs after the sockets are polled. A chain of queued tasks would keep them waiting for a second.
-            loop.schedule(Duration.ofMillis(Math.min(pauseMillis, RESYNC_IDLE_MILLIS)), this::runStep);
+            loop.schedule(Duration.ofMillis(Math.min(pauseMillis, MAX_PAUSE_MILLIS)), this::runStep);
         }
     }
 }
