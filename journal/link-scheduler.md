@@ -46,8 +46,9 @@ storm of 12 shards. Receipts and stripe balancing, below, were not measured by t
 - **Netty runs queued tasks for up to 1,000 ms before it polls its sockets.** `ScanQueue` queued its own next step, so comparing
   the new backups starved the standby's shards. A storm with a cold cache showed 63 groups leaving `protected` and 35 MB resent.
   With the old queue, a 1.6 Gb/s storm fell from 200 MB/s to between 0 and 140 for most of 3 s, beginning when the comparisons
-  do, and resent 0.8% (load 86). With a timer and a 5% duty cycle it had no such dip and resent nothing, but that run, at load
-  114, had a slow tail that I did not explain.
+  do, and resent 0.8% (load 86). With a timer and a 5% duty cycle two runs (load 114 and 55) had no such dip and resent nothing,
+  but both stalled at the end and finished later: 13.7 and 9.8 s against 8.7 s. I suspect the scans of shards that had finished,
+  whose cold reads share the disk with the last commits. They now stay slow for 10 s instead of 1 s, which is not yet measured.
 
 ## The limit on a fast link
 

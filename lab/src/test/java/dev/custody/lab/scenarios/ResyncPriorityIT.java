@@ -29,7 +29,7 @@ class ResyncPriorityIT {
         scenario.takeOver(SOUTH, groups);
         scenario.raiseEpochs(SOUTH, Scenario.listNames(groups));
         groups.get(0).appendWrites(SOUTH, 30, MIB);
-        groups.get(1).appendWrites(SOUTH, 20, MIB);
+        groups.get(1).appendWrites(SOUTH, 24, MIB);
         scenario.limitLink(MIB);
 
         submitResync(groups.get(0), "--priority", "1");
@@ -66,8 +66,8 @@ class ResyncPriorityIT {
     }
 
     private void assertPrecedes(String firstId, String secondId) {
-        // Up to 2.5 MiB is in flight in the previous order, and shares the link with what follows.
-        JobProgress firstBefore = waitForBytes(firstId, readProgress(firstId).transferredBytes() + 5 * MIB);
+        // Up to 2.5 MiB is in flight in the previous order, on as few as one of four connections that share the link.
+        JobProgress firstBefore = waitForBytes(firstId, readProgress(firstId).transferredBytes() + 8 * MIB);
         JobProgress secondBefore = readProgress(secondId);
 
         JobProgress first = waitForBytes(firstId, firstBefore.transferredBytes() + 4 * MIB);
