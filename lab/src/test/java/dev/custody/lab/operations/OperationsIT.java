@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.lab.acceptance.Operator;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.DetachedProcess;
@@ -14,6 +15,7 @@ import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.local.ScopedCluster;
 import dev.custody.lab.nbd.NbdClient;
+import dev.custody.lab.orders.OrderClient;
 import dev.custody.servers.process.ManagedProcess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -124,6 +126,10 @@ class OperationsIT {
         createGroups(
                 "managed", 1, "driver: %s, hosts: {north: north-1}, ".formatted(ClusterOptions.ORDER_ENTRY_DRIVER));
         waitForRunningServer();
+        // A server that has not attached its disk yet exits when its gateway dies.
+        try (var client = OrderClient.start(cluster, NORTH, "managed0", "server")) {
+            OrderClient.waitForOrders(List.of(client), 1, Operator.TIMEOUT);
+        }
         List<ManagedProcess> servers = cluster.listManagedServers(NORTH);
         assertThat(servers).hasSize(1);
         LocalNode host = cluster.readState().getNode("north-1");
@@ -147,7 +153,10 @@ class OperationsIT {
         LocalNode node = cluster.listNodes(NORTH).getFirst();
         int initialSeriesCount = probes.scrapeMetrics(node).size();
         createGroups("added", ADDED_GROUP_COUNT, "");
-        double sendingGroupCount = probes.sumMetric(NORTH, "custody_sending_groups", "");
+        int sendingGroupCount = runCustody("group", "list", "--json")
+                .parseJson()
+                .required("groups")
+                .size();
         long initialLineCount = countLogLines();
 
         cluster.connectLink().cutLink();
