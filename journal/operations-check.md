@@ -34,7 +34,8 @@ A clone's writes take their IDs from the origin's counter but are not recorded a
 
 Three failures were the checks' own. A simulated client attached with the epoch of a deleted group that was then created again, so
 its session was ordered before the creation. The recorder waited for a session after a restore although the writers had stopped. In seed 1527 a delayed
-spec change acted after the expected spec had been read, so the standby may now also have the active region's later spec.
+spec change acted in the standby region after its final takeover. The first guess, that it had acted in the old active region, left the
+seed failing. The specs are now compared before that takeover.
 
 ## Changes to fault tests
 

@@ -175,14 +175,14 @@ final class OperationsSimulation implements SeededRun {
         deployment.awaitZeroLag(active, groupName);
         deployment.cutLink();
         Site standby = deployment.getPeer(active);
+        // The administrator's last change may still be delayed, and act in whichever region is active.
+        assertThat(standby.awaitDetail(groupName).spec())
+                .as("spec of the standby")
+                .isIn(survivingSpec, active.awaitDetail(groupName).spec());
         standby.forceTakeover(groupName);
         assertThat(standby.awaitVerifiedDisks(groupName))
                 .as("standby of %s", groupName)
                 .isEqualTo(survivor);
-        // The administrator's last change may have been delayed until now.
-        assertThat(standby.awaitDetail(groupName).spec())
-                .as("spec of the standby")
-                .isIn(survivingSpec, active.awaitDetail(groupName).spec());
         deployment.healLink();
     }
 
