@@ -105,7 +105,12 @@ class FlippedBitIT {
         cluster.getLocalCluster().killNodes(List.of(follower.name()));
         Files.move(follower.dataDirectory(), cluster.getWorkingDirectory().resolve("replaced-disk"));
         cluster.getLocalCluster().startNode(follower.name());
-        StoredByte.awaitBlock(follower, "base", south.getBlock(0));
+        for (String extension : List.of("base", "run")) {
+            awaitCondition("the backup's block is in the base, and the reseeded one in a run")
+                    .until(
+                            () -> StoredByte.findBlock(follower, extension, south.getBlock(0)),
+                            found -> found.size() == 1);
+        }
         south.awaitInSyncReplicas();
 
         north.getOperator().activateStandby(SOUTH);
