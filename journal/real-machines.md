@@ -1,0 +1,75 @@
+# Runs on 64 + 64 machines
+
+## Problem
+
+Every earlier figure came from three or four nodes a region on one machine. That cannot show what depends on the number of
+nodes, on nodes of unequal speed, or on a file system that a node has to itself. docs/performance.md has the hardware and the
+final figures.
+
+## Following the deployment page
+
+The page was followed on empty machines, with a copy in place of `scp` and the `setpriv` line in place of systemd. The rolling
+restart ran on four idle nodes, in 6 to 9 s each. `promtool` accepted the Prometheus files; no Prometheus server was started.
+Two things differed from the text:
+
+- `deployment generate` resolves each `host` on the operator's machine, which the page now says.
+- The kernel had no `net.core.default_qdisc`. The script's warning covers that.
+
+## Rehearsal on 4 + 4 machines
+
+**Three of four nodes halted with ENOSPC from `fdatasync`, with 22 GB free.** The first guess, when the same had happened on
+the development machine, was that another process had briefly filled the disk. On a node of the other region, ext4's
+`mb_groups` showed 153 GB of free blocks, and 236 GB after the process was killed. ext4 preallocates up to 8 MiB around each
+write into a hole, and keeps that while the file is open; the descriptor cache kept 2,000 base files open. We infer that
+writeback ran out of blocks, which ext4 retries only if it has a journal. A rewrite now closes its files after each sync. No
+node halted in the later runs. That rehearsal's storm was not verified, because its region had lost its quorum.
+
+**One node held a replica of every group.** Its volume was small and empty. The others reserved most of their blocks for root, so
+they counted as 91% full, and the controller relieved them. Capacity is now the used plus the usable space.
+
+**`check record` printed `ok` for two promises that it does not test.** It now prints `skipped`.
+
+## The link ran at 5% of its rate
+
+In the first full-size run the resync moved about 60 MB/s, while every node was half idle. One or two standbys received at a time.
+
+The region's window is what arrived in the last 400 ms, plus 2 MiB. A transfer could queue 32 MiB, and the strict order gave the
+first one all the credit. Its own two nodes delivered a few tens of MB/s, so it queued the whole window there, and the window
+never grew enough for further transfers. On one machine a single transfer is about as fast as the link, which had hidden this.
+
+| Option | Verdict |
+|---|---|
+| A minimum window from `link_rate` | Not built: with the default 10 Gb/s on a real 400 Mb/s it queues 2.5 s |
+| 2 MiB + 200 ms of its own receipts for each transfer, at every size | Not built: by calculation, six transfers would then share a 400 Mb/s link, which raises the mean |
+| The same, but starting from 128 MiB divided by the node count, and a minimum window of 512 KiB a node | Chosen. Up to four nodes neither binds. At 64, the link was full 5 s after the command and stayed so for about 55 s |
+
+The two parts of the chosen change were not measured separately. The first run also had 4,000 written groups, which the
+second had not. In it, 9 of the 600 resyncs were refused with `peer_unreachable`, 7 s after the heal, while one machine lost over
+half of its CPU time to its host. The benchmark now repeats such a request, as an operator would.
+
+## What remains
+
+- **The tail of a storm.** The scheduler starts a large delta early on the assumption that one transfer reaches 150 MB/s. Here one
+  reached about 30 MB/s, and under 10 MB/s from the slowest machines. An estimate from the observed rates would start them sooner.
+  It would not help a node whose share of the data takes longer than the link's limit.
+- **A job's estimate** was missing in 13 of 40 and 10 of 37 samples, for a reason that was not found. During the tail it said 1 to
+  2 s for half a minute.
+- **Heartbeats.** Each of four shards has its own with each of 127 nodes. An idle node sent about 8,000 packets a second, and took
+  a quarter of a core, and the tunnels about one more. One failure detector per node would cut most of that.
+- **Creating 4,000 groups** took 34 and 40 s, against 5 s for 2,000 on four nodes. It was not profiled.
+- **Write throughput at 64 nodes** equals the link's rate for random writes. We infer that lag enforcement sets it; a run with
+  mirroring paused would tell, and would show what the heartbeats cost.
+- **One write took 16.6 s** after the faults. Its group had a replica on the destroyed node, and the stall ended about when the
+  restarted node's replicas were back in sync, so it probably had one on both. That was not confirmed.
+- One node logged an internal error for `GET /v1/ready` while it started. The stack trace was lost, and it did not recur.
+
+## A false alarm
+
+69 groups that never split lost `protected`, many at an age of 60 to 63 s, which looked like a 60 s timeout after the faults. Their
+write times showed otherwise: about 50 had begun to write a minute before the heal, and passed the RPO while the link
+recovered. The others had low ages, and presumably had a primary on a failed node.
+
+## A mistake in the measurement
+
+In the first write test at 64 nodes, half of the clients started one round later than the others, so random and sequential
+rounds overlapped. The rounds were repeated from a common start time.
