@@ -30,6 +30,14 @@ final class DeltaSender {
 
     private static final int EARLY_SNAPSHOTS_PER_INTERVAL = 5;
 
+    /**
+     * A cut is noticed only after 3 s. A delta sent meanwhile waits in the sockets, and competes with the resync when the
+     * link heals. Unless it is small, it therefore starts only while the peer is known to answer.
+     */
+    private static final long MAX_CONTACT_AGE_MILLIS = 900;
+
+    private static final long SMALL_DELTA_BYTES = 1 << 20;
+
     private static final double MIN_SHRINK_RATIO = 0.8;
 
     private final PrimaryContext context;
@@ -200,10 +208,20 @@ final class DeltaSender {
             context.propose(new GroupCommand.TakeSnapshot(
                     preparedSnapshotId, context.getLoop().getWallClockMillis()));
         } else if (!chain.getNewest().equals(base)) {
-            startTransfer(chain.getNewest(), 0, report, peerNode);
+            if (isSmall(base, chain.getNewest()) || channel.confirmContact(MAX_CONTACT_AGE_MILLIS)) {
+                startTransfer(chain.getNewest(), 0, report, peerNode);
+            }
         } else {
             forgetPreviousTransfer();
         }
+    }
+
+    private boolean isSmall(Retained base, Retained target) {
+        return context.getLayers()
+                                .estimateChanges(base.layerId(), target.layerId())
+                                .dataBlockCount()
+                        * BLOCK_BYTES
+                < SMALL_DELTA_BYTES;
     }
 
     private boolean isSnapshotDue() {

@@ -37,6 +37,7 @@ public final class PeerChannel {
     private @Nullable String peerNode;
     private long connectionGeneration;
     private boolean inContact;
+    private long lastContactMillis;
 
     /** The routine query that awaits its answer, or 0. */
     private long pendingQueryId;
@@ -86,6 +87,15 @@ public final class PeerChannel {
         }
     }
 
+    /** Returns whether the peer has sent a report within {@code maxAgeMillis}, and asks for one if it has not. */
+    public boolean confirmContact(long maxAgeMillis) {
+        boolean isRecent = loop.getMonotonicMillis() - lastContactMillis < maxAgeMillis;
+        if (!isRecent) {
+            verifyContact();
+        }
+        return isRecent;
+    }
+
     /** Calls back with a report that the peer made after this call and under a confirmed term, or null on timeout. */
     public void readFreshReport(Duration timeout, Consumer<@Nullable PeerReport> callback) {
         freshQueries.put(generateQueryId(), new FreshQuery(loop.getMonotonicMillis() + timeout.toMillis(), callback));
@@ -101,6 +111,7 @@ public final class PeerChannel {
         peerNode = senderName;
         connectionGeneration = link.getConnectionGeneration(senderName);
         inContact = true;
+        lastContactMillis = loop.getMonotonicMillis();
     }
 
     /** The peer answers under its lease, so an answer can be older than what preceded its query only by data loss. */
