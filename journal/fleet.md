@@ -1,7 +1,8 @@
 # The cost of thousands of groups
 
-All figures were measured on a shared 32-vCPU machine at a load average of 30 to 190, mostly once. They show where the
-time goes, and little more. Changes without a figure were not measured by themselves.
+The figures down to "Scattered zeroes" were measured on a shared 32-vCPU machine at a load average of 30 to 190, mostly
+once. Those after it come from 8-vCPU virtual machines that each ran one whole 3+3 cluster. Their speed differed by about
+half, and varied over time. Changes without a figure were not measured by themselves.
 
 ## Idle nodes
 
@@ -65,12 +66,72 @@ Forgetting a request must not let it act again.
 ## Scattered zeroes
 
 The comparison of a backup read both sides for every extent. It now remembers where the fork has a hole, and counts zeroes
-there without a read: 3 million extents took 3.9 s, including the 2 s delay. Writing them ran at 40,000 a second, so 49
-million would take 20 minutes (extrapolated), and that size has not been run.
+there without a read: 3 million extents took 3.9 s, including the 2 s delay.
+
+## Interrupted without a fault
+
+10 of 3,600 stand-downs once ended as `interrupted`, and later 25 of 6,000 takeovers in a fleet of 40,000. Any new term
+aborted a dispatched attempt, and terms changed for two reasons.
+
+**Handovers.** The rebalancer, a returning preferred replica and a planned stop all start a term. A placement now records
+the latest term that began with a failover, and only that aborts. Retrying in the controller was rejected: it cannot tell a
+handover from a crash, after which the operator must decide.
+
+**False suspicion.** Logging every task above 150 ms, with 40,000 groups, showed these longest ones:
+
+| Task | Longest | Change |
+|---|---|---|
+| A completion of background work, not identified further | 6.0 s | None |
+| The capture of a checkpoint, which encoded every changed group | 3.2 s | States are encoded beforehand, 8 to a task |
+| The replicas' tick | 1.3 s | A group whose missing replica is on an absent node is no longer polled |
+| The sweep of the primaries | 1.2 s | None beyond the slower sweep below, which this run already had |
+
+Short tasks did not help by themselves. Netty runs queued tasks for up to 1 s before it polls sockets and timers, so any
+chain of tasks delayed heartbeats by that much. With 5 ms, the slowest status query during the comparison of 49 million
+extents fell from 2.0 s, which is its timeout, to 0.09 to 0.12 s.
+
+**The wrong guess about memory.** A node with 40,000 new groups has 577 MB of live heap, so the local cluster's 2 GiB
+seemed ample. All three runs with it failed or were abandoned: nodes stopped answering for seconds, and in two runs 6,180 and 8,212 of
+36,000 stand-downs were refused with `peer_unreachable`. All of a node's threads fell silent together, which suggests full
+collections, but those runs had no GC log.
+
+## The window of a job
+
+| Window | 600 stand-downs, seconds | 3,600 | 3,600 until protected |
+|---|---|---|---|
+| 512 | 1.3, 1.4 | 6.6, 6.8 | 7.0, 7.0 |
+| 4,096 | 0.9, 1.1, 1.2 | 2.7, 3.5, 4.0 | 4.8, 5.9, 8.1 |
+
+The second row also has the slower sweep of idle primaries. With 36,000 stand-downs the time fell from 51 s to 10.5 s, though with fewer written disks. Each
+window waits for a round trip and four syncs, and does so behind the resyncs of the earlier windows. A larger window puts all
+the fences first. It costs more `interrupted` groups when a controller crashes, and would stop thousands of servers at once.
+So a job gets it only if none of its groups runs a managed server, and only after the first `done`: during a cut, the
+groups stay queued.
+
+What remains is CPU. During 3,600 stand-downs the six JIT compilers used 2.4 of the 8 cores, the event loops 1.8 and the
+storage's background threads 1.0. During the creation the compilers used 3.5 and the event loops 1.9.
+
+## Idle nodes again
+
+| Change | Percent of a core per node |
+|---|---|
+| Before | 4.6 to 8.6 with 4,000 groups; 10 to 19 with 40,000 |
+| Idle primaries are advanced every 5 s, and a spec is no longer compared on each tick | 4.4 to 7.2; 5.7 to 7.9 |
+| Repeated timers share a grid; an empty cluster's event loops on the shared machine | 5.4 before, 3.4 after |
+
+The sweep was 28% of the samples, yet slowing it gained little at 4,000 groups. The rest is independent of the groups: on
+these virtual machines a wake-up is expensive, and each shard had 45 a second. The grid left 23. Nodes on one machine also
+share the grid, so their heartbeats coincide, and separate machines will gain somewhat less.
+
+The first minute is no steady state. With the checkpoint that follows the creation inside the interval, the same build
+showed 6 to 15%, so the benchmark is run with `--idle 3m`. The listings also moved behind the idle period. That took the API's
+time from 0.24 to 0.41 s down to 0.14 to 0.28 s, and left `group list` at about 1 s, because most of that is the start of
+the command. No further change to the command was tried.
+
+The build before the grid gave these results with 30,000 written disks, while the machines were at their slowest: creation
+21, 24 and 26 s; `group list` 1.0, 1.0 and 1.3 s; idle 4.7 to 7.5%; restart 7.2, 8.9 and 11.5 s.
 
 ## Found and not fixed
 
-- After a false suspicion, the return of a primary to its preferred node interrupted 10 of 3,600 stand-downs.
-- A file of 40,000 groups with 300,000 disks was refused. It is above the API's 32 MiB, and the CLI reports only that the
-  write failed.
 - Every node reads every change of a placement, so creating groups costs ZooKeeper nodes x groups reads.
+- With 40,000 groups and six nodes on 8 cores, a node can still be suspected while it is merely slow.

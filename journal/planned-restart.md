@@ -28,9 +28,29 @@ up, and commits wait for those. A stopping boot is therefore no longer a joiner.
 | 60 | 0.30, 0.58, 0.29 |
 | 4,000, at a load average of 85 to 100 | 1.0, 2.7, 1.1 |
 
-The 4,000-group stalls were not broken down. The likely cause is that all of a node's groups change their placement at
-once, so that the nodes see a new term at different times; handing over through a window is the next thing to try. The
-SIGKILL figures above come from another workload, and are no like-for-like baseline.
+The SIGKILL figures above come from another workload, and are no like-for-like baseline.
+
+## Thousands of groups
+
+`bench fleet` stops a node directly after another has restarted, so that one's code is still cold. These are the longest
+stalls from SIGTERM to the exit, on 8-vCPU virtual machines that each ran all six nodes, with 4,000 written disks. Each row
+includes those above it.
+
+| Change | 4,000 groups, seconds | 40,000 groups |
+|---|---|---|
+| None | 1.6, 1.7, 2.2 | |
+| At most 32 placement changes in flight per shard | 1.6, 1.7 | 8.6, 18.6 |
+| Sockets are polled after 5 ms of tasks | 1.5, 1.7, 1.8, 1.9, 1.9, 2.4 | 13.0 |
+| Handovers at 640 a second; no polling of groups that lack a replica; the 8 s limit counts from the last progress | 0.7, 1.3, 2.7 | 1.2 |
+
+The first guess was that a node's reads from ZooKeeper queue behind its own proposals, so that it learns of a new term late.
+The window changed nothing. It stays because it bounds that queue. A trace then showed that all three nodes saw a new term
+within 0.3 s, and that the new primary served 1 s later: the event loops were working through the other groups. With 40,000
+groups the handover did not finish in 8 s, and the rest failed over.
+
+A fixed rate was chosen over a window, because the old primary leaves the in-sync set before it can see the successor's first
+commit. It removed the worst case, and gained little with 4,000 groups. The other primaries still remove the stopping node
+from all their groups at once, and pacing that is the next thing to try.
 
 ## When the next node may go
 
