@@ -49,7 +49,8 @@ within 0.3 s, and that the new primary served 1 s later: the event loops were wo
 groups the handover did not finish in 8 s, and the rest failed over.
 
 A fixed rate was chosen over a window, because the old primary leaves the in-sync set before it can see the successor's first
-commit. It removed the worst case, and gained little with 4,000 groups. The other primaries still remove the stopping node
+commit. It removed the worst case. With 4,000 groups it gained nothing certain: six runs with 30,000 written disks ranged
+from 0.8 to 3.9 s. The other primaries still remove the stopping node
 from all their groups at once, and pacing that is the next thing to try.
 
 ## When the next node may go
