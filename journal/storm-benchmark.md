@@ -56,3 +56,16 @@ All on a machine with a load average of 35 to 85 on 32 cores.
   up to 2 s for a peer that still counts as reachable, and a job dispatches 512 groups at a time.
 - 4,000 idle groups cost each node 13 to 22% of a core and 720 to 870 MiB resident, and 79 KB/s on the link in each
   direction.
+
+## The first full-size runs
+
+The figures are in docs/performance.md, "On 8 cores". What they showed:
+
+- The region-wide scheduler gains nothing over the baseline at 400 Mb/s on 3+3 nodes, where per-shard ordering was already close.
+  With servers writing it was no better, and in one run worse (last fence 4.8 against 1.9 s). Its gain is at 64 nodes.
+- The stand-down is what improved: 1.8 to 2.5 s against 5.4 s with 4 GB diverged on the loser.
+- Pacing the backup comparison removed the relapses at 400 Mb/s (63 groups before, none after), but the one run at 1,600 Mb/s
+  before it took 15.5 s, and the three after it 19 to 25 s. The machines differ, so this may be noise; it has not been isolated.
+- The first runs with writers failed with NO_SPACE on a 24 GB disk that the baseline fitted, until the log shrank with the free space.
+- An early snapshot from 4 MiB on let a delta start between a cut and its detection. Up to 4.7 MB of the loser's data then
+  crossed after the heal. `LargeDiskIT` caught it. A delta of 1 MiB or more now waits for a fresh answer from the peer.
