@@ -28,7 +28,7 @@ final class ShardCatalog implements Catalog {
 
     /**
      * A session's reads queue behind its writes. Without a window, a node that proposes thousands of changes would learn
-     * of a new term seconds after the others, and the group would stall meanwhile (journal/planned-restart.md).
+     * of a new term only after all of them.
      */
     private static final int MAX_IN_FLIGHT_PROPOSAL_COUNT = 32;
 
