@@ -74,8 +74,13 @@ final class Dialer {
         }
     }
 
+    /**
+     * A TLS handshake costs kilobytes, and overlapping ones can fill a slow link until no heartbeat passes. So no attempt
+     * starts beside one whose TCP connection is established, which shows that the path is slow rather than cut.
+     */
     boolean isDialDue() {
-        return !isConnected() && ticksUntilDial == 0;
+        boolean isHandshaking = security.isEncrypted() && attempts.stream().anyMatch(Channel::isActive);
+        return !isConnected() && ticksUntilDial == 0 && !isHandshaking;
     }
 
     void dialTarget(Target target) {

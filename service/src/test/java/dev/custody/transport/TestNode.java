@@ -49,8 +49,12 @@ final class TestNode implements AutoCloseable {
     final InetSocketAddress address;
 
     TestNode(NodeId id, Transport.Scope scope, int port) {
+        this(id, scope, port, ChannelSecurity.PLAIN);
+    }
+
+    TestNode(NodeId id, Transport.Scope scope, int port, ChannelSecurity security) {
         this.id = id;
-        transport = new Transport(loops, scope, id, List.of(TestMessage.class), ChannelSecurity.PLAIN);
+        transport = new Transport(loops, scope, id, List.of(TestMessage.class), security);
         transport.getNetwork(SHARD_INDEX).registerHandler(TestMessage.class, (sender, message) -> {
             switch (message) {
                 case Payload payload -> recordDelivery(sender, payload);

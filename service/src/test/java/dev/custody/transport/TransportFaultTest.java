@@ -127,6 +127,18 @@ final class TransportFaultTest {
     }
 
     @Test
+    void dialsAgainWithTlsOnlyAfterTheUnansweredHandshakeHasEnded() throws IOException {
+        try (var dialingNode = new TestNode(node.id, Transport.Scope.LINK, 0, new PretendedEncryption())) {
+            ServerSocket listener = openListener(dialingNode);
+            RawPeer first = acceptDial(listener, false);
+
+            acceptDial(listener, false);
+
+            assertThat(first.exchangeHandshake(encodeReply(false))).isFalse();
+        }
+    }
+
+    @Test
     void closesAConnectionWhoseQueueExceedsTheLimit() throws IOException {
         ServerSocket listener = openListener();
         RawPeer control = establishDial(listener, false);
@@ -145,7 +157,11 @@ final class TransportFaultTest {
     }
 
     private void pairNode() {
-        node.transport.setRegionIds("north", "south");
+        pairNode(node);
+    }
+
+    private static void pairNode(TestNode testNode) {
+        testNode.transport.setRegionIds("north", "south");
     }
 
     @Test
@@ -175,11 +191,15 @@ final class TransportFaultTest {
     }
 
     private ServerSocket openListener() throws IOException {
+        return openListener(node);
+    }
+
+    private ServerSocket openListener(TestNode dialingNode) throws IOException {
         var listener = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
         listener.setSoTimeout(30_000);
         sockets.add(listener);
-        pairNode();
-        node.addRoute("raw", (InetSocketAddress) listener.getLocalSocketAddress());
+        pairNode(dialingNode);
+        dialingNode.addRoute("raw", (InetSocketAddress) listener.getLocalSocketAddress());
         return listener;
     }
 
@@ -198,12 +218,16 @@ final class TransportFaultTest {
 
     /** Answers dials until the node confirms one with a heartbeat. It may have abandoned the earlier ones. */
     private RawPeer establishDial(ServerSocket listener, boolean bulk) throws IOException {
-        byte[] reply = new Handshake("south", RawPeer.ID, "a", TestNode.SHARD_INDEX, bulk).encodeBody();
+        byte[] reply = encodeReply(bulk);
         RawPeer peer;
         do {
             peer = acceptDial(listener, bulk);
         } while (!peer.exchangeHandshake(reply));
         return peer;
+    }
+
+    private static byte[] encodeReply(boolean bulk) {
+        return new Handshake("south", RawPeer.ID, "a", TestNode.SHARD_INDEX, bulk).encodeBody();
     }
 
     private static byte[] readMessageBody(RawPeer peer) throws IOException {
