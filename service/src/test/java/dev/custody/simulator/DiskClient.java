@@ -160,7 +160,7 @@ final class DiskClient {
         boolean wasGatewayPaused = current.getProcess().loop().getResumeMillis() >= sendMillis;
         long replyMillis = wasGatewayPaused ? sendMillis : Math.max(sendMillis, nowMillis - MAX_REPLY_DELAY_MILLIS);
         newestReplyMillis = Math.max(newestReplyMillis, replyMillis);
-        oracle.recordAcknowledgement(version, replyMillis);
+        oracle.recordAcknowledgement(region.getName(), version, replyMillis);
         if (unanswered.contains(version)) {
             acknowledged = version;
             unanswered.removeIf(version::includes);

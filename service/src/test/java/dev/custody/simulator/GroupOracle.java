@@ -23,6 +23,7 @@ final class GroupOracle {
     private final Version initialVersion;
     private Version mirroredVersion;
     private String mirroredEvidence = "the initial state";
+    private String enforcingRegionName = "";
     private long enforcementStartMillis = Long.MAX_VALUE;
 
     GroupOracle(String groupName, long rpoMillis) {
@@ -45,7 +46,8 @@ final class GroupOracle {
     }
 
     /** From {@code startMillis} on, nothing has happened that may end enforcement. */
-    void expectEnforcement(long startMillis) {
+    void expectEnforcement(String regionName, long startMillis) {
+        enforcingRegionName = regionName;
         enforcementStartMillis = startMillis;
     }
 
@@ -53,9 +55,12 @@ final class GroupOracle {
         enforcementStartMillis = Long.MAX_VALUE;
     }
 
-    /** The primary sent the reply to {@code version} no earlier than {@code replyMillis}. */
-    void recordAcknowledgement(Version version, long replyMillis) {
-        if (replyMillis >= enforcementStartMillis) {
+    /**
+     * The primary sent the reply to {@code version} no earlier than {@code replyMillis}. A region that has stood down
+     * still answers a resent write, which claims nothing.
+     */
+    void recordAcknowledgement(String regionName, Version version, long replyMillis) {
+        if (regionName.equals(enforcingRegionName) && replyMillis >= enforcementStartMillis) {
             recordMirrored(
                     version.findAcknowledgedBefore(replyMillis - rpoMillis),
                     "an acknowledgement under enforcement at %d ms".formatted(replyMillis));

@@ -70,7 +70,7 @@ final class RecoveryPointSimulation implements SeededRun {
             }
         }
         deployment.record("expect enforcement in " + active.region().getName());
-        group.expectEnforcement(deployment.scheduler.getTimeMillis());
+        group.expectEnforcement(active.region().getName(), deployment.scheduler.getTimeMillis());
     }
 
     private void runRandomStep(Site active) {
