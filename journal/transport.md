@@ -11,7 +11,8 @@ silently, or be so congested that one frame takes seconds, and the two must not 
   its own control and bulk connection, so there is no tie to break when two nodes dial at once.
 - **Timeouts count loop ticks, not time.** A paused node has had no ticks, so it reads its sockets before it judges anyone.
 - **Dial attempts overlap** (one every 500 ms, each with 3 s). One attempt at a time needs a timeout that is short for a
-  heal and long for a slow link.
+  heal and long for a slow link. With TLS, none starts beside an established TCP connection, because the handshakes
+  [filled a slow link](operations-check.md#a-handshake-storm).
 - **The control connection decides when the bulk one is dead.** Any received byte counts as life, and the bulk
   connection's own timeout is 60 s. The cost: if only the bulk connection dies silently, transfers stall for that long.
 - **The background pool has no queue and no bound**, because its interface cannot tell a log sync from a fold.
