@@ -19,12 +19,12 @@ final class WriteHistory {
 
     /** {@code seed} is unique in a group. */
     record Write(int diskIndex, int offset, int length, long seed) {
-        /** No byte is zero, so that even a short write differs from an unwritten range. */
+        /** No byte is zero, so that even a short write differs from an unwritten range. The data does not compress. */
         byte[] generateData() {
             byte[] data = new byte[length];
             new SplittableRandom(seed).nextBytes(data);
             for (int index = 0; index < length; index++) {
-                data[index] |= 1;
+                data[index] = data[index] == 0 ? 1 : data[index];
             }
             return data;
         }
@@ -108,14 +108,14 @@ final class WriteHistory {
                         .count();
     }
 
-    /** Returns the least that any compression makes of the writes that {@code otherWrites} lacks: 7 bits a byte. */
+    /** Returns the least that any compression makes of the writes that {@code otherWrites} lacks, which are random but for zero bytes. */
     static long countIncompressibleBytes(List<Write> writes, List<Write> otherWrites) {
         Set<Write> sharedWrites = Set.copyOf(otherWrites);
         return writes.stream()
                         .filter(write -> !sharedWrites.contains(write))
                         .mapToLong(Write::length)
                         .sum()
-                * 7
-                / 8;
+                * 99
+                / 100;
     }
 }
