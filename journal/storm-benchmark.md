@@ -69,3 +69,38 @@ The figures are in docs/performance.md, "On 8 cores". What they showed:
 - The first runs with writers failed with NO_SPACE on a 24 GB disk that the baseline fitted, until the log shrank with the free space.
 - An early snapshot from 4 MiB on let a delta start between a cut and its detection. Up to 4.7 MB of the loser's data then
   crossed after the heal. `LargeDiskIT` caught it. A delta of 1 MiB or more now waits for a fresh answer from the peer.
+
+## The full scenario and the peers on 32 cores
+
+Measured at the commit "Align the repeated timers of an event loop", on one idle machine. A round of the peers alternated with
+a full storm, three times; no run was repeated or left out. These are the raw summaries. A target is `[name, measured, limit, met]`,
+a link limit is `[payload bytes, mean seconds, last seconds]`, and `usage` is `[CPU seconds, device bytes read, device bytes written]`.
+
+```text
+south, 40 ms, seed 1
+{"verified":true,"disks":64500,"mismatches":0,"targets":[["last_fence_seconds",1.1969,2,true],["last_protection_seconds",42.3861,44.8942,true],["mean_protection_seconds",5.1068,5.8905,true],["unsplit_last_protection_seconds",2.6587,4.1482,true],["unsplit_relapsed_group_count",0,0,true],["write_latency_p99_ratio",15.0043,2,false],["estimate_max_error_ratio",0.088,0.2,true]],"stand_down":1.1046,"fencing":{"last_accepted_seconds":0.9452,"last_refused_seconds":1.1969},"protection":{"mean":5.1068,"p50":2.5668,"p99":29.9007,"max":42.3861},"link_limit":[2024792064,3.3734,40.4958],"shared_limit":[2024792064,3.383,40.8517],"n2s":143605251,"s2n":2053374162,"p99":0.0836,"reference_p99":0.0056,"relapsed":0,"unsplit_max_age":5.173,"unsplit_limit":1.9529,"lost_age":41.4958,"usage":{"north":[112.84,0,10948825088],"south":[99.93,0,8007819264]}}
+north, 80 ms, seed 2
+{"verified":true,"disks":64500,"mismatches":0,"targets":[["last_fence_seconds",0.8611,2,true],["last_protection_seconds",44.2057,47.1435,true],["mean_protection_seconds",6.3927,8.1572,true],["unsplit_last_protection_seconds",3.6371,4.1335,true],["unsplit_relapsed_group_count",0,0,true],["write_latency_p99_ratio",3.029,2,false],["estimate_max_error_ratio",0.0401,0.2,true]],"stand_down":0.7209,"fencing":{"last_accepted_seconds":0.6097,"last_refused_seconds":0.8611},"protection":{"mean":6.3927,"p50":3.3424,"p99":34.646,"max":44.2057},"link_limit":[2024669184,3.9551,40.4934],"shared_limit":[2024669184,5.3541,42.9939],"n2s":2192122821,"s2n":7692295,"p99":0.0326,"reference_p99":0.0108,"relapsed":0,"unsplit_max_age":5.547,"unsplit_limit":1.9395,"lost_age":5.0474,"usage":{"north":[82.05,4096,9058521088],"south":[59.2,0,9166430208]}}
+both, 80 ms, seed 3
+{"verified":true,"disks":64500,"mismatches":0,"targets":[["last_fence_seconds",0.8074,2,true],["last_protection_seconds",22.9324,24.5844,true],["mean_protection_seconds",3.6477,4.8574,true],["unsplit_last_protection_seconds",3.4372,4.0858,true],["unsplit_relapsed_group_count",0,0,true],["write_latency_p99_ratio",10.6965,2,false],["estimate_max_error_ratio",0.1195,0.2,true]],"stand_down":0.7085,"fencing":{"last_accepted_seconds":0.5244,"last_refused_seconds":0.8074},"protection":{"mean":3.6477,"p50":2.4964,"p99":16.0946,"max":22.9324},"link_limit":[2020745216,1.7948,21.4254],"shared_limit":[2020745216,2.4847,21.5089],"n2s":1077284538,"s2n":1087628946,"p99":0.0755,"reference_p99":0.0071,"relapsed":0,"unsplit_max_age":5.397,"unsplit_limit":1.8962,"lost_age":5.0035,"usage":{"north":[71.38,4096,7349338112],"south":[64.38,0,7179939840]}}
+```
+
+The peers, in the order of their runs, as seconds; bytes transferred; CPU seconds:
+
+| Case | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Custody | 1.29; 260,594,347; 12.87 | 2.57; 260,637,191; 17.00 | 5.52; 260,997,490; 19.61 |
+| Custody, capped | 6.90; 260,681,369; 23.34 | 6.22; 260,725,653; 21.47 | 5.68; 261,062,484; 22.19 |
+| QEMU, capped | 11.08; 506,202,240; 2.7 | 11.27; 507,610,803; 2.7 | 11.19; 505,044,961; 2.9 |
+| QEMU | 1.65; 507,242,432; 2.1 | 1.93; 508,513,140; 2.4 | 1.69; 506,670,590; 2.2 |
+| rsync | 3.74; 805,385,208; 21.0 | 4.34; 811,385,999; 25.7 | 3.44; 805,713,678; 19.7 |
+| Ceph | 18.35; 4,555,609,786; 67.8 | 18.95; 4,555,638,642; 74.3 | 20.10; 4,555,987,360; 77.9 |
+
+Custody's payloads were 260,059,136, 260,100,096 and 260,448,256 bytes.
+
+- Ceph took 9.4 to 12.1 s in earlier runs on another machine of this size, so the ratio depends on the machine. Against those
+  times, Custody's median would be 3.7 to 4.7 times sooner, below the target of 5.
+- Custody's uncapped time grew from round to round, and its capped time shrank. In the second and third round, the uncapped
+  run directly followed the deletion of a full storm's data. Whether that slowed the disk was not tested.
+- With south surviving, a standby lacked a 41.5 s old write at the audit, against 5 s in the other runs. That is within the RPO,
+  and was not investigated.
