@@ -177,11 +177,19 @@ final class GroupModel {
     private void assertBackup(BackupView backup, ExpectedBackup expected) throws IOException {
         List<Write> writes =
                 expected.history().matchAcknowledged(readImages(backup.region(), "backup:" + backup.id()), backup.id());
-        long expectedBytes =
-                WriteHistory.countDivergedBytes(writes, expected.survivorWrites()) + countUnmodeledBytes(backup);
+        long unmodeledBytes = countUnmodeledBytes(backup);
+        long expectedBytes = WriteHistory.countDivergedBytes(writes, expected.survivorWrites()) + unmodeledBytes;
+        long rewrittenBytes = WriteHistory.countDivergedBytes(
+                        writes, expected.history().omitWriteRepeatedAtFork(expected.survivorWrites()))
+                + unmodeledBytes;
+        if (backup.divergedBytes() != expectedBytes) {
+            System.out.printf(
+                    "backup=%s: diverged_bytes=%d, differing_bytes=%d, with a repeated write %d%n",
+                    backup.id(), backup.divergedBytes(), backup.differingBytes(), rewrittenBytes);
+        }
         assertThat(backup.divergedBytes())
                 .as("diverged_bytes of %s", backup.id())
-                .isEqualTo(expectedBytes);
+                .isIn(expectedBytes, rewrittenBytes);
         assertThat(backup.differingBytes())
                 .as("differing_bytes of %s", backup.id())
                 .isEqualTo(expectedBytes);

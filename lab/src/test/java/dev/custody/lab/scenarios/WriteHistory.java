@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.model.Blocks;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -35,6 +36,7 @@ final class WriteHistory {
     }
 
     private final List<Write> writes;
+    private final Set<Write> repeatedWrites = new HashSet<>();
 
     /** All writes but the last, which may be in flight or have an unknown outcome. */
     private int acknowledgedCount;
@@ -51,8 +53,25 @@ final class WriteHistory {
                     ? 0
                     : writes.get(writes.size() - DISK_COUNT).getEndOffset();
             writes.add(new Write(writes.size() % DISK_COUNT, offset, length, seed));
+        } else {
+            repeatedWrites.add(writes.getLast());
         }
         return writes.getLast();
+    }
+
+    /**
+     * Returns {@code otherWrites} without the last one that this history shares, if that was sent again. Its first copy may
+     * be in the fork and its second after it, which writes a block without changing it.
+     */
+    synchronized List<Write> omitWriteRepeatedAtFork(List<Write> otherWrites) {
+        Set<Write> sharedWrites = Set.copyOf(otherWrites);
+        Write lastShared = writes.reversed().stream()
+                .filter(sharedWrites::contains)
+                .findFirst()
+                .orElse(null);
+        return otherWrites.stream()
+                .filter(write -> !(write.equals(lastShared) && repeatedWrites.contains(write)))
+                .toList();
     }
 
     synchronized void acknowledgeWrite() {
