@@ -47,3 +47,9 @@ but sends twice each block that both sides changed. The copy therefore lists a s
 Removing the placement would lose the backups, and would let a delayed message create the group again. A deletion is
 instead an erasure and a release in one entry. The peer commits it only as a standby, like any delta, and either region can
 create the name again by the rules of a handover. The cost is a few kilobytes for each name ever used.
+
+## The background copy
+
+Timing the commands at 4,000 groups showed one gap: 14 s after a restore, a clone of 512 MiB was still being copied, 1 MiB
+and three commits at a time. While the origin has no holes, 16 ranges are now copied at once. In three runs on a cluster
+with one group, at a load average of 30, the clone was copied and mirrored 5.5 to 7.3 s after the restore.
