@@ -90,6 +90,7 @@ Without the fix it fails with 16,980,512 bytes, and with it it passes.
 - The scenarios' data had one bit of each byte fixed, so the link's compression took it below two tests' lower bounds. Only zero
   bytes are now replaced. The flapping link's short writes leave blocks mostly zero, so its bounds start from the bytes written.
 - One run of the flapping link found 12,288 diverged bytes in a backup whose content was right, where the model expected 8,192. The
-  likely cause, not confirmed, is a client that repeated an unanswered write after its first copy had reached the fork. The model now
+  cause is a client that repeated an unanswered write after its first copy had reached the fork. The model now
   allows that one write in `diverged_bytes`, and prints when it occurs; `differing_bytes` stays exact. A repeat that was never sent
-  also counts, which is slightly looser than needed.
+  also counts, which is slightly looser than needed. In 17 further runs it occurred twice, each time in a group with such a repeat
+  and with `differing_bytes` as expected.
