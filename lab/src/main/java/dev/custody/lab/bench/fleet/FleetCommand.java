@@ -3,11 +3,11 @@ package dev.custody.lab.bench.fleet;
 import dev.custody.api.model.GroupFileValidator;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
+import dev.custody.lab.bench.BenchmarkCluster;
 import dev.custody.lab.bench.GroupOperations;
 import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.LocalCluster;
-import dev.custody.lab.local.ScopedCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,14 +74,8 @@ public final class FleetCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
     private int nodeCount;
 
-    @Option(
-            names = "--node-option",
-            paramLabel = "OPTION",
-            description = "A JVM option for every node, such as -Xmx4g.")
-    private List<String> nodeOptions = new ArrayList<>();
-
-    @Option(names = "--timeout", paramLabel = "DURATION", defaultValue = "30m", description = "For each wait.")
-    private Duration timeout;
+    @Mixin
+    private BenchmarkCluster benchmarkCluster;
 
     @Mixin
     private Output output;
@@ -119,6 +113,9 @@ public final class FleetCommand implements Callable<Integer> {
                 count -> checkRange("--groups", count, MIN_GROUP_COUNT, GroupFileValidator.MAX_GROUP_COUNT));
         checkRange("--written-disks", writtenDiskCount, 0, Integer.MAX_VALUE);
         checkRange("--scattered-blocks", Objects.requireNonNullElse(scatteredBlockCount, 1), 1, Integer.MAX_VALUE);
+        if (groupCounts.size() > 1 && !benchmarkCluster.isTemporary()) {
+            throw new IllegalArgumentException("--dir holds one cluster, so it needs a single count in --groups");
+        }
         if (idleDuration.toSeconds() < 1) {
             throw new IllegalArgumentException("--idle must be at least 1s");
         }
@@ -133,19 +130,12 @@ public final class FleetCommand implements Callable<Integer> {
 
     private <T> T runOnNewCluster(Scenario<T> scenario) throws IOException {
         var link = new LinkSettings(rtt.toMillis(), LinkSettings.DEFAULT.rateBitsPerSecond());
-        var options = new ClusterOptions(nodeCount, link, Map.of()).withNodeJvmOptions(nodeOptions);
-        output.printProgress("starting %d+%1$d nodes".formatted(nodeCount));
-        try (ScopedCluster scope = ScopedCluster.start(null, options)) {
-            try {
-                LocalCluster cluster = scope.getCluster();
-                T result = scenario.runScenario(
-                        cluster, new GroupOperations(cluster.createClient(), timeout, output::printWarning));
-                output.printProgress("deleting the cluster after " + result);
-                return result;
-            } catch (IOException | RuntimeException failure) {
-                output.printProgress("the cluster's logs are in " + scope.keepLogs());
-                throw failure;
-            }
-        }
+        return benchmarkCluster.runScenario(new ClusterOptions(nodeCount, link, Map.of()), output, cluster -> {
+            T result = scenario.runScenario(
+                    cluster,
+                    new GroupOperations(cluster.createClient(), benchmarkCluster.getTimeout(), output::printWarning));
+            output.printProgress("stopping the cluster after " + result);
+            return result;
+        });
     }
 }

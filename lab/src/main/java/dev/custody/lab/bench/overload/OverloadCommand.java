@@ -3,15 +3,13 @@ package dev.custody.lab.bench.overload;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
 import dev.custody.cli.UnitConverters.Rate;
+import dev.custody.lab.bench.BenchmarkCluster;
 import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.local.ClusterOptions;
-import dev.custody.lab.local.ScopedCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -71,14 +69,8 @@ public final class OverloadCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
     private int nodeCount;
 
-    @Option(names = "--timeout", paramLabel = "DURATION", defaultValue = "10m", description = "For each wait.")
-    private Duration timeout;
-
-    @Option(
-            names = "--dir",
-            paramLabel = "DIR",
-            description = "Directory for the cluster, kept afterwards. Default: a temporary one.")
-    private @Nullable Path directory;
+    @Mixin
+    private BenchmarkCluster benchmarkCluster;
 
     @Mixin
     private Output output;
@@ -88,19 +80,13 @@ public final class OverloadCommand implements Callable<Integer> {
         var link = new LinkSettings(rtt.toMillis(), linkBitsPerSecond);
         var parameters = new OverloadParameters(
                 scenario, heavyCount, lightCount, loadFactor, rpo.toMillis(), duration.toMillis(), link);
-        var clusterOptions = new ClusterOptions(nodeCount, link, Map.of());
-        output.printProgress("starting %d+%1$d nodes".formatted(nodeCount));
-        try (ScopedCluster scope = ScopedCluster.start(directory, clusterOptions)) {
-            OverloadReport report = null;
-            try {
-                report = new OverloadRun(scope.getCluster(), parameters, timeout, output::printProgress).runScenario();
-                output.printResult(report, report::formatText);
-                return report.verified() ? ExitCode.DONE : ExitCode.ERROR;
-            } finally {
-                if (report == null || !report.verified()) {
-                    output.printProgress("the cluster's logs are in " + scope.keepLogs());
-                }
-            }
-        }
+        OverloadReport report = benchmarkCluster.runScenario(
+                new ClusterOptions(nodeCount, link, Map.of()),
+                output,
+                cluster -> new OverloadRun(cluster, parameters, benchmarkCluster.getTimeout(), output::printProgress)
+                        .runScenario(),
+                OverloadReport::verified);
+        output.printResult(report, report::formatText);
+        return report.verified() ? ExitCode.DONE : ExitCode.ERROR;
     }
 }

@@ -3,20 +3,18 @@ package dev.custody.lab.bench.write;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
 import dev.custody.cli.UnitConverters.Size;
+import dev.custody.lab.bench.BenchmarkCluster;
 import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.local.ClusterOptions;
-import dev.custody.lab.local.ScopedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -72,21 +70,8 @@ public final class WriteCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
     private int nodeCount;
 
-    @Option(
-            names = "--node-jvm-option",
-            paramLabel = "OPTION",
-            showDefaultValue = Visibility.NEVER,
-            description = "An option for every node's JVM, such as a profiler. Repeatable.")
-    private List<String> nodeJvmOptions = new ArrayList<>();
-
-    @Option(names = "--timeout", paramLabel = "DURATION", defaultValue = "10m", description = "For each wait.")
-    private Duration timeout;
-
-    @Option(
-            names = "--dir",
-            paramLabel = "DIR",
-            description = "Directory for the cluster, kept afterwards. Default: a temporary one.")
-    private @Nullable Path directory;
+    @Mixin
+    private BenchmarkCluster benchmarkCluster;
 
     @Mixin
     private Output output;
@@ -98,21 +83,15 @@ public final class WriteCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--trace FILE and the trace row of --rows need each other");
         }
         List<BlockRequest> trace = traceFile == null ? List.of() : BlockRequest.readTrace(traceFile);
-        var options = new ClusterOptions(nodeCount, LinkSettings.DEFAULT, Map.of()).withNodeJvmOptions(nodeJvmOptions);
         Fio.checkInstalled();
-        output.printProgress("starting %d+%1$d nodes".formatted(nodeCount));
-        try (ScopedCluster scope = ScopedCluster.start(directory, options)) {
-            try {
-                WriteReport report = new WriteBenchmark(
-                                scope.getCluster(), parameters, trace, timeout, output::printProgress)
-                        .runBenchmark();
-                output.printResult(report, report::formatText);
-                return ExitCode.DONE;
-            } catch (IOException | RuntimeException failure) {
-                output.printProgress("the cluster's logs are in " + scope.keepLogs());
-                throw failure;
-            }
-        }
+        WriteReport report = benchmarkCluster.runScenario(
+                new ClusterOptions(nodeCount, LinkSettings.DEFAULT, Map.of()),
+                output,
+                cluster -> new WriteBenchmark(
+                                cluster, parameters, trace, benchmarkCluster.getTimeout(), output::printProgress)
+                        .runBenchmark());
+        output.printResult(report, report::formatText);
+        return ExitCode.DONE;
     }
 
     private WriteParameters collectParameters() {
