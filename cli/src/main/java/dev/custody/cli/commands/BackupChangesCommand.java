@@ -9,7 +9,6 @@ import dev.custody.cli.client.ClusterClient;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "changes", description = "List the ranges of a backup that were written since its fork.")
 final class BackupChangesCommand extends ClusterCommand {
@@ -18,17 +17,13 @@ final class BackupChangesCommand extends ClusterCommand {
 
     record Disk(String name, long changedBytes, List<BackupChanges.Range> ranges) {}
 
-    @Parameters(paramLabel = "ID", description = "The backup's ID.")
-    private String backupId;
-
     @Mixin
-    private RegionFilter regionFilter;
+    private BackupReference reference;
 
     @Override
     int runCommand(ClusterClient cluster) {
-        BackupView backup =
-                regionFilter.restrictClient(cluster).locateBackup(backupId).getValue();
-        BackupInspector inspector = new BackupInspector(cluster.getRegion(backup.storedIn()), backupId);
+        BackupView backup = reference.locateBackup(cluster);
+        BackupInspector inspector = new BackupInspector(cluster.getRegion(backup.storedIn()), reference.id);
         List<Disk> disks = backup.spec().listDisks().stream()
                 .map(disk -> describeDisk(disk.name(), inspector.listChanges(disk)))
                 .toList();
@@ -36,7 +31,7 @@ final class BackupChangesCommand extends ClusterCommand {
             output.printWarning("this is the copy in %s, so the list also holds ranges that %1$s wrote"
                     .formatted(backup.storedIn()));
         }
-        output.printResult(new Document(backupId, backup.isOriginal(), disks), () -> formatRanges(disks));
+        output.printResult(new Document(reference.id, backup.isOriginal(), disks), () -> formatRanges(disks));
         return ExitCode.DONE;
     }
 

@@ -12,12 +12,11 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "export", description = "Write a backup's disks as sparse raw files, with a manifest.")
 final class BackupExportCommand extends ClusterCommand {
-    @Parameters(paramLabel = "ID", description = "The backup's ID.")
-    private String backupId;
+    @Mixin
+    private BackupReference reference;
 
     @Option(
             names = "--output-directory",
@@ -26,17 +25,14 @@ final class BackupExportCommand extends ClusterCommand {
             description = "Where to create DISK.raw and manifest.json. No existing file is replaced.")
     private Path outputDirectory;
 
-    @Mixin
-    private RegionFilter regionFilter;
-
     @Override
     int runCommand(ClusterClient cluster) throws IOException {
         ProgressPrinter progress = new ProgressPrinter(output);
         ExportManifest manifest = new BackupExporter(
-                        regionFilter.restrictClient(cluster),
+                        reference.restrictClient(cluster),
                         output::printWarning,
                         receivedBytes -> progress.printProgress(formatBytes(receivedBytes) + " exported"))
-                .exportBackup(backupId, outputDirectory);
+                .exportBackup(reference.id, outputDirectory);
         output.printResult(manifest, () -> formatFiles(manifest));
         return ExitCode.DONE;
     }

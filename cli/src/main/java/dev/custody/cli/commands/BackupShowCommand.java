@@ -9,20 +9,15 @@ import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "show", description = "Show a backup's label and disks.")
 final class BackupShowCommand extends ClusterCommand {
-    @Parameters(paramLabel = "ID", description = "The backup's ID.")
-    private String backupId;
-
     @Mixin
-    private RegionFilter regionFilter;
+    private BackupReference reference;
 
     @Override
     int runCommand(ClusterClient cluster) {
-        BackupView backup =
-                regionFilter.restrictClient(cluster).locateBackup(backupId).getValue();
+        BackupView backup = reference.locateBackup(cluster);
         output.printResult(backup, () -> formatLabel(backup) + "\n" + GroupShowCommand.formatDisks(backup.spec()));
         return ExitCode.DONE;
     }

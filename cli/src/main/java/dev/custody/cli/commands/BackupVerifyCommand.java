@@ -12,7 +12,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "verify", description = "Read every block of a backup and its copy, and check it against its checksum.")
 final class BackupVerifyCommand extends ClusterCommand {
@@ -25,17 +24,14 @@ final class BackupVerifyCommand extends ClusterCommand {
             @Nullable Long dataBytes,
             @Nullable String error) {}
 
-    @Parameters(paramLabel = "ID", description = "The backup's ID.")
-    private String backupId;
-
     @Mixin
-    private RegionFilter regionFilter;
+    private BackupReference reference;
 
     @Override
     int runCommand(ClusterClient cluster) {
-        List<Disk> disks = reportFailures(regionFilter
+        List<Disk> disks = reportFailures(reference
                         .restrictClient(cluster)
-                        .findInRegions("backup " + backupId, region -> region.findBackup(backupId)))
+                        .findInRegions("backup " + reference.id, region -> region.findBackup(reference.id)))
                 .responses()
                 .values()
                 .stream()
@@ -49,14 +45,14 @@ final class BackupVerifyCommand extends ClusterCommand {
                 disk.name(),
                 Formats.formatBytes(disk.dataBytes()),
                 Objects.requireNonNullElse(disk.error(), "intact")));
-        output.printResult(new Document(backupId, intact, disks), table::formatRows);
+        output.printResult(new Document(reference.id, intact, disks), table::formatRows);
         return intact ? ExitCode.DONE : ExitCode.ERROR;
     }
 
     private Disk verifyDisk(ApiClient region, DiskSpec disk) {
         ProgressPrinter progress = new ProgressPrinter(output);
         try {
-            long dataBytes = new BackupInspector(region, backupId)
+            long dataBytes = new BackupInspector(region, reference.id)
                     .verifyDisk(
                             disk,
                             output::printWarning,
