@@ -2,9 +2,9 @@ package dev.custody.group;
 
 import dev.custody.custody.Refusal;
 import dev.custody.group.GroupRequest.Attempt;
-import dev.custody.group.RequestTable.Action;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
 import dev.custody.model.RefusalReason;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 record AttemptRun(
         PrimaryContext context,
         Attempt attempt,
-        Action action,
+        JobAction action,
         Consumer<GroupReply> respond,
         Runnable answerFromTable) {
     /**
@@ -32,7 +32,7 @@ record AttemptRun(
             return false;
         }
         RequestTable.Entry entry = context.getProposed().getRequests().findEntry(attempt.requestId());
-        if (entry != null && entry.action() != action && entry.action() != Action.ABORT) {
+        if (entry != null && entry.action() != null && entry.action() != action) {
             Refusal conflict = new Refusal(
                     RefusalReason.REQUEST_ID_CONFLICT,
                     "request ID %s was used for another command. Next: repeat this one with a new ID"

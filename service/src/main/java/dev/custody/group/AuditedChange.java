@@ -12,8 +12,7 @@ record AuditedChange(String action, long timeMillis, String actor, String reques
         return switch (command) {
             case GroupCommand.TakeOver takeOver -> describeRequest("takeover", takeOver.request(), before, after);
             case GroupCommand.Release release ->
-                describeRequest(
-                        release.request().action().name().toLowerCase(Locale.ROOT), release.request(), before, after);
+                describeRequest(release.request().formatAction(), release.request(), before, after);
             case GroupCommand.BeginStandDown begin ->
                 describeRequest("begin_stand_down", begin.request(), before, after);
             case GroupCommand.Seal seal -> describeRequest("stand_down", seal.request(), before, after);
@@ -82,7 +81,7 @@ record AuditedChange(String action, long timeMillis, String actor, String reques
 
     private static AuditedChange describeResult(RequestTable.Entry request) {
         return new AuditedChange(
-                request.action().name().toLowerCase(Locale.ROOT),
+                request.formatAction(),
                 request.timeMillis(),
                 request.operator(),
                 request.requestId(),

@@ -3,6 +3,7 @@ package dev.custody.group;
 import dev.custody.custody.Refusal;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -32,5 +33,9 @@ final class CommandResults {
     static CommandResult createInterrupted(String requestId, long epoch) {
         String message = "interrupted before anything changed. Next: repeat the command with --request-id " + requestId;
         return new CommandResult(Outcome.INTERRUPTED, null, message, epoch, null, null);
+    }
+
+    static String describeUnstopped(List<String> serverNames) {
+        return serverNames.isEmpty() ? "" : "; fenced but not stopped: " + String.join(", ", serverNames);
     }
 }

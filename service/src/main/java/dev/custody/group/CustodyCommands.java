@@ -9,11 +9,11 @@ import dev.custody.custody.PlanRules;
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.GroupRequest.Attempt;
-import dev.custody.group.RequestTable.Action;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import java.time.Duration;
@@ -48,7 +48,7 @@ final class CustodyCommands {
     }
 
     void takeOver(GroupRequest.TakeOver request, Consumer<GroupReply> respond) {
-        AttemptRun run = createRun(request.attempt(), Action.TAKEOVER, respond);
+        AttemptRun run = createRun(request.attempt(), JobAction.TAKEOVER, respond);
         if (run.answerIfClosed() || run.refuseIfPresent(new ChangeRules(context).checkNotDrill(), null)) {
             return;
         }
@@ -66,7 +66,7 @@ final class CustodyCommands {
     }
 
     void release(GroupRequest.Release request, Consumer<GroupReply> respond) {
-        AttemptRun run = createRun(request.attempt(), Action.RELEASE, respond);
+        AttemptRun run = createRun(request.attempt(), JobAction.RELEASE, respond);
         if (!isReleaseAllowed(run)) {
             return;
         }
@@ -75,7 +75,8 @@ final class CustodyCommands {
                 long epoch = getCustody().current().epoch();
                 run.finish(
                         CommandResults.createDone(
-                                "released at epoch " + epoch + describeUnstopped(unstoppedServers), epoch),
+                                "released at epoch " + epoch + CommandResults.describeUnstopped(unstoppedServers),
+                                epoch),
                         entry -> new GroupCommand.Release(entry, context.generateId()));
             }
         };
@@ -87,7 +88,7 @@ final class CustodyCommands {
     }
 
     void standDown(GroupRequest.StandDown request, Consumer<GroupReply> respond) {
-        AttemptRun run = createRun(request.attempt(), Action.STAND_DOWN, respond);
+        AttemptRun run = createRun(request.attempt(), JobAction.RESYNC, respond);
         if (!isStandDownAllowedLocally(run, request)) {
             return;
         }
@@ -111,7 +112,7 @@ final class CustodyCommands {
                 : !entry.answersAttempt(request.attemptNumber())) {
             context.propose(new GroupCommand.CloseAttempt(new RequestTable.Entry(
                     request.requestId(),
-                    entry == null ? Action.ABORT : entry.action(),
+                    entry == null ? null : entry.action(),
                     request.attemptNumber(),
                     "",
                     context.getLoop().getWallClockMillis(),
@@ -265,7 +266,7 @@ final class CustodyCommands {
         CommandResult result = new CommandResult(
                 Outcome.DONE,
                 null,
-                begun.result().message() + describeUnstopped(unstoppedServers),
+                begun.result().message() + CommandResults.describeUnstopped(unstoppedServers),
                 demotion.peerEpoch(),
                 begun.result().peerTakeoverId(),
                 demotion.backupId());
@@ -284,7 +285,7 @@ final class CustodyCommands {
                         - context.getShard().reservations().getTotalBytes());
     }
 
-    AttemptRun createRun(Attempt attempt, Action action, Consumer<GroupReply> respond) {
+    AttemptRun createRun(Attempt attempt, JobAction action, Consumer<GroupReply> respond) {
         return new AttemptRun(context, attempt, action, respond, () -> answerFromTable(attempt.requestId(), respond));
     }
 
@@ -307,7 +308,7 @@ final class CustodyCommands {
             return true;
         }
         // A release waits for its final snapshot to be mirrored, so that a takeover that follows it loses nothing.
-        boolean isRelease = entry.action() == Action.RELEASE || entry.action() == Action.DELETE_GROUP;
+        boolean isRelease = entry.action() == JobAction.RELEASE || entry.action() == JobAction.DELETE_GROUP;
         if (entry.result().outcome() == Outcome.RUNNING
                 || (isRelease && entry.hasActed() && mirror.isSendingFinalSnapshot())) {
             return false;
@@ -318,9 +319,5 @@ final class CustodyCommands {
 
     private RegionCustody getCustody() {
         return context.getProposed().getCustody();
-    }
-
-    static String describeUnstopped(List<String> serverNames) {
-        return serverNames.isEmpty() ? "" : "; fenced but not stopped: " + String.join(", ", serverNames);
     }
 }

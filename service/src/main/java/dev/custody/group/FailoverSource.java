@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
@@ -32,7 +33,7 @@ final class FailoverSource {
         this.context = context;
         this.mirror = mirror;
         this.servers = servers;
-        this.runningRequestId = context.getProposed().getRequests().findRunningRequestId(RequestTable.Action.FAILOVER);
+        this.runningRequestId = context.getProposed().getRequests().findRunningRequestId(JobAction.FAILOVER);
     }
 
     void startFailover(AttemptRun run) {
@@ -85,7 +86,7 @@ final class FailoverSource {
     private void logRelease(AttemptRun run, List<String> unstoppedServers, long stopMillis) {
         runningRequestId = run.attempt().requestId();
         run.finish(
-                CommandResults.createRunning(CustodyCommands.describeUnstopped(unstoppedServers), getEpoch())
+                CommandResults.createRunning(CommandResults.describeUnstopped(unstoppedServers), getEpoch())
                         .withDowntime(stopMillis),
                 entry -> new GroupCommand.Release(entry, context.generateId()));
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.CustodyRecord;
 import dev.custody.custody.RegionCustody;
+import dev.custody.model.JobAction;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,7 @@ final class FailoverTarget {
                 : release.requestId() + "/" + epoch;
         var entry = new RequestTable.Entry(
                 requestId,
-                RequestTable.Action.TAKEOVER,
+                JobAction.TAKEOVER,
                 1,
                 requireNonNull(release.failoverOperator()),
                 context.getLoop().getWallClockMillis(),

@@ -6,12 +6,13 @@ import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.CommandResult;
-import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +35,12 @@ final class GroupChanges {
         this.clones = clones;
     }
 
-    void runChange(AttemptRun run, JobAction action, JobTarget target) {
+    void runChange(AttemptRun run, JobTarget target) {
         String backupId = target.backupId();
         if (!isAllowed(run, () -> backupId == null ? null : rules.checkBackupExists(backupId))) {
             return;
         }
-        switch (action) {
+        switch (run.action()) {
             case PAUSE_MIRROR -> setPaused(run, true);
             case RESUME_MIRROR -> setPaused(run, false);
             case DELETE_GROUP, STOP_DRILL -> deleteGroup(run);
@@ -55,7 +56,7 @@ final class GroupChanges {
                 }
             }
             case TAKEOVER, RELEASE, RESYNC, RESEED, FAILOVER ->
-                throw new IllegalArgumentException("action=%s has its own request type".formatted(action));
+                throw new IllegalArgumentException("action=%s has its own request type".formatted(run.action()));
         }
     }
 
@@ -95,8 +96,8 @@ final class GroupChanges {
     private void deleteGroup(AttemptRun run) {
         Supplier<@Nullable Refusal> check =
                 () -> rules.checkDeletion(run.attempt().expectedEpoch());
-        Runnable logDeletion = () -> run.finish(
-                createDone("deleted"),
+        Consumer<List<String>> logDeletion = unstoppedServers -> run.finish(
+                createDone("deleted" + CommandResults.describeUnstopped(unstoppedServers)),
                 entry -> new GroupCommand.DeleteGroup(entry, context.generateId()),
                 SnapshotChain.ERASURE);
         if (Names.isDrillName(context.getGroupName())) {
@@ -119,7 +120,7 @@ final class GroupChanges {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-        runWithStoppedServers(run, check, () -> {
+        runWithStoppedServers(run, check, unstoppedServers -> {
             RegionCustody custody = context.getProposed().getCustody();
             long epoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
             String newBackupId = run.attempt().dryRun()
@@ -129,7 +130,8 @@ final class GroupChanges {
                             custody.current().epoch(),
                             context.getLoop().getRandom().nextInt());
             String message = "restored from backup %s at epoch %d".formatted(backupId, epoch)
-                    + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId);
+                    + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
+                    + CommandResults.describeUnstopped(unstoppedServers);
             run.finish(
                     new CommandResult(Outcome.DONE, null, message, epoch, null, newBackupId),
                     entry -> new GroupCommand.RestoreInPlace(
@@ -140,18 +142,19 @@ final class GroupChanges {
         });
     }
 
-    /** Checks before and after the servers stop. If the second check refuses, they start again. */
-    private void runWithStoppedServers(AttemptRun run, Supplier<@Nullable Refusal> check, Runnable change) {
+    /** Checks before and after the servers stop. If the second check refuses, they start again. {@code change} receives the servers that could not be stopped. */
+    private void runWithStoppedServers(
+            AttemptRun run, Supplier<@Nullable Refusal> check, Consumer<List<String>> change) {
         if (!isAllowed(run, check)) {
             return;
         }
         if (run.attempt().dryRun()) {
-            change.run();
+            change.accept(List.of());
             return;
         }
-        context.publish(() -> servers.stopServers(_ -> {
+        context.publish(() -> servers.stopServers(unstoppedServers -> {
             if (isAllowed(run, check)) {
-                change.run();
+                change.accept(unstoppedServers);
             }
         }));
     }

@@ -119,16 +119,9 @@ final class GroupPrimary {
             case GroupRequest.StandDown standDown -> commands.standDown(standDown, respond);
             case GroupRequest.Change change
             when change.action() == JobAction.FAILOVER ->
-                failoverSource.startFailover(
-                        commands.createRun(change.attempt(), RequestTable.Action.FAILOVER, respond));
+                failoverSource.startFailover(commands.createRun(change.attempt(), JobAction.FAILOVER, respond));
             case GroupRequest.Change change ->
-                changes.runChange(
-                        commands.createRun(
-                                change.attempt(),
-                                RequestTable.Action.valueOf(change.action().name()),
-                                respond),
-                        change.action(),
-                        change.target());
+                changes.runChange(commands.createRun(change.attempt(), change.action(), respond), change.target());
             case GroupRequest.CreateClone create -> specs.createClone(create, respond);
             case GroupRequest.ReleaseOrigin release -> cloneSource.releaseOrigin(release, respond);
         }

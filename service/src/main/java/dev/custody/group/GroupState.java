@@ -15,6 +15,7 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Backup;
 import dev.custody.model.Cbor;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.storage.Layers;
 import java.util.ArrayList;
@@ -325,7 +326,7 @@ final class GroupState {
         paused = false;
         chain.freezeHead(finalSnapshotId, custody.current().epoch(), request.timeMillis());
         custody = custody.release(
-                request.requestId(), request.action() == RequestTable.Action.FAILOVER ? request.operator() : null);
+                request.requestId(), request.action() == JobAction.FAILOVER ? request.operator() : null);
     }
 
     private void applyDeletion(GroupCommand.DeleteGroup deletion, LayerEditor editor) {

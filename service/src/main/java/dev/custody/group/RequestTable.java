@@ -1,7 +1,10 @@
 package dev.custody.group;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.group.GroupReply.HistoryEvent;
 import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import java.util.ArrayList;
@@ -19,35 +22,23 @@ final class RequestTable {
     static final int MAX_ENTRY_COUNT = 256;
     static final int MAX_CUSTODY_CHANGE_COUNT = 1_000;
 
-    enum Action {
-        TAKEOVER,
-        RELEASE,
-        STAND_DOWN,
-        FAILOVER,
-        PAUSE_MIRROR,
-        RESUME_MIRROR,
-        DELETE_GROUP,
-        START_DRILL,
-        STOP_DRILL,
-        HOLD_BACKUP,
-        UNHOLD_BACKUP,
-        DELETE_BACKUP,
-        COPY_BACKUP,
-        RESTORE_IN_PLACE,
-        RESTORE_AS_GROUP,
-        /** The abort arrived before any attempt, so the request's action is unknown. */
-        ABORT
-    }
-
+    /** @param action null if an abort arrived before any attempt; a reseed is recorded as a resync */
     record Entry(
             String requestId,
-            Action action,
+            @Nullable JobAction action,
             int attemptNumber,
             String operator,
             long timeMillis,
             CommandResult result) {
         Entry withResult(CommandResult newResult, long newTimeMillis) {
             return new Entry(requestId, action, attemptNumber, operator, newTimeMillis, newResult);
+        }
+
+        /** Returns the action's name in the history and the audit trail. The entry must have an action. */
+        String formatAction() {
+            return action == JobAction.RESYNC
+                    ? "stand_down"
+                    : requireNonNull(action).name().toLowerCase(Locale.ROOT);
         }
 
         boolean hasActed() {
@@ -80,7 +71,7 @@ final class RequestTable {
     }
 
     @Nullable
-    String findRunningRequestId(Action action) {
+    String findRunningRequestId(JobAction action) {
         return entries.values().stream()
                 .filter(entry -> entry.action() == action && entry.result().outcome() == Outcome.RUNNING)
                 .map(Entry::requestId)
@@ -97,7 +88,7 @@ final class RequestTable {
             dropOldestFinishedEntry();
         }
         // A failover changes custody at its release, whether or not the peer then takes over.
-        if (entry.result().outcome() == (entry.action() == Action.FAILOVER ? Outcome.RUNNING : Outcome.DONE)) {
+        if (entry.result().outcome() == (entry.action() == JobAction.FAILOVER ? Outcome.RUNNING : Outcome.DONE)) {
             recordCustodyChange(entry);
         }
     }
@@ -116,11 +107,7 @@ final class RequestTable {
 
     private void recordCustodyChange(Entry entry) {
         custodyChanges.add(new HistoryEvent(
-                entry.action().name().toLowerCase(Locale.ROOT),
-                entry.result().epoch(),
-                entry.timeMillis(),
-                entry.requestId(),
-                entry.operator()));
+                entry.formatAction(), entry.result().epoch(), entry.timeMillis(), entry.requestId(), entry.operator()));
         if (custodyChanges.size() > MAX_CUSTODY_CHANGE_COUNT) {
             custodyChanges.removeFirst();
         }

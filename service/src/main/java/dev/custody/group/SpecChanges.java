@@ -8,6 +8,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.model.CommandResult;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.RefusalReason;
 import java.util.Map;
@@ -31,9 +32,8 @@ final class SpecChanges {
     /** A refusal is logged too, so that a delayed copy of the request cannot act later. */
     void createClone(GroupRequest.CreateClone request, Consumer<GroupReply> respond) {
         GroupState state = context.getProposed();
-        RequestTable.Action action = Names.isDrillName(context.getGroupName())
-                ? RequestTable.Action.START_DRILL
-                : RequestTable.Action.RESTORE_AS_GROUP;
+        JobAction action =
+                Names.isDrillName(context.getGroupName()) ? JobAction.START_DRILL : JobAction.RESTORE_AS_GROUP;
         String entryId = chooseEntryId(request, action);
         RequestTable.Entry known = state.getRequests().findEntry(entryId);
         CommandResult result = known != null ? known.result() : decideClone();
@@ -59,7 +59,7 @@ final class SpecChanges {
      * The request's own ID is taken if a deleted group is restored from its own backup, and may be taken by a failover
      * from the peer region, whose IDs are independent. No job's ID has a slash.
      */
-    private String chooseEntryId(GroupRequest.CreateClone request, RequestTable.Action action) {
+    private String chooseEntryId(GroupRequest.CreateClone request, JobAction action) {
         RequestTable.Entry entry = context.getProposed().getRequests().findEntry(request.requestId());
         boolean isTaken =
                 request.originGroup().equals(context.getGroupName()) || (entry != null && entry.action() != action);
