@@ -94,3 +94,14 @@ Without the fix it fails with 16,980,512 bytes, and with it it passes.
   allows that one write in `diverged_bytes`, and prints when it occurs; `differing_bytes` stays exact. A repeat that was never sent
   also counts, which is slightly looser than needed. In 17 further runs it occurred twice, each time in a group with such a repeat
   and with `differing_bytes` as expected.
+
+## The breakpoint moved the primary
+
+`CrashedResyncIT` once waited four minutes for a breakpoint that was never reached. With two copies of the test on one 8-core
+machine it happened in one of them. The nodes' logs showed why: the debugger suspends an event loop for every evaluation of the
+condition, once for each of about 170 groups, and two loops of the primary missed 8 heartbeats. The group failed over, its
+delta arrived at another node, and it was `protected`. The system was right, and the test's assumption of a fixed primary was wrong.
+
+A step of the primary now has a breakpoint on every node of the region, and the first node to reach it is the one that is held
+and killed. The breakpoint applies only to the group's own shard, which removes three quarters of the evaluations.
+The assertions, limits and workload are unchanged.

@@ -6,6 +6,7 @@ import com.sun.jdi.Bootstrap;
 import com.sun.jdi.IncompatibleThreadStateException;
 import com.sun.jdi.Method;
 import com.sun.jdi.ReferenceType;
+import com.sun.jdi.ThreadReference;
 import com.sun.jdi.VMDisconnectedException;
 import com.sun.jdi.VirtualMachine;
 import com.sun.jdi.connect.AttachingConnector;
@@ -15,9 +16,12 @@ import com.sun.jdi.event.BreakpointEvent;
 import com.sun.jdi.event.ClassPrepareEvent;
 import com.sun.jdi.event.Event;
 import com.sun.jdi.event.EventSet;
+import com.sun.jdi.request.BreakpointRequest;
 import com.sun.jdi.request.ClassPrepareRequest;
 import com.sun.jdi.request.EventRequest;
 import dev.custody.lab.local.LocalCluster;
+import dev.custody.model.Names;
+import dev.custody.model.Shards;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -29,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Suspends a node's thread at the entry of a named method, through the JDK's debugger interface. A test can then kill
@@ -76,7 +81,19 @@ final class NodeDebugger {
 
     /** {@code method} has the form {@code package.Class.method}, below {@code dev.custody}. */
     Breakpoint setBreakpoint(String method, Predicate<CallStack> condition) {
-        return new Breakpoint("dev.custody." + method, condition);
+        return new Breakpoint("dev.custody." + method, null, condition);
+    }
+
+    /** Applies to the event loop of the group's shard only. Each evaluation of {@code condition} suspends its thread. */
+    Breakpoint setShardBreakpoint(String groupName, String method, Predicate<CallStack> condition) {
+        String threadPrefix = "shard%d-".formatted(Shards.getShardIndex(Names.deriveGroupId(groupName)));
+        List<ThreadReference> threads = machine.allThreads().stream()
+                .filter(thread -> thread.name().startsWith(threadPrefix))
+                .toList();
+        assertThat(threads)
+                .as("threads of %s named %s*", nodeName, threadPrefix)
+                .hasSize(1);
+        return new Breakpoint("dev.custody." + method, threads.getFirst(), condition);
     }
 
     private void dispatchEvents() {
@@ -97,16 +114,26 @@ final class NodeDebugger {
     /** Suspends the first thread for which the condition holds, until it is closed. */
     final class Breakpoint implements AutoCloseable {
         private final String method;
+        private final @Nullable ThreadReference onlyThread;
         private final Predicate<CallStack> condition;
         private final List<EventRequest> requests = new ArrayList<>();
         private final Set<ReferenceType> instrumentedTypes = new HashSet<>();
         private final CompletableFuture<EventSet> hit = new CompletableFuture<>();
         private boolean closed;
 
-        private Breakpoint(String method, Predicate<CallStack> condition) {
+        private Breakpoint(String method, @Nullable ThreadReference onlyThread, Predicate<CallStack> condition) {
             this.method = method;
+            this.onlyThread = onlyThread;
             this.condition = condition;
             installRequests(method.substring(0, method.lastIndexOf('.')));
+        }
+
+        String getNodeName() {
+            return nodeName;
+        }
+
+        CompletableFuture<?> getHit() {
+            return hit;
         }
 
         void waitForHit() {
@@ -140,8 +167,12 @@ final class NodeDebugger {
             if (instrumentedTypes.add(type)) {
                 List<Method> methods = type.methodsByName(method.substring(method.lastIndexOf('.') + 1));
                 assertThat(methods).as("methods named %s", method).hasSize(1);
-                enableRequest(machine.eventRequestManager()
-                        .createBreakpointRequest(methods.getFirst().location()));
+                BreakpointRequest request = machine.eventRequestManager()
+                        .createBreakpointRequest(methods.getFirst().location());
+                if (onlyThread != null) {
+                    request.addThreadFilter(onlyThread);
+                }
+                enableRequest(request);
             }
         }
 

@@ -21,7 +21,7 @@ final class ResyncCrash {
     private final ManagedGroup group;
     private final JobRequest request;
     private final String controller;
-    private final String primary;
+    private final String initialPrimary;
     private final String source;
 
     ResyncCrash(Scenario scenario, ManagedGroup group, JobRequest request) {
@@ -29,26 +29,19 @@ final class ResyncCrash {
         this.group = group;
         this.request = request;
         controller = scenario.getApi(NORTH).getStatus().controller();
-        primary = scenario.getPrimary(NORTH, ManagedGroup.NAME);
+        initialPrimary = scenario.getPrimary(NORTH, ManagedGroup.NAME);
         source = scenario.getPrimary(SOUTH, ManagedGroup.NAME);
     }
 
     /** Returns the groups that were queued at the kill. A thread at the step continues if its node survives. */
     Set<String> killAtStep(ResyncStep step, CrashedResyncIT.Victim victim) throws IOException {
-        List<String> victimNames = switch (victim) {
-            case CONTROLLER -> List.of(controller);
-            case PRIMARY -> List.of(primary);
-            case REGION -> scenario.listNodeNames(NORTH);
-            case SOURCE -> List.of(source);
-        };
-        NodeDebugger debugger =
-                scenario.getDebugger(step.getRole() == ResyncStep.Role.CONTROLLER ? controller : primary);
         ApiClient controllerApi = scenario.createNodeApi(controller);
         CompletableFuture<JobView> submission;
         Set<String> queuedNames;
+        List<String> victimNames;
         try (var stopHold = step == ResyncStep.DURING_SERVER_STOP ? group.holdStop() : null;
-                var breakpoint =
-                        step.setBreakpoint(debugger, new ResyncStep.Target(ManagedGroup.NAME, request.requestId()));
+                var stepHold = step.holdStep(
+                        scenario, controller, new ResyncStep.Target(ManagedGroup.NAME, request.requestId()));
                 var queueHold = holdQueue()) {
             submission =
                     CompletableFuture.supplyAsync(() -> controllerApi.submitJob(request), Thread::startVirtualThread);
@@ -58,11 +51,19 @@ final class ResyncCrash {
                         NORTH, List.of(ManagedGroup.NAME), status -> status.state() == CustodyState.STANDBY);
                 queueHold.close();
             }
-            if (breakpoint == null) {
+            String primary = initialPrimary;
+            if (stepHold == null) {
                 stopHold.waitUntilStopping();
             } else {
-                breakpoint.waitForHit();
+                String heldNode = stepHold.waitForHit();
+                primary = step.getRole() == ResyncStep.Role.PRIMARY ? heldNode : primary;
             }
+            victimNames = switch (victim) {
+                case CONTROLLER -> List.of(controller);
+                case PRIMARY -> List.of(primary);
+                case REGION -> scenario.listNodeNames(NORTH);
+                case SOURCE -> List.of(source);
+            };
             queuedNames = listQueuedGroups();
             scenario.getLocalCluster().killNodes(victimNames);
         }

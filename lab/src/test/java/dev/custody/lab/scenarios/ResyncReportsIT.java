@@ -199,10 +199,11 @@ class ResyncReportsIT {
     private void resyncUntilStep(GroupModel group, ResyncStep step, Fault fault) throws IOException {
         long loserEpoch = scenario.readStatus(NORTH, GROUP_NAME).epoch();
         JobRequest request = scenario.createRequest(JobAction.RESYNC, GROUP_NAMES, false);
-        NodeDebugger debugger = scenario.getDebugger(scenario.getPrimary(NORTH, GROUP_NAME));
-        try (var breakpoint = step.setBreakpoint(debugger, new ResyncStep.Target(GROUP_NAME, request.requestId()))) {
+        String controller = scenario.getApi(NORTH).getStatus().controller();
+        try (var stepHold =
+                step.holdStep(scenario, controller, new ResyncStep.Target(GROUP_NAME, request.requestId()))) {
             scenario.getApi(NORTH).submitJob(request);
-            breakpoint.waitForHit();
+            stepHold.waitForHit();
             fault.injectFault();
         }
         group.recordStandDown(NORTH, loserEpoch);

@@ -1,7 +1,13 @@
 package dev.custody.lab.scenarios;
 
+import static dev.custody.lab.local.LocalCluster.NORTH;
+
 import com.sun.jdi.IntegerValue;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one group's resync on the losing side: before and after each durable record, in order. */
@@ -75,9 +81,24 @@ enum ResyncStep {
         return compareTo(other) < 0;
     }
 
-    /** Returns null for the step that has no breakpoint. */
-    NodeDebugger.@Nullable Breakpoint setBreakpoint(NodeDebugger debugger, Target target) {
-        return method == null ? null : debugger.setBreakpoint(method, stack -> condition.test(stack, target));
+    /**
+     * Sets the step's breakpoint on {@code controller}, or on every node of north for a step of the primary. Followers
+     * apply an entry only after the primary has. Returns null for the step that has no breakpoint.
+     */
+    @Nullable
+    StepHold holdStep(Scenario scenario, String controller, Target target) throws IOException {
+        if (method == null) {
+            return null;
+        }
+        Predicate<CallStack> isTarget = stack -> condition.test(stack, target);
+        if (role == Role.CONTROLLER) {
+            return new StepHold(this, List.of(scenario.getDebugger(controller).setBreakpoint(method, isTarget)));
+        }
+        List<NodeDebugger.Breakpoint> breakpoints = new ArrayList<>();
+        for (String nodeName : scenario.listNodeNames(NORTH)) {
+            breakpoints.add(scenario.getDebugger(nodeName).setShardBreakpoint(target.groupName(), method, isTarget));
+        }
+        return new StepHold(this, breakpoints);
     }
 
     private static boolean isFirstGroup(CallStack stack) {
