@@ -19,11 +19,14 @@ import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.ServerSpec;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Restores, drills and deletions after a resolved split, while nodes crash. South survived; north holds the backup. */
@@ -179,6 +182,23 @@ final class RestoreTest {
                 .result();
 
         assertThat(result.reason()).isEqualTo(RefusalReason.GROUP_EXISTS);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RELEASE", "DELETE_GROUP", "RESTORE_IN_PLACE"})
+    void namesTheServersThatDidNotStop(JobAction action) {
+        resolveSplit(0);
+        JobTarget backup = JobTarget.selectBackup(backupId);
+        runJob(north, GROUP_NAME, JobAction.COPY_BACKUP, backup);
+        GroupSpec spec = south.awaitDetail(GROUP_NAME).spec();
+        var server =
+                new ServerSpec("db", 1, SimulatedServers.UNRESPONSIVE_DRIVER, Map.of(), Map.of(), spec.listDisks());
+        south.awaitReply(
+                GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, List.of(server), null), false));
+
+        CommandResult result = runJob(south, GROUP_NAME, action, action.needsBackup() ? backup : JobTarget.NONE);
+
+        assertThat(result.message()).endsWith("fenced but not stopped: db");
     }
 
     @Test

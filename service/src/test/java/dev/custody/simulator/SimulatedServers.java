@@ -1,6 +1,7 @@
 package dev.custody.simulator;
 
 import dev.custody.group.ServerSupervisor;
+import dev.custody.model.ServerSpec;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -9,10 +10,17 @@ import java.util.function.Consumer;
 
 /** Servers that take a random time to stop, which opens the interval between a point of no return and its seal. */
 record SimulatedServers(EventLoop loop) implements ServerSupervisor {
+    /** A server with this driver is reported as not stopped. */
+    static final String UNRESPONSIVE_DRIVER = "unresponsive";
+
     @Override
     public void applyPlan(Plan plan, Consumer<List<String>> onStopped) {
         if (plan.goal() == Goal.STOPPED) {
-            loop.schedule(Duration.ofMillis(loop.getRandom().nextInt(1_500)), () -> onStopped.accept(List.of()));
+            List<String> unstoppedNames = plan.servers().stream()
+                    .filter(server -> UNRESPONSIVE_DRIVER.equals(server.driver()))
+                    .map(ServerSpec::name)
+                    .toList();
+            loop.schedule(Duration.ofMillis(loop.getRandom().nextInt(1_500)), () -> onStopped.accept(unstoppedNames));
         }
     }
 
