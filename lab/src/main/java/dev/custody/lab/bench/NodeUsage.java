@@ -1,10 +1,9 @@
-package dev.custody.lab.bench.storm;
+package dev.custody.lab.bench;
 
+import dev.custody.lab.local.LocalNode;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 
 /**
@@ -13,23 +12,26 @@ import java.util.Properties;
  * @param readCallBytes returned by read calls, from the page cache or not; it includes sockets that are read with read(2)
  * @param deviceReadBytes fetched from the block device
  */
-record NodeUsage(double cpuSeconds, long readCallBytes, long deviceReadBytes, long deviceWriteBytes) {
-    static NodeUsage readUsage(long pid) throws IOException {
-        Properties counters = new Properties();
-        try (Reader reader = Files.newBufferedReader(Path.of("/proc", Long.toString(pid), "io"))) {
-            counters.load(reader);
+public record NodeUsage(double cpuSeconds, long readCallBytes, long deviceReadBytes, long deviceWriteBytes) {
+    public static NodeUsage sumUsage(List<LocalNode> nodes) throws IOException {
+        var total = new NodeUsage(0, 0, 0, 0);
+        for (LocalNode node : nodes) {
+            total = total.addUsage(readUsage(Objects.requireNonNull(node.pid(), node.name())));
         }
-        Duration cpuTime = ProcessHandle.of(pid)
-                .flatMap(process -> process.info().totalCpuDuration())
-                .orElseThrow(() -> new IOException("the node with pid=%d has exited".formatted(pid)));
+        return total;
+    }
+
+    public static NodeUsage readUsage(long pid) throws IOException {
+        var process = new NodeProcess(pid);
+        Properties counters = process.readIoCounters();
         return new NodeUsage(
-                StormClock.toSeconds(cpuTime.toNanos()),
+                process.readCpuTime().toMillis() / 1000.0,
                 Long.parseLong(counters.getProperty("rchar")),
                 Long.parseLong(counters.getProperty("read_bytes")),
                 Long.parseLong(counters.getProperty("write_bytes")));
     }
 
-    NodeUsage addUsage(NodeUsage other) {
+    public NodeUsage addUsage(NodeUsage other) {
         return new NodeUsage(
                 cpuSeconds + other.cpuSeconds,
                 readCallBytes + other.readCallBytes,
@@ -37,7 +39,7 @@ record NodeUsage(double cpuSeconds, long readCallBytes, long deviceReadBytes, lo
                 deviceWriteBytes + other.deviceWriteBytes);
     }
 
-    NodeUsage subtractUsage(NodeUsage other) {
+    public NodeUsage subtractUsage(NodeUsage other) {
         return new NodeUsage(
                 cpuSeconds - other.cpuSeconds,
                 readCallBytes - other.readCallBytes,

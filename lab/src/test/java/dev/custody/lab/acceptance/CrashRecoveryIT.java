@@ -6,6 +6,7 @@ import static dev.custody.lab.local.LocalCluster.REGIONS;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.custody.api.model.Json;
 import dev.custody.cli.ExitCode;
+import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.nbd.NbdClient;
 import dev.custody.lab.nbd.NbdException;

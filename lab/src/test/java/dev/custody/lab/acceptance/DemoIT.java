@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.lab.harness.CommandOutput;
+import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.ReleaseArchive;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -8,13 +8,13 @@ import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.lab.bench.NodeUsage;
+import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.nbd.NbdClient;
 import dev.custody.storage.StorageOptions;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -154,15 +154,9 @@ class LargeDiskIT {
                 });
     }
 
-    /** {@code rchar} counts the bytes of every read system call, also those that the page cache serves. */
+    /** Counts the bytes of every read system call, also those that the page cache serves. */
     private long measureReadBytes() throws IOException {
-        long readBytes = 0;
-        for (LocalNode node : listNodes()) {
-            String firstLine =
-                    Files.readAllLines(Path.of("/proc/" + node.pid() + "/io")).getFirst();
-            readBytes += Long.parseLong(firstLine.replace("rchar: ", ""));
-        }
-        return readBytes;
+        return NodeUsage.sumUsage(listNodes()).readCallBytes();
     }
 
     private long measureAllocatedBytes() throws Exception {

@@ -1,12 +1,13 @@
 package dev.custody.lab.acceptance;
 
-import static dev.custody.lab.acceptance.Operator.awaitCondition;
 import static dev.custody.lab.acceptance.Payloads.KIB;
+import static dev.custody.lab.harness.Operator.awaitCondition;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;

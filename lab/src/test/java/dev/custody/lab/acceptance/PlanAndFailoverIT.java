@@ -14,6 +14,7 @@ import dev.custody.cli.client.JobRunner;
 import dev.custody.cli.plan.PlanReader;
 import dev.custody.cli.plan.ResyncPlan;
 import dev.custody.lab.harness.CommandOutput;
+import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.SharedCluster;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.ClusterOptions;

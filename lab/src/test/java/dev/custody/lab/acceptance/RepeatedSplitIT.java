@@ -7,6 +7,7 @@ import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static dev.custody.lab.local.LocalCluster.getPeerRegion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;

@@ -10,7 +10,7 @@ import dev.custody.api.model.GroupView;
 import dev.custody.api.model.NodeList.NodeView;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ApiException;
-import dev.custody.lab.acceptance.Operator;
+import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.nbd.NbdClient;

@@ -1,8 +1,8 @@
 package dev.custody.lab.disks;
 
-import static dev.custody.lab.acceptance.Operator.awaitCondition;
 import static dev.custody.lab.acceptance.Payloads.MIB;
 import static dev.custody.lab.acceptance.Payloads.createPayload;
+import static dev.custody.lab.harness.Operator.awaitCondition;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static dev.custody.model.Blocks.BLOCK_BYTES;

@@ -1,7 +1,7 @@
 package dev.custody.lab.disks;
 
-import static dev.custody.lab.acceptance.Operator.awaitCondition;
 import static dev.custody.lab.acceptance.Payloads.MIB;
+import static dev.custody.lab.harness.Operator.awaitCondition;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;

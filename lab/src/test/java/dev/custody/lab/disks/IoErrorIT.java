@@ -1,12 +1,12 @@
 package dev.custody.lab.disks;
 
-import static dev.custody.lab.acceptance.Operator.awaitCondition;
 import static dev.custody.lab.acceptance.Payloads.MIB;
+import static dev.custody.lab.harness.Operator.awaitCondition;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.cli.client.ApiException;
-import dev.custody.lab.acceptance.Operator;
+import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.JavaCommands;
 import dev.custody.lab.local.LocalNode;

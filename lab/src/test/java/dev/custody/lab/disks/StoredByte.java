@@ -1,6 +1,6 @@
 package dev.custody.lab.disks;
 
-import static dev.custody.lab.acceptance.Operator.awaitCondition;
+import static dev.custody.lab.harness.Operator.awaitCondition;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.lab.local.LocalNode;

@@ -1,8 +1,8 @@
 package dev.custody.lab.disks;
 
-import static dev.custody.lab.acceptance.Operator.awaitCondition;
 import static dev.custody.lab.acceptance.Payloads.MIB;
 import static dev.custody.lab.acceptance.Payloads.createPayload;
+import static dev.custody.lab.harness.Operator.awaitCondition;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.GroupView;
 import dev.custody.cli.client.ApiException;
-import dev.custody.lab.acceptance.Operator;
+import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;

@@ -1,11 +1,10 @@
-package dev.custody.lab.acceptance;
+package dev.custody.lab.harness;
 
 import static dev.custody.lab.local.LocalCluster.getPeerRegion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.custody.lab.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.custody.lab.operations;
 
-import static dev.custody.lab.acceptance.Operator.awaitCondition;
+import static dev.custody.lab.harness.Operator.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.lab.local.LocalCluster;

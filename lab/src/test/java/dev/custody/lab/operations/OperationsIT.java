@@ -1,14 +1,14 @@
 package dev.custody.lab.operations;
 
-import static dev.custody.lab.acceptance.Operator.awaitCondition;
+import static dev.custody.lab.harness.Operator.awaitCondition;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.lab.acceptance.Operator;
 import dev.custody.lab.harness.CommandOutput;
+import dev.custody.lab.harness.Operator;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.DetachedProcess;
 import dev.custody.lab.local.LocalCluster;

@@ -8,6 +8,7 @@ import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.GroupCondition;
 import dev.custody.lab.bench.GroupOperations;
+import dev.custody.lab.bench.NodeProcess;
 import dev.custody.lab.bench.ParallelTasks;
 import dev.custody.lab.local.JavaCommands;
 import dev.custody.lab.local.LocalCluster;

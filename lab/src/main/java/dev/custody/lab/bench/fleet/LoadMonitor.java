@@ -1,6 +1,7 @@
 package dev.custody.lab.bench.fleet;
 
 import dev.custody.api.model.GroupSelection;
+import dev.custody.lab.bench.NodeProcess;
 import dev.custody.lab.bench.ParallelTasks;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.Polling;

@@ -1,5 +1,6 @@
 package dev.custody.lab.bench.storm;
 
+import dev.custody.lab.bench.NodeUsage;
 import dev.custody.lab.bench.ParallelTasks;
 import dev.custody.lab.link.LinkControl;
 import dev.custody.lab.link.LinkStatus;

@@ -9,6 +9,7 @@ import dev.custody.api.model.GroupSelection;
 import dev.custody.cli.client.BackupExporter;
 import dev.custody.cli.client.ExportManifest;
 import dev.custody.lab.bench.GroupOperations;
+import dev.custody.lab.bench.NodeUsage;
 import dev.custody.lab.bench.storm.PageCache;
 import dev.custody.lab.link.LinkControl;
 import dev.custody.lab.local.LocalCluster;
@@ -161,7 +162,7 @@ final class CopyBenchmark {
                 .filter(node ->
                         node.pid() != null && ProcessHandle.of(node.pid()).isPresent())
                 .toList();
-        return ResourceUsage.measureNodes(liveNodes).diskBytes();
+        return NodeUsage.sumUsage(liveNodes).deviceWriteBytes();
     }
 
     private static void sleepFor(Duration duration) throws InterruptedIOException {

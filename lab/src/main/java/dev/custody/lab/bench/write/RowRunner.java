@@ -3,6 +3,7 @@ package dev.custody.lab.bench.write;
 import static dev.custody.lab.bench.write.BenchGroups.Target.listFioUrls;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 
+import dev.custody.lab.bench.NodeUsage;
 import dev.custody.lab.bench.ParallelTasks;
 import dev.custody.lab.bench.write.BenchGroups.Target;
 import dev.custody.lab.bench.write.Fio.Pattern;
@@ -168,10 +169,9 @@ final class RowRunner {
 
     private RunResult measureClient(Row row, String variant, Client client) throws IOException {
         long initialTermSum = groups.sumTerms();
-        ResourceUsage initialUsage = ResourceUsage.measureNodes(cluster.listNodes(NORTH));
+        NodeUsage initialUsage = NodeUsage.sumUsage(cluster.listNodes(NORTH));
         Throughput throughput = client.runClient();
-        ResourceUsage usage =
-                ResourceUsage.measureNodes(cluster.listNodes(NORTH)).subtractUsage(initialUsage);
+        NodeUsage usage = NodeUsage.sumUsage(cluster.listNodes(NORTH)).subtractUsage(initialUsage);
         return RunResult.create(condition, row, variant, throughput, usage, groups.sumTerms() - initialTermSum);
     }
 

@@ -1,5 +1,6 @@
 package dev.custody.lab.bench.write;
 
+import dev.custody.lab.bench.NodeUsage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ record RunResult(
             Row row,
             String variant,
             Throughput client,
-            @Nullable ResourceUsage usage,
+            @Nullable NodeUsage usage,
             long failoverCount) {
         return new RunResult(
                 condition,
@@ -34,10 +35,10 @@ record RunResult(
                 client.computeSlowestSecondRatio(),
                 usage == null
                         ? null
-                        : Throughput.computeRatio((double) usage.cpuTime().toMillis(), (double) client.requestCount()),
+                        : Throughput.computeRatio(usage.cpuSeconds() * 1000, (double) client.requestCount()),
                 usage == null || client.writtenBytes() == 0
                         ? null
-                        : Throughput.computeRatio((double) usage.diskBytes(), (double) client.writtenBytes()),
+                        : Throughput.computeRatio((double) usage.deviceWriteBytes(), (double) client.writtenBytes()),
                 failoverCount);
     }
 }
