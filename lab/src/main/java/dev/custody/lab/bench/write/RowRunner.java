@@ -13,6 +13,7 @@ import dev.custody.lab.local.Polling;
 import dev.custody.model.Names;
 import dev.custody.model.Shards;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -117,14 +118,21 @@ final class RowRunner {
         List<Target> chosen = sameShard.size() > 1 ? sameShard : targets;
         Client light = createFioClient(LIGHT_WRITE, chosen.subList(1, chosen.size()));
         List<RunResult> results = new ArrayList<>(List.of(measureClient(Row.FAIRNESS, "light alone", light)));
-        long initialTermSum = groups.sumTerms();
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            Future<Throughput> hot = executor.submit(createFioClient(RANDOM_WRITE, chosen.subList(0, 1))::runClient);
-            results.add(createSharedResult(Row.FAIRNESS, "light beside hot", light.runClient(), initialTermSum));
-            results.add(createSharedResult(Row.FAIRNESS, "hot", ParallelTasks.awaitTask(hot), initialTermSum));
-        }
+        results.addAll(runBesideHotGroup(light, "hot", createFioClient(RANDOM_WRITE, chosen.subList(0, 1))));
+        results.addAll(runBesideHotGroup(light, "sequential", createFioClient(SEQUENTIAL_WRITE, chosen.subList(0, 1))));
         fio.verifyDisks(listFioUrls(chosen));
         return results;
+    }
+
+    private List<RunResult> runBesideHotGroup(Client light, String hotVariant, Client hot) throws IOException {
+        long initialTermSum = groups.sumTerms();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Throughput> hotThroughput = executor.submit(hot::runClient);
+            return List.of(
+                    createSharedResult(Row.FAIRNESS, "light beside " + hotVariant, light.runClient(), initialTermSum),
+                    createSharedResult(
+                            Row.FAIRNESS, hotVariant, ParallelTasks.awaitTask(hotThroughput), initialTermSum));
+        }
     }
 
     /** Every node fails in turn. The controller and ZooKeeper's leader keep their roles until then, so both do. */
@@ -170,13 +178,17 @@ final class RowRunner {
     private RunResult measureClient(Row row, String variant, Client client) throws IOException {
         long initialTermSum = groups.sumTerms();
         NodeUsage initialUsage = NodeUsage.sumUsage(cluster.listNodes(NORTH));
+        Path directory = cluster.getLayout().getDataRootDirectory();
+        long initialDeviceBytes = BlockDevice.countWrittenBytes(directory);
         Throughput throughput = client.runClient();
+        long deviceBytes = BlockDevice.countWrittenBytes(directory) - initialDeviceBytes;
         NodeUsage usage = NodeUsage.sumUsage(cluster.listNodes(NORTH)).subtractUsage(initialUsage);
-        return RunResult.create(condition, row, variant, throughput, usage, groups.sumTerms() - initialTermSum);
+        return RunResult.create(
+                condition, row, variant, throughput, usage, deviceBytes, groups.sumTerms() - initialTermSum);
     }
 
     private RunResult createSharedResult(Row row, String variant, Throughput throughput, long initialTermSum) {
-        return RunResult.create(condition, row, variant, throughput, null, groups.sumTerms() - initialTermSum);
+        return RunResult.create(condition, row, variant, throughput, null, 0, groups.sumTerms() - initialTermSum);
     }
 
     private Client createFioClient(Pattern pattern, List<Target> targets) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param variant tells apart the runs of a row that has several, such as the failed node; otherwise empty
  * @param cpuSecondsPerThousand of all the active region's nodes, per 1,000 requests; null unless one client ran alone
  * @param amplification the bytes that the region wrote to disk during the run, per byte that the client wrote
+ * @param deviceAmplification the same for all writes to the block device, those of the standby region included
  * @param failoverCount the terms that the groups started during the run
  */
 record RunResult(
@@ -19,6 +20,7 @@ record RunResult(
         @Nullable Double slowestSecondToMedian,
         @Nullable Double cpuSecondsPerThousand,
         @Nullable Double amplification,
+        @Nullable Double deviceAmplification,
         long failoverCount) {
     static RunResult create(
             Condition condition,
@@ -26,6 +28,7 @@ record RunResult(
             String variant,
             Throughput client,
             @Nullable NodeUsage usage,
+            long deviceBytes,
             long failoverCount) {
         return new RunResult(
                 condition,
@@ -36,9 +39,14 @@ record RunResult(
                 usage == null
                         ? null
                         : Throughput.computeRatio(usage.cpuSeconds() * 1000, (double) client.requestCount()),
-                usage == null || client.writtenBytes() == 0
-                        ? null
-                        : Throughput.computeRatio((double) usage.deviceWriteBytes(), (double) client.writtenBytes()),
+                usage == null ? null : computeAmplification(usage.deviceWriteBytes(), client),
+                usage == null ? null : computeAmplification(deviceBytes, client),
                 failoverCount);
+    }
+
+    private static @Nullable Double computeAmplification(long byteCount, Throughput client) {
+        return client.writtenBytes() == 0
+                ? null
+                : Throughput.computeRatio((double) byteCount, (double) client.writtenBytes());
     }
 }
