@@ -46,7 +46,8 @@ final class DiskWriter {
         // Zeroes cross the link as a range, and a smaller write as a whole block.
         long mirroredBytes = request.data() == null ? 0 : Math.max(BLOCK_BYTES, request.length());
         Runnable admitWrite = () -> context.runWhenAdmitted(() -> writeAdmitted(request, respond, retryLater));
-        prefetcher.runWhenCached(request, () -> lag.runWhenAllowed(mirroredBytes, admitWrite));
+        // The throttle comes first, because it can delay a write until its prefetched blocks have been evicted again.
+        lag.runWhenAllowed(mirroredBytes, () -> prefetcher.runWhenCached(request, admitWrite));
     }
 
     private void writeAdmitted(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {
@@ -70,7 +71,8 @@ final class DiskWriter {
     }
 
     void handleWriteCommit() {
-        uncommittedWrites.removeFirst();
+        context.getAdmission()
+                .removeUncommittedBytes(uncommittedWrites.removeFirst().getBytes().length);
     }
 
     private @Nullable DiskError checkWritable(Attachment attachment, long offset, long length) {
@@ -105,6 +107,7 @@ final class DiskWriter {
             return DiskError.CORRUPT_DATA;
         }
         uncommittedWrites.addLast(blocks);
+        context.getAdmission().addUncommittedBytes(blocks.getBytes().length);
         context.propose(
                 new GroupCommand.WriteBlocks(
                         diskNumber, request.sequence(), context.getLoop().getWallClockMillis()),

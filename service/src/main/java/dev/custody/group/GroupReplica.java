@@ -38,6 +38,9 @@ final class GroupReplica implements StateMachine {
             writeTimes.recordChain();
             layers.retainLayers(state.listRetainedLayerIds());
         }
+        if (entry.blocks() != null) {
+            shard.admission().recordWriter(groupId);
+        }
         if (primary != null) {
             primary.handleCommit(command);
         }

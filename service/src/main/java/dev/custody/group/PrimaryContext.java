@@ -26,6 +26,7 @@ final class PrimaryContext {
     private final GroupState proposed;
     private final Layers layers;
     private final ShardServices shard;
+    private final AdmissionQueue admission;
     private boolean stopped;
     private boolean isRepairExpected;
 
@@ -36,6 +37,7 @@ final class PrimaryContext {
         this.proposed = GroupState.decode(committed.encode());
         this.layers = layers;
         this.shard = shard;
+        this.admission = new AdmissionQueue(shard.context().loop(), shard.admission(), placement.groupId());
     }
 
     UUID getGroupId() {
@@ -98,6 +100,7 @@ final class PrimaryContext {
     void propose(GroupCommand command, @Nullable BlockBatch blocks) {
         log.append(CommandCodec.encodeCommand(command), blocks);
         proposed.apply(log.getLastIndex(), command, DiscardingEditor.INSTANCE);
+        admission.recordLoggedBytes(blocks == null ? 0 : blocks.getBytes().length);
     }
 
     /** Runs {@code output} once the proposed state that it is based on is committed and known to be current. */
@@ -107,11 +110,11 @@ final class PrimaryContext {
 
     /** Runs {@code write} when the store can take it, unless this primary has stopped by then. */
     void runWhenAdmitted(Runnable write) {
-        shard.admission().runWhenAdmitted(() -> {
-            if (!stopped) {
-                write.run();
-            }
-        });
+        admission.runWhenAdmitted(write);
+    }
+
+    AdmissionQueue getAdmission() {
+        return admission;
     }
 
     /** Calls {@code step} in the background until it returns false or this primary stops. */
@@ -134,6 +137,7 @@ final class PrimaryContext {
 
     void stop() {
         stopped = true;
+        admission.close();
     }
 
     /** The layers change only when an entry commits. */

@@ -13,7 +13,7 @@ import java.util.Set;
 final class Checkpointer {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
-    /** Writers wait once the log holds this many times the checkpoint threshold. */
+    /** Writers stop once the log holds this many times the checkpoint threshold. */
     private static final int BACKLOG_FACTOR = 4;
 
     /** An idle shard does not wait for the interval if it can reclaim this fraction of the checkpoint threshold. */
@@ -65,8 +65,10 @@ final class Checkpointer {
         retiredHolds.add(hold);
     }
 
-    boolean isBacklogged() {
-        return countLogBytes() >= BACKLOG_FACTOR * context.options().checkpointBytes();
+    /** See {@link ShardStore#measureBacklog}. It starts at half of the longest log that may lack a checkpoint. */
+    double measureBacklog() {
+        double maxLogBytes = (double) BACKLOG_FACTOR * context.options().checkpointBytes();
+        return Math.clamp(2 * countLogBytes() / maxLogBytes - 1, 0, 1);
     }
 
     long getAvailableBytes() {

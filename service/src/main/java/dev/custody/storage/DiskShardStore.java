@@ -66,9 +66,10 @@ public final class DiskShardStore implements ShardStore {
     }
 
     @Override
-    public boolean isBacklogged() {
-        return services.checkpointer().isBacklogged()
-                || maintenance.getReclaimer().isBacklogged();
+    public double measureBacklog() {
+        return Math.max(
+                services.checkpointer().measureBacklog(),
+                maintenance.getReclaimer().measureBacklog());
     }
 
     @Override

@@ -42,6 +42,10 @@ enum FileKind {
         return SEGMENT.matchesName(fileName) || INDEX.matchesName(fileName);
     }
 
+    static boolean isSparse(String fileName) {
+        return BASE_DATA.matchesName(fileName) || BASE_CHECKSUMS.matchesName(fileName);
+    }
+
     String formatName(long number) {
         return number + "." + extension;
     }

@@ -1,6 +1,5 @@
 package dev.custody.storage;
 
-import dev.custody.runtime.EventLoop;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -10,18 +9,16 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
-/** Numbers new files, and deletes a file once no {@link Hold} contains it. */
+/** Numbers new files, and disposes of a file once no {@link Hold} contains it. */
 final class FileRegistry {
-    private final EventLoop loop;
-    private final Volume volume;
+    private final GarbageFiles garbage;
     private final BackgroundReads reads;
     private final AtomicLong lastFileNumber;
     private final Map<String, Integer> holdCounts = new HashMap<>();
 
-    FileRegistry(EventLoop loop, Volume volume, BackgroundReads reads) {
+    FileRegistry(Volume volume, BackgroundReads reads, GarbageFiles garbage) {
         this.reads = reads;
-        this.loop = loop;
-        this.volume = volume;
+        this.garbage = garbage;
         lastFileNumber = new AtomicLong(volume.listFiles().stream()
                 .mapToLong(FileKind::parseNumber)
                 .max()
@@ -44,17 +41,16 @@ final class FileRegistry {
         return hold;
     }
 
-    /** Deletes the files among {@code names} that nothing holds. */
+    /** Disposes of the files among {@code names} that nothing holds. */
     void discardFiles(Collection<String> names) {
-        List<String> garbage = names.stream().filter(name -> !isHeld(name)).toList();
-        if (!garbage.isEmpty()) {
-            reads.runAfterPendingReads(() -> loop.runInBackground(
-                    () -> {
-                        garbage.forEach(volume::deleteFile);
-                        return garbage;
-                    },
-                    _ -> {}));
+        List<String> unheldNames = names.stream().filter(name -> !isHeld(name)).toList();
+        if (!unheldNames.isEmpty()) {
+            reads.runAfterPendingReads(() -> garbage.addFiles(unheldNames));
         }
+    }
+
+    void setGarbagePolicy(GarbageFiles.Policy policy) {
+        garbage.setPolicy(policy);
     }
 
     boolean isHeld(String name) {

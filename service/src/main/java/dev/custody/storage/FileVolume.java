@@ -136,6 +136,11 @@ public final class FileVolume implements Volume, AutoCloseable {
     }
 
     @Override
+    public void truncateFile(String name, long sizeBytes) {
+        useFile("truncate", name, file -> file.channel().truncate(sizeBytes));
+    }
+
+    @Override
     public void punchHole(String name, long position, long length) {
         if (!accessFile(
                 "punch a hole in", name, file -> LinuxFileCalls.punchHole(file.descriptor(), position, length))) {

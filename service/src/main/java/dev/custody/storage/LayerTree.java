@@ -127,6 +127,15 @@ final class LayerTree {
         return layers.values().stream().map(layer -> List.copyOf(layer.runs)).toList();
     }
 
+    /** Returns the most packed runs that any one layer has. */
+    int countMaxPackedRuns() {
+        return layers.values().stream()
+                .mapToInt(layer ->
+                        (int) layer.runs.stream().filter(Run::holdsOwnData).count())
+                .max()
+                .orElseThrow();
+    }
+
     List<Run> listRootRuns() {
         return List.copyOf(layers.firstEntry().getValue().runs);
     }

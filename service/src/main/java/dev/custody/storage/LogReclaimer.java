@@ -16,8 +16,11 @@ final class LogReclaimer {
     /** The log that is kept while space is ample, in eighths of a checkpoint: four, and time for the last of them to complete. */
     private static final int TARGET_EIGHTHS = 33;
 
-    /** Writers wait once the log exceeds its target by this many checkpoints. */
+    /** Writers stop once the log exceeds its target by this many checkpoints. */
     private static final int BACKLOG_CHECKPOINT_COUNT = 2;
+
+    /** Steps are short until the log exceeds its target by this fraction of a checkpoint. */
+    private static final int SHORT_STEP_EXCESS_DIVISOR = 8;
 
     /** A checkpoint's blocks stay in the log for at most this many checkpoint intervals before their round starts. */
     private static final int MAX_AGE_INTERVAL_COUNT = 4;
@@ -75,14 +78,21 @@ final class LogReclaimer {
         queue.addRewrite(rewrite);
     }
 
-    boolean isBacklogged() {
-        return countExcessBytes()
-                >= BACKLOG_CHECKPOINT_COUNT * context.options().checkpointBytes();
+    /** See {@link ShardStore#measureBacklog}. */
+    double measureBacklog() {
+        double maxExcessBytes =
+                (double) BACKLOG_CHECKPOINT_COUNT * context.options().checkpointBytes();
+        return Math.clamp(countExcessBytes() / maxExcessBytes, 0, 1);
+    }
+
+    /** Returns whether the size of the log has forced a round recently. */
+    boolean isUnderPressure() {
+        return getNowMillis() < pressureEndMillis;
     }
 
     /** Returns whether the disk has time for scattered writes: no round runs, and size has forced none recently. */
     boolean hasSpareCapacity() {
-        return queue.isEmpty() && getNowMillis() >= pressureEndMillis;
+        return queue.isEmpty() && !isUnderPressure();
     }
 
     void startRoundIfLogIsLong() {
@@ -115,15 +125,20 @@ final class LogReclaimer {
         reclaimedOffset = last.endOffset();
     }
 
-    /** A round that size does not drive is spread over one checkpoint interval. */
+    /** A round that size does not drive takes at least one checkpoint interval, and a small part of the disk's time. */
     private Pace choosePace() {
         if (round == null) {
             return Pace.FULL_STEP;
         }
         long logBytes = writeAheadLog.getEndOffset() - reclaimedOffset + round.logBytes();
+        if (load.allowsFullSpeed(logBytes)) {
+            return Pace.FULL_STEP;
+        }
         return Pace.choosePace(
-                countExcessBytes() >= 0 || load.allowsFullSpeed(logBytes),
-                getNowMillis() - round.startMillis() >= (1 - getRemainingFraction(round)) * intervalMillis);
+                (double) countExcessBytes(),
+                context.options().checkpointBytes() / SHORT_STEP_EXCESS_DIVISOR,
+                getNowMillis() - round.startMillis() >= (1 - getRemainingFraction(round)) * intervalMillis
+                        && queue.getLastStep().hasPauseEnded(getNowMillis()));
     }
 
     /** Returns by how much the log exceeds its target, counting the finished part of the round as reclaimed. */

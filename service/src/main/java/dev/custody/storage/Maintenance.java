@@ -16,14 +16,14 @@ final class Maintenance {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
 
-    /** The input of a small rewrite, in checkpoints. */
+    /** The cost of a small rewrite, in checkpoints. */
     private static final int SMALL_CHECKPOINT_COUNT = 8;
 
     /** The input of a fold that writers may have to wait for, in checkpoints. */
     private static final int DIRECT_FOLD_CHECKPOINT_COUNT = 4;
 
-    /** Below this, a fold is worth its scattered writes for the overwritten blocks that it frees. */
-    private static final double FORCED_FOLD_HEADROOM = 0.25;
+    /** Below this, a fold is worth its scattered writes for the overwritten blocks that it frees, and no deletion waits. */
+    private static final double LOW_HEADROOM = 0.25;
 
     private final StorageContext context;
     private final ShardLoad load;
@@ -69,7 +69,7 @@ final class Maintenance {
         RewritePlanner planner = group.getPlanner();
         for (RewriteTask task : planner.planPackedRewrites(
                 runs -> group.allowsFolds() && (RewritePlanner.isDense(runs) || allowsScatteredFolds()))) {
-            boolean isSmall = Run.sumBytes(task.inputs())
+            boolean isSmall = task.estimateCostBytes()
                     <= SMALL_CHECKPOINT_COUNT * context.options().checkpointBytes();
             (isSmall ? smallRewrites : largeRewrites).addRewrite(new Rewrite(context, group, task));
         }
@@ -94,11 +94,22 @@ final class Maintenance {
     }
 
     private boolean allowsScatteredFolds() {
-        return reclaimer.hasSpareCapacity() || load.computeHeadroom() < FORCED_FOLD_HEADROOM;
+        return reclaimer.hasSpareCapacity() || load.computeHeadroom() < LOW_HEADROOM;
+    }
+
+    private GarbageFiles.Policy chooseGarbagePolicy() {
+        double headroom = load.computeHeadroom();
+        if (headroom < LOW_HEADROOM) {
+            return GarbageFiles.Policy.DELETE_AT_ONCE;
+        }
+        return headroom == 1 && reclaimer.isUnderPressure()
+                ? GarbageFiles.Policy.REUSE_RUNS
+                : GarbageFiles.Policy.DELETE_SLOWLY;
     }
 
     private void runPeriodicCheck() {
         reclaimer.startRoundIfDue();
+        context.files().setGarbagePolicy(chooseGarbagePolicy());
         if (!deferredGroups.isEmpty() && allowsScatteredFolds()) {
             List<DiskGroupStore> dueGroups = List.copyOf(deferredGroups);
             deferredGroups.clear();

@@ -9,12 +9,19 @@ import java.util.Set;
 /** Tracks the files that one background job writes, so that they are synced together. */
 final class OutputFiles {
     private final StorageContext context;
+    private final long maxSpareBytes;
     private final List<String> createdNames = new ArrayList<>();
     private final Set<String> changedNames = new LinkedHashSet<>();
     private int syncedCreationCount;
 
     OutputFiles(StorageContext context) {
+        this(context, 0);
+    }
+
+    /** A run may overwrite a spare file of up to {@code maxSpareBytes}, and then needs {@link #trimFile}. */
+    OutputFiles(StorageContext context, long maxSpareBytes) {
         this.context = context;
+        this.maxSpareBytes = maxSpareBytes;
     }
 
     /** Syncs what has changed since the previous call. */
@@ -40,7 +47,12 @@ final class OutputFiles {
     }
 
     void createFile(String name) {
-        context.volume().createFile(name);
+        String spareName = FileKind.RUN.matchesName(name) ? context.spareRuns().takeFile(maxSpareBytes) : null;
+        if (spareName == null) {
+            context.volume().createFile(name);
+        } else {
+            context.volume().renameFile(spareName, name);
+        }
         createdNames.add(name);
         changedNames.add(name);
     }
@@ -48,6 +60,11 @@ final class OutputFiles {
     void write(String name, long position, ByteBuffer source) {
         context.volume().write(name, position, source);
         changedNames.add(name);
+    }
+
+    /** Frees what a reused file has beyond its new content. */
+    void trimFile(String name, long sizeBytes) {
+        context.volume().truncateFile(name, sizeBytes);
     }
 
     void punchHole(String name, long position, long length) {

@@ -54,11 +54,12 @@ final class Rewrite {
         hold = context.files().holdFiles(BlockSource.listFiles(task.inputs()));
         hold.addFiles(task.masks().stream().map(Run::fileName).toList());
         hold.addFiles(group.getTree().getBase().listFiles());
-        output = new OutputFiles(context);
+        inputBytes = Run.sumBytes(task.inputs());
+        // A run's indexes take under a thirty-second of its size.
+        output = new OutputFiles(context, inputBytes + inputBytes / 32);
         cursor = new MaskingCursor(context, task.inputs(), task.masks());
         scan = new MergeScan(cursor);
         destination = createDestination();
-        inputBytes = Run.sumBytes(task.inputs());
     }
 
     DiskGroupStore getGroup() {
@@ -98,8 +99,8 @@ final class Rewrite {
     }
 
     /** Writes one more batch, and returns what that costs the disk in bytes of sequential writing. */
-    long advance() {
-        int maxBlockCount = context.options().runSegmentBlockCount();
+    long advance(int stepBlockCount) {
+        int maxBlockCount = Math.min(stepBlockCount, context.options().runSegmentBlockCount());
         boolean isFold = task instanceof RewriteTask.Fold;
         try {
             // Writers and other shards consume space meanwhile, so it is measured for each batch.
@@ -109,7 +110,8 @@ final class Rewrite {
                 outcome = new Outcome.OutOfSpace(false);
                 return 0;
             }
-            MergeScan.Step step = scan.advance(isFold ? Math.ceilDiv(maxBlockCount, 4) : maxBlockCount, maxBlockCount);
+            MergeScan.Step step = scan.advance(
+                    isFold ? Math.min(stepBlockCount / SEEK_BLOCK_COUNT, maxBlockCount) : maxBlockCount, maxBlockCount);
             long dataBlockCount = task instanceof RewriteTask.Indexing ? 0 : step.countDataBlocks();
             if (dataBlockCount * BLOCK_BYTES > usableBytes) {
                 outcome = new Outcome.OutOfSpace(!isFirstBatch);
@@ -133,10 +135,13 @@ final class Rewrite {
                         step -> writer.writeBlocks(readBlocks(step)), () -> new Outcome.Folded(writer.finishBase()));
             }
             case RewriteTask.Compaction _ -> {
-                RunWriter writer = new RunWriter(new AppendFile(output, FileKind.RUN));
-                yield new Destination(
-                        step -> writer.writeBlocks(readBlocks(step)),
-                        () -> new Outcome.Written(writer.finishPackedRun()));
+                AppendFile file = new AppendFile(output, FileKind.RUN);
+                RunWriter writer = new RunWriter(file);
+                yield new Destination(step -> writer.writeBlocks(readBlocks(step)), () -> {
+                    List<Run> runs = writer.finishPackedRun();
+                    runs.forEach(run -> output.trimFile(run.fileName(), file.getLength()));
+                    return new Outcome.Written(runs);
+                });
             }
             case RewriteTask.Indexing _ -> {
                 RunWriter writer = new RunWriter(new AppendFile(output, FileKind.INDEX));

@@ -15,6 +15,9 @@ final class RewritePlanner {
     /** A run this large is worth a file of its own unless newer runs overwrite it. */
     private static final long MIN_STANDALONE_RUN_BYTES = 8 << 20;
 
+    /** Such runs are merged this many at a time, so that their count stays logarithmic in a layer that is never folded. */
+    private static final int STANDALONE_FAN_IN = 12;
+
     /** Folding this many scattered extents costs no more than creating a run. */
     private static final int FREE_EXTENT_COUNT = 16;
 
@@ -161,15 +164,16 @@ final class RewritePlanner {
      * Selects the runs from the oldest one that is no larger than all newer ones together. Sizes then at least double
      * with age, which keeps the file count logarithmic and the space near twice the distinct blocks.
      */
-    private static List<Run> selectCompactedRuns(List<Run> runs) {
+    static List<Run> selectCompactedRuns(List<Run> runs) {
         long newerBytes = Run.sumBytes(runs);
         for (int firstIndex = 0; firstIndex + MIN_COMPACTED_RUN_COUNT <= runs.size(); firstIndex++) {
             Run run = runs.get(firstIndex);
             newerBytes -= run.countBytes();
             List<Run> newerRuns = runs.subList(firstIndex + 1, runs.size());
-            if (run.countBytes() <= newerBytes
-                    && (run.countBytes() < MIN_STANDALONE_RUN_BYTES
-                            || newerRuns.stream().anyMatch(run::overlaps))) {
+            boolean isStandalone = run.countBytes() >= MIN_STANDALONE_RUN_BYTES
+                    && newerRuns.stream().noneMatch(run::overlaps);
+            int sizeRatio = isStandalone ? STANDALONE_FAN_IN : 1;
+            if (newerRuns.size() >= sizeRatio && sizeRatio * run.countBytes() <= newerBytes) {
                 return runs.subList(firstIndex, runs.size());
             }
         }

@@ -1,7 +1,5 @@
 package dev.custody.storage;
 
-import static dev.custody.model.Blocks.BLOCK_BYTES;
-
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,22 +9,31 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Runs rewrites in order, a few megabytes per step. Each step syncs what it wrote, so a sync of the log never waits
+ * Runs rewrites in order, up to 4 MiB per step. Each step syncs what it wrote, so a sync of the log never waits
  * behind more than one step's data.
  */
 final class RewriteQueue {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final int MAX_REWRITES_PER_STEP = 32;
+    private static final int PAUSE_TO_STEP_RATIO = 19;
 
-    /** @param costBytes see {@link Rewrite#advance} */
-    record Step(long startMillis, long endMillis, long startLogOffset, long costBytes) {}
+    /**
+     * @param costBytes see {@link Rewrite#advance}
+     * @param packedRunCount the most that a layer has in any of the groups that are next
+     */
+    record Step(long startMillis, long endMillis, long startLogOffset, long costBytes, int packedRunCount) {
+        /** Returns whether the pause since this step limits such steps to a twentieth of the time. */
+        boolean hasPauseEnded(long nowMillis) {
+            return nowMillis >= endMillis + PAUSE_TO_STEP_RATIO * Math.max(1, endMillis - startMillis);
+        }
+    }
 
     private final StorageContext context;
     private final WriteAheadLog writeAheadLog;
     private final Function<RewriteQueue, Pace> pacer;
     private final Consumer<Rewrite> onEnd;
     private final Queue<Rewrite> rewrites = new ArrayDeque<>();
-    private Step lastStep = new Step(Long.MIN_VALUE, Long.MIN_VALUE, 0, 0);
+    private Step lastStep = new Step(Long.MIN_VALUE, Long.MIN_VALUE, 0, 0, 0);
     private long remainingBytes;
     private boolean running;
 
@@ -85,7 +92,12 @@ final class RewriteQueue {
         long previousBytes = sumRemainingBytes(candidates);
         candidates.stream().filter(rewrite -> rewrite.getGroup().isRetired()).forEach(Rewrite::cancel);
         context.loop().runInBackground(() -> writeStep(candidates, pace), costBytes -> {
-            lastStep = new Step(startMillis, context.loop().getMonotonicMillis(), startLogOffset, costBytes);
+            lastStep = new Step(
+                    startMillis,
+                    context.loop().getMonotonicMillis(),
+                    startLogOffset,
+                    costBytes,
+                    countPackedRuns(candidates));
             remainingBytes -= previousBytes - sumRemainingBytes(candidates);
             while (!rewrites.isEmpty() && rewrites.element().getOutcome() != null) {
                 onEnd.accept(rewrites.remove());
@@ -95,19 +107,23 @@ final class RewriteQueue {
     }
 
     private long writeStep(List<Rewrite> candidates, Pace pace) {
-        long maxCostBytes = (long) pace.batchCount
-                * Math.max(context.options().runSegmentBlockCount(), 8 * Rewrite.SEEK_BLOCK_COUNT)
-                * BLOCK_BYTES;
         long costBytes = 0;
         List<OutputFiles> outputs = new ArrayList<>();
         for (Rewrite rewrite : candidates) {
-            while (costBytes < maxCostBytes && rewrite.getOutcome() == null) {
-                costBytes += rewrite.advance();
+            while (costBytes < pace.getCostBytes() && rewrite.getOutcome() == null) {
+                costBytes += rewrite.advance(pace.blockCount);
             }
             outputs.add(rewrite.getOutput());
         }
         OutputFiles.syncAll(context.volume(), outputs);
         return costBytes;
+    }
+
+    private static int countPackedRuns(List<Rewrite> rewrites) {
+        return rewrites.stream()
+                .mapToInt(rewrite -> rewrite.getGroup().getTree().countMaxPackedRuns())
+                .max()
+                .orElse(0);
     }
 
     private static long sumRemainingBytes(List<Rewrite> rewrites) {

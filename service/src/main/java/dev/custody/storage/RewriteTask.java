@@ -1,5 +1,7 @@
 package dev.custody.storage;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
 import java.util.List;
 
 /** Background work on consecutive runs of a group, which leaves every layer's content unchanged. */
@@ -8,6 +10,16 @@ sealed interface RewriteTask {
 
     /** Newer runs of the same layer. What they have overwritten is not copied. */
     List<Run> masks();
+
+    /** Returns an upper bound on the disk's work, in bytes of sequential writing. */
+    default long estimateCostBytes() {
+        long seekCount = this instanceof Fold
+                ? inputs().stream()
+                        .mapToLong(run -> run.changes().extentCount())
+                        .sum()
+                : 0;
+        return Run.sumBytes(inputs()) + seekCount * Rewrite.SEEK_BLOCK_COUNT * BLOCK_BYTES;
+    }
 
     /**
      * Writes the inputs into the base. Both the live root and the durable one start with them.

@@ -7,11 +7,14 @@ record ShardLoad(StorageContext context, WriteAheadLog writeAheadLog, WriteActiv
     /** Work of this fraction of a checkpoint is over before it can disturb the other shards on the disk. */
     private static final int SMALL_WORK_DIVISOR = 4;
 
-    /** What paced work may write for each byte that is appended to the log. */
-    private static final double COST_PER_LOG_BYTE = 1.5;
+    /**
+     * Paced work may write one byte for each byte of log when a layer has this many packed runs. Slow rewrites let runs
+     * accumulate, so the pace settles at what the workload needs, and the disk sees no bursts.
+     */
+    private static final double UNIT_PACE_RUN_COUNT = 12;
 
-    /** Even without appends, paced work runs for a twentieth of the time. */
-    private static final int PAUSE_TO_STEP_RATIO = 19;
+    private static final double MIN_COST_PER_LOG_BYTE = 1 / 3.0;
+    private static final double MAX_COST_PER_LOG_BYTE = 2;
 
     /** Large work runs unpaced after this many checkpoint intervals without a write. */
     private static final int LONG_IDLE_INTERVAL_COUNT = 4;
@@ -37,12 +40,24 @@ record ShardLoad(StorageContext context, WriteAheadLog writeAheadLog, WriteActiv
 
     /** Paces a queue in proportion to the writes that create its work. */
     Pace choosePace(RewriteQueue queue) {
+        if (allowsFullSpeed(queue.getRemainingBytes())) {
+            return Pace.FULL_STEP;
+        }
         RewriteQueue.Step step = queue.getLastStep();
         long appendedBytes = writeAheadLog.getEndOffset() - step.startLogOffset();
-        long pauseMillis = PAUSE_TO_STEP_RATIO * (step.endMillis() - step.startMillis());
+        // A short step follows an idle one only once the appends would have paid for either.
+        long dueBytes = Math.max(step.costBytes(), Pace.SHORT_STEP.getCostBytes());
         return Pace.choosePace(
-                appendedBytes * COST_PER_LOG_BYTE > step.costBytes() || allowsFullSpeed(queue.getRemainingBytes()),
-                context.loop().getMonotonicMillis() >= step.endMillis() + pauseMillis);
+                appendedBytes * computeCostPerLogByte(step) - dueBytes,
+                Pace.SHORT_STEP.getCostBytes(),
+                step.hasPauseEnded(context.loop().getMonotonicMillis()));
+    }
+
+    /** Rewrites free the space of overwritten blocks, so a shortage of it speeds them up too. */
+    private double computeCostPerLogByte(RewriteQueue.Step step) {
+        double cost =
+                Math.max(step.packedRunCount() / UNIT_PACE_RUN_COUNT, (1 - computeHeadroom()) * MAX_COST_PER_LOG_BYTE);
+        return Math.clamp(cost, MIN_COST_PER_LOG_BYTE, MAX_COST_PER_LOG_BYTE);
     }
 
     private boolean isIdle(long byteCount, int intervalCount) {

@@ -17,8 +17,13 @@ public interface ShardStore {
      */
     void sync(Runnable callback);
 
-    /** Returns whether checkpoints or the reclaiming of the log have fallen so far behind that new block data must wait. */
-    boolean isBacklogged();
+    /** Returns how far checkpoints or the reclaiming of the log have fallen behind: from 0 to 1, the maximum. */
+    double measureBacklog();
+
+    /** Returns whether new block data must wait. */
+    default boolean isBacklogged() {
+        return measureBacklog() >= 1;
+    }
 
     /** Returns the recently measured free space that block data may use, less a reserve and the next checkpoint's needs. */
     long getAvailableBytes();

@@ -14,22 +14,27 @@ record StorageContext(
         StorageOptions options,
         BackgroundReads reads,
         FileRegistry files,
+        SpareRuns spareRuns,
         IndexCache indexCache,
         boolean mayBlock) {
+    private static final int SPARE_RUN_CHECKPOINT_COUNT = 3;
+
     static StorageContext create(EventLoop loop, Volume volume, StorageOptions options) {
         BackgroundReads reads = new BackgroundReads(loop);
+        SpareRuns spareRuns = new SpareRuns(SPARE_RUN_CHECKPOINT_COUNT * options.checkpointBytes());
         return new StorageContext(
                 loop,
                 volume,
                 options,
                 reads,
-                new FileRegistry(loop, volume, reads),
+                new FileRegistry(volume, reads, new GarbageFiles(loop, volume, spareRuns)),
+                spareRuns,
                 new IndexCache(options.cacheBytes() / 2),
                 true);
     }
 
     StorageContext withoutBlocking() {
-        return new StorageContext(loop, volume, options, reads, files, indexCache, false);
+        return new StorageContext(loop, volume, options, reads, files, spareRuns, indexCache, false);
     }
 
     void checkMayBlock() {

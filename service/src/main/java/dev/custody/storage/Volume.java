@@ -28,6 +28,9 @@ public interface Volume {
 
     long getFileSize(String name);
 
+    /** Frees the bytes from {@code sizeBytes} on. It does nothing to a file that is not longer. */
+    void truncateFile(String name, long sizeBytes);
+
     /** Fills {@code target}. Bytes beyond the end of the file read as zero. */
     void read(String name, long position, ByteBuffer target);
 

@@ -47,8 +47,8 @@ final class SyncTrackingStore implements ShardStore {
     }
 
     @Override
-    public boolean isBacklogged() {
-        return delegate.isBacklogged();
+    public double measureBacklog() {
+        return delegate.measureBacklog();
     }
 
     @Override

@@ -69,6 +69,15 @@ final class InMemoryFile {
         }
     }
 
+    /** The new size is durable at once, which a file system may also choose. */
+    void truncate(long newSize) {
+        if (newSize < size) {
+            punchHole(newSize, size + PAGE_BYTES - newSize);
+            size = newSize;
+            durableSize = Math.min(durableSize, newSize);
+        }
+    }
+
     long findData(long position) {
         Long pageIndex = pages.ceilingKey(position / PAGE_BYTES);
         return pageIndex == null || position >= size ? Volume.NO_DATA : Math.max(position, pageIndex * PAGE_BYTES);

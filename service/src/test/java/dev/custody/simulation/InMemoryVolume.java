@@ -32,6 +32,7 @@ public final class InMemoryVolume implements Volume {
     private final Map<String, InMemoryFile> files = new TreeMap<>();
     private final Map<String, InMemoryFile> durableFiles = new TreeMap<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
+    private final List<String> createdNames = new ArrayList<>();
     private long capacityBytes = 1L << 40;
     private long remainingChangeCount = Long.MAX_VALUE;
     private Runnable writeListener = () -> {};
@@ -99,6 +100,10 @@ public final class InMemoryVolume implements Volume {
         return writtenByteCount;
     }
 
+    public long countCreatedFiles(String suffix) {
+        return createdNames.stream().filter(name -> name.endsWith(suffix)).count();
+    }
+
     public long getReadByteCount() {
         return readByteCount;
     }
@@ -114,6 +119,7 @@ public final class InMemoryVolume implements Volume {
             throw new UncheckedIOException(new IOException("file=%s already exists".formatted(name)));
         }
         changeDirectory(new DirectoryChange(null, name, new InMemoryFile()));
+        createdNames.add(name);
     }
 
     @Override
@@ -156,6 +162,12 @@ public final class InMemoryVolume implements Volume {
         countChange();
         writtenByteCount += source.remaining();
         getFile(name).write(position, source);
+    }
+
+    @Override
+    public void truncateFile(String name, long sizeBytes) {
+        countChange();
+        getFile(name).truncate(sizeBytes);
     }
 
     @Override

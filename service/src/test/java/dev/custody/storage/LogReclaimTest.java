@@ -4,11 +4,16 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.storage.StoreFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.simulation.InMemoryVolume;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +103,25 @@ class LogReclaimTest {
             assertThat(fixture.listFiles(FileKind.SEGMENT)).hasSizeLessThan(20);
         }
         assertThat(backloggedCount).isPositive();
+    }
+
+    @Test
+    void overwritesObsoleteRunsUnderSustainedLoad() {
+        var random = new SplittableRandom(1);
+        Map<Long, Long> expectedVersions = new TreeMap<>();
+        Set<String> runNames = new HashSet<>();
+        for (int version = 1; version <= 8000; version++) {
+            BlockBatch blocks = TestBlocks.createData(4L * random.nextInt(1000), 2, version);
+            fixture.write(ROOT, blocks);
+            fixture.scheduler.runFor(Duration.ofMillis(10));
+            expectedVersions.putAll(TestBlocks.decodeVersions(blocks));
+            runNames.addAll(fixture.listFiles(FileKind.RUN));
+        }
+
+        assertThat(volume.countCreatedFiles(".run")).isLessThan(runNames.size() / 2);
+        assertThat(fixture.readVersions(ROOT)).isEqualTo(expectedVersions);
+        fixture.finishBackgroundWork();
+        assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
     }
 
     @Test

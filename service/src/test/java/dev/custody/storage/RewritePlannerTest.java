@@ -1,0 +1,39 @@
+package dev.custody.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RewritePlannerTest {
+    private static final long RUN_BLOCK_COUNT = 32_768;
+
+    /** A layer above the fork of a retained backup is never folded. */
+    @Test
+    void keepsFewRunsForTebibyteOfSequentialWrites() {
+        int writtenRunCount = 8192;
+        List<Run> runs = new ArrayList<>();
+        long copiedBlockCount = 0;
+        for (long index = 0; index < writtenRunCount; index++) {
+            runs.add(createRun(index * RUN_BLOCK_COUNT, (index + 1) * RUN_BLOCK_COUNT));
+            List<Run> inputs = RewritePlanner.selectCompactedRuns(runs);
+            if (!inputs.isEmpty()) {
+                Run output = createRun(
+                        inputs.getFirst().startAddress(), inputs.getLast().endAddress());
+                copiedBlockCount += output.changes().dataBlockCount();
+                inputs.clear();
+                runs.add(output);
+            }
+            assertThat(runs).hasSizeLessThan(48);
+        }
+
+        assertThat(copiedBlockCount).isLessThanOrEqualTo(3L * writtenRunCount * RUN_BLOCK_COUNT);
+    }
+
+    private static Run createRun(long startAddress, long endAddress) {
+        long blockCount = endAddress - startAddress;
+        var changes = new Layers.ChangeEstimate(blockCount, blockCount, 0);
+        return new Run(startAddress + "-" + endAddress, startAddress, endAddress, 1, 0, changes, null);
+    }
+}
