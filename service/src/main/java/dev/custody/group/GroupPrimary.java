@@ -6,6 +6,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicatedLog;
+import dev.custody.runtime.DeferredTasks.Priority;
 import java.util.function.Consumer;
 
 /** A group's primary for one term: routes requests, peer messages, commits and time to its parts. */
@@ -135,13 +136,13 @@ final class GroupPrimary {
 
             return;
         }
-        markBusy();
         mirror.getSender().dropOutdatedTransfer();
-        context.getLoop().execute(() -> {
-            if (context.getShard().primaries().get(context.getGroupId()) == this) {
-                advance(context.getLoop().getMonotonicMillis());
-            }
-        });
+        context.getShard().ticker().requestAdvance(this);
+    }
+
+    /** Returns the priority of this group's deferred work. */
+    Priority getPriority() {
+        return runningCalls.isEmpty() ? Priority.LOW : Priority.HIGH;
     }
 
     /** Does whatever the committed state and the time call for. A new primary resumes unfinished work through it. */

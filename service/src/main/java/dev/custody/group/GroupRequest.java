@@ -10,6 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A request to a group's primary, with reply type {@code R}. Every request is safe to resend. */
 public sealed interface GroupRequest<R extends GroupReply> {
+    /** Returns whether an NBD client or an export waits for the reply. Such requests overtake all others. */
+    default boolean isDiskRequest() {
+        return this instanceof Write
+                || this instanceof Read
+                || this instanceof OpenWriter
+                || this instanceof Attach
+                || this instanceof ListAllocation
+                || this instanceof ListBackupChanges
+                || this instanceof ReadAllocated;
+    }
+
     record GetStatus() implements GroupRequest<GroupReply.Status> {}
 
     /** Like {@link GetStatus}, but reads no index: {@code divergedBytes} is always an upper bound. */

@@ -1,12 +1,16 @@
 package dev.custody.group;
 
+import dev.custody.runtime.DeferredTasks;
+import dev.custody.runtime.DeferredTasks.Priority;
 import dev.custody.runtime.EventLoop;
 import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -33,12 +37,16 @@ final class PrimaryTicker {
     private record LinkState(String nodeName, boolean isReachable, long connectionGeneration) {}
 
     private final EventLoop loop;
+    private final DeferredTasks deferredTasks;
     private final Network link;
     private final Collection<GroupPrimary> primaries;
     private final Set<GroupPrimary> busyPrimaries = new LinkedHashSet<>();
 
     /** Includes the busy ones. */
     private final Set<GroupPrimary> nonIdlePrimaries = new LinkedHashSet<>();
+
+    /** The primaries whose advance is queued, with its highest priority. It is never iterated. */
+    private final Map<GroupPrimary, Priority> queuedPriorities = new HashMap<>();
 
     private List<LinkState> linkStates = List.of();
     private long nextWaitingMillis = Long.MIN_VALUE;
@@ -47,8 +55,9 @@ final class PrimaryTicker {
     private long resumeMillis;
 
     /** {@code primaries} is a live view of the shard's primaries. */
-    PrimaryTicker(EventLoop loop, Network link, Collection<GroupPrimary> primaries) {
+    PrimaryTicker(EventLoop loop, DeferredTasks deferredTasks, Network link, Collection<GroupPrimary> primaries) {
         this.loop = loop;
+        this.deferredTasks = deferredTasks;
         this.link = link;
         this.primaries = primaries;
     }
@@ -70,7 +79,16 @@ final class PrimaryTicker {
         }
     }
 
+    /** Advances the primary in a deferred task, once for all the requests that precede that task. */
+    void requestAdvance(GroupPrimary primary) {
+        Priority priority = primary.getPriority();
+        if (queuedPriorities.get(primary) != Priority.HIGH && queuedPriorities.put(primary, priority) != priority) {
+            deferredTasks.addTask(priority, () -> advanceIfQueued(primary));
+        }
+    }
+
     void removePrimary(GroupPrimary primary) {
+        queuedPriorities.remove(primary);
         busyPrimaries.remove(primary);
         nonIdlePrimaries.remove(primary);
     }
@@ -79,15 +97,23 @@ final class PrimaryTicker {
         long nowMillis = loop.getMonotonicMillis();
         resumeMillis = computeResumeMillis(nowMillis);
         lastTickMillis = nowMillis;
-        for (GroupPrimary primary : List.copyOf(selectDuePrimaries(nowMillis))) {
-            primary.advance(nowMillis);
-            switch (primary.computeActivity()) {
-                case BUSY -> markBusy(primary);
-                case WAITING -> {
-                    busyPrimaries.remove(primary);
-                    nonIdlePrimaries.add(primary);
-                }
-                case IDLE -> removePrimary(primary);
+        selectDuePrimaries(nowMillis).forEach(this::requestAdvance);
+    }
+
+    private void advanceIfQueued(GroupPrimary primary) {
+        if (queuedPriorities.remove(primary) == null) {
+            return;
+        }
+        primary.advance(loop.getMonotonicMillis());
+        switch (primary.computeActivity()) {
+            case BUSY -> markBusy(primary);
+            case WAITING -> {
+                busyPrimaries.remove(primary);
+                nonIdlePrimaries.add(primary);
+            }
+            case IDLE -> {
+                busyPrimaries.remove(primary);
+                nonIdlePrimaries.remove(primary);
             }
         }
     }

@@ -3,6 +3,8 @@ package dev.custody.group;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.Catalog;
+import dev.custody.runtime.DeferredTasks;
+import dev.custody.runtime.DeferredTasks.Priority;
 import dev.custody.runtime.EventLoop;
 import dev.custody.transport.Network;
 import java.time.Duration;
@@ -38,6 +40,7 @@ final class RoutingGroupClient implements GroupClient {
     }
 
     private final EventLoop loop;
+    private final DeferredTasks deferredTasks;
     private final Network network;
     private final Catalog catalog;
     private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
@@ -47,8 +50,9 @@ final class RoutingGroupClient implements GroupClient {
 
     private boolean isScanScheduled;
 
-    RoutingGroupClient(EventLoop loop, Network network, Catalog catalog) {
+    RoutingGroupClient(EventLoop loop, DeferredTasks deferredTasks, Network network, Catalog catalog) {
         this.loop = loop;
+        this.deferredTasks = deferredTasks;
         this.network = network;
         this.catalog = catalog;
         this.nextCallId = loop.getRandom().nextLong();
@@ -59,14 +63,8 @@ final class RoutingGroupClient implements GroupClient {
     @Override
     public <R extends GroupReply> CompletableFuture<R> call(UUID groupId, GroupRequest<R> request, Duration timeout) {
         CompletableFuture<GroupReply> future = new CompletableFuture<>();
-        loop.execute(() -> {
-            long nowMillis = loop.getMonotonicMillis();
-            PendingCall call = new PendingCall(
-                    new GroupMessage.Call(groupId, nextCallId++, request), future, nowMillis + timeout.toMillis());
-            pendingCalls.put(call.message.callId(), call);
-            sendIfDue(call, nowMillis);
-            scheduleScan();
-        });
+        Runnable start = () -> startCall(groupId, request, timeout, future);
+        loop.execute(request.isDiskRequest() ? start : () -> deferredTasks.addTask(Priority.HIGH, start));
         return (CompletableFuture<R>) future;
     }
 
@@ -83,6 +81,16 @@ final class RoutingGroupClient implements GroupClient {
             call.sendMillis = loop.getMonotonicMillis() + call.retryDelayMillis;
             call.retryDelayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, call.retryDelayMillis + SCAN_INTERVAL.toMillis());
         }
+    }
+
+    private void startCall(
+            UUID groupId, GroupRequest<?> request, Duration timeout, CompletableFuture<GroupReply> future) {
+        long nowMillis = loop.getMonotonicMillis();
+        PendingCall call = new PendingCall(
+                new GroupMessage.Call(groupId, nextCallId++, request), future, nowMillis + timeout.toMillis());
+        pendingCalls.put(call.message.callId(), call);
+        sendIfDue(call, nowMillis);
+        scheduleScan();
     }
 
     private void scheduleScan() {

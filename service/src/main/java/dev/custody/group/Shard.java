@@ -9,6 +9,8 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicaManager;
 import dev.custody.replication.ReplicationMessage;
+import dev.custody.runtime.DeferredTasks;
+import dev.custody.runtime.DeferredTasks.Priority;
 import dev.custody.storage.ShardStore;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,16 +36,18 @@ public final class Shard {
     public Shard(ShardContext context, ShardStore store, TransferScheduler transfers) {
         this.context = context;
         Map<UUID, GroupPrimary> primaries = new LinkedHashMap<>();
-        this.client = new RoutingGroupClient(context.loop(), context.regionNetwork(), context.catalog());
+        DeferredTasks deferredTasks = new DeferredTasks(context.loop());
+        this.client = new RoutingGroupClient(context.loop(), deferredTasks, context.regionNetwork(), context.catalog());
         this.services = new ShardServices(
                 context,
                 store,
                 context.widenClient().apply(client),
                 transfers,
                 new WriteAdmission(context.loop(), store),
+                deferredTasks,
                 new ScanQueue(context.loop()),
                 new SpaceReservations(),
-                new PrimaryTicker(context.loop(), context.linkNetwork(), primaries.values()),
+                new PrimaryTicker(context.loop(), deferredTasks, context.linkNetwork(), primaries.values()),
                 primaries);
 
         this.replicaManager = new ReplicaManager(
@@ -77,21 +81,43 @@ public final class Shard {
 
     private void handleGroupMessage(NodeId sender, GroupMessage message) {
         switch (message) {
-            case GroupMessage.Call call -> {
-                GroupPrimary primary = services.primaries().get(call.groupId());
-                if (primary != null) {
-                    primary.handleCall(sender, call);
-                } else {
-                    context.regionNetwork().send(sender.name(), new GroupMessage.RetryLater(call.callId()));
-                }
-            }
+            case GroupMessage.Call call when call.request().isDiskRequest() -> handleCall(sender, call);
+            case GroupMessage.Call call ->
+                services.deferredTasks().addTask(Priority.HIGH, () -> handleCall(sender, call));
             case GroupMessage.Response response -> client.handleResponse(response);
             case GroupMessage.RetryLater retry -> client.handleRetryLater(retry);
-            case GroupMessage.ForwardedQuery(String peerNode, CustodyQuery query) -> deliverToPrimary(peerNode, query);
+            case GroupMessage.ForwardedQuery(String peerNode, CustodyQuery query) ->
+                deferReport(query, () -> deliverToPrimary(peerNode, query));
         }
     }
 
+    private void handleCall(NodeId sender, GroupMessage.Call call) {
+        GroupPrimary primary = services.primaries().get(call.groupId());
+        if (primary != null) {
+            primary.handleCall(sender, call);
+        } else {
+            context.regionNetwork().send(sender.name(), new GroupMessage.RetryLater(call.callId()));
+        }
+    }
+
+    /** Chunks and their feedback are not deferred, because their timing is the scheduler's measure of the link. */
     private void handleMirrorMessage(NodeId sender, MirrorMessage message) {
+        if (message instanceof CustodyQuery || message instanceof MirrorMessage.CustodyAnswer) {
+            deferReport(message, () -> routeMirrorMessage(sender, message));
+        } else {
+            routeMirrorMessage(sender, message);
+        }
+    }
+
+    /** Only a command in the peer region asks for a confirmed term. */
+    private void deferReport(MirrorMessage report, Runnable handler) {
+        GroupPrimary primary = services.primaries().get(report.groupId());
+        boolean isAwaited = (report instanceof CustodyQuery query && query.confirmTerm())
+                || (primary != null && primary.getPriority() == Priority.HIGH);
+        services.deferredTasks().addTask(isAwaited ? Priority.HIGH : Priority.LOW, handler);
+    }
+
+    private void routeMirrorMessage(NodeId sender, MirrorMessage message) {
         if (deliverToPrimary(sender.name(), message) || !(message instanceof CustodyQuery query)) {
             return;
         }

@@ -1,6 +1,7 @@
 package dev.custody.group;
 
 import dev.custody.mirror.TransferScheduler;
+import dev.custody.runtime.DeferredTasks;
 import dev.custody.storage.ShardStore;
 import java.util.Map;
 import java.util.UUID;
@@ -12,6 +13,7 @@ record ShardServices(
         GroupClient groups,
         TransferScheduler transfers,
         WriteAdmission admission,
+        DeferredTasks deferredTasks,
         ScanQueue scans,
         SpaceReservations reservations,
         PrimaryTicker ticker,
