@@ -2,11 +2,16 @@ package dev.custody.mirror;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import dev.custody.model.BlockBatch;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A chunk's blocks as they cross the link: either {@code blocks}, or {@code zstdFrame} with their encoded form. */
 public record ChunkPayload(BlockBatch blocks, byte @Nullable [] zstdFrame) {
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkPayload.class);
+
     static final ChunkPayload EMPTY = createUncompressed(BlockBatch.EMPTY);
 
     /** On database pages, level 3 saves 4% more at half the speed. */
@@ -17,6 +22,16 @@ public record ChunkPayload(BlockBatch blocks, byte @Nullable [] zstdFrame) {
 
     /** Above the size of any chunk. A frame must not make its receiver allocate more. */
     private static final int MAX_DECOMPRESSED_BYTES = 4 << 20;
+
+    /** Unpacks and loads the native library, which would otherwise delay a node's first large chunk by 0.1 to 1 s. */
+    public static void loadCompressor() {
+        try {
+            Native.load();
+        } catch (LinkageError error) {
+            // A node whose temporary directory is full must still start. The first chunk loads the library again.
+            LOG.warn("cannot load the zstd library: {}", error.toString());
+        }
+    }
 
     static ChunkPayload createUncompressed(BlockBatch blocks) {
         return new ChunkPayload(blocks, null);
