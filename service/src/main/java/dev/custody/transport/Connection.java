@@ -1,14 +1,12 @@
 package dev.custody.transport;
 
 import dev.custody.model.NodeId;
-import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -29,7 +27,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Channel channel;
     private final Handshake remote;
     private final Consumer<ByteBuf> onFrame;
-    private final CoalescedTask flushTask;
+    private final FrameQueue unsentFrames;
     private int ticksSinceReceive;
     private int ticksSinceSend;
 
@@ -42,11 +40,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         this.channel = channel;
         this.remote = remote;
         this.onFrame = onFrame;
-        flushTask = new CoalescedTask(loop, channel::flush);
+        unsentFrames = new FrameQueue(loop, channel);
     }
 
     void startReading() {
-        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
+        channel.closeFuture().addListener(_ -> unsentFrames.discardFrames());
         channel.pipeline().get(Frames.Decoder.class).setMaxBodyBytes(Frames.MAX_BODY_BYTES);
         channel.pipeline().replace(HandshakeReader.class, "connection", this);
         // Part of a frame resets the timeout: a large one can take many seconds on a congested link.
@@ -76,9 +74,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         sendFrame(Frames.encodeFrame(HEARTBEAT));
     }
 
-    /** Takes ownership of {@code frame}. All the frames of one loop turn share a flush. */
+    /** Takes ownership of {@code frame}. */
     void sendFrame(ByteBuf frame) {
-        if (!channel.isWritable()) {
+        if (!isOpen() || unsentFrames.getByteCount() > MAX_QUEUED_BYTES) {
             frame.release();
             if (isOpen()) {
                 LOG.warn("closing the connection to {}: over {} bytes are unsent", remote.sender(), MAX_QUEUED_BYTES);
@@ -87,8 +85,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             return;
         }
         ticksSinceSend = 0;
-        channel.write(frame, channel.voidPromise());
-        flushTask.scheduleRun();
+        unsentFrames.addFrame(frame);
     }
 
     void handleTick() {
@@ -104,6 +101,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         if (isOpen()) {
             onFrame.accept(body);
         }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        unsentFrames.scheduleFlush();
     }
 
     @Override

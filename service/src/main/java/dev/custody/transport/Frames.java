@@ -21,12 +21,8 @@ final class Frames {
     }
 
     /** Returns pooled native memory, ready for the socket. Write the body to it, then call {@link #finishFrame}. */
-    static ByteBuf allocateFrame(long bodyBytes) {
-        if (bodyBytes > MAX_BODY_BYTES) {
-            throw new IllegalArgumentException(
-                    "a message of %d bytes exceeds the limit of %d".formatted(bodyBytes, MAX_BODY_BYTES));
-        }
-        return ShardLoops.ALLOCATOR.ioBuffer(HEADER_BYTES + (int) bodyBytes).writerIndex(HEADER_BYTES);
+    static ByteBuf allocateFrame(int bodyBytes) {
+        return ShardLoops.ALLOCATOR.ioBuffer(HEADER_BYTES + bodyBytes).writerIndex(HEADER_BYTES);
     }
 
     static ByteBuf finishFrame(ByteBuf frame) {

@@ -40,13 +40,17 @@ final class MessageCodec {
         }
     }
 
-    /** Returns a frame that the caller must send or release. */
+    /** Returns a frame that the caller must send or release. It refers to the large arrays of {@code message}. */
     ByteBuf encodeFrame(Message message) {
         var counter = new FieldWriter.Counter();
         writeTagged(counter, message);
-        ByteBuf frame = Frames.allocateFrame(counter.getByteCount());
-        writeTagged(new FieldWriter.Filler(frame), message);
-        return Frames.finishFrame(frame);
+        if (counter.getByteCount() > Frames.MAX_BODY_BYTES) {
+            throw new IllegalArgumentException("a message of %d bytes exceeds the limit of %d"
+                    .formatted(counter.getByteCount(), Frames.MAX_BODY_BYTES));
+        }
+        var filler = new FieldWriter.Filler(Frames.allocateFrame((int) counter.getCopiedBytes()));
+        writeTagged(filler, message);
+        return Frames.finishFrame(filler.joinParts());
     }
 
     /** Throws {@link DecoderException} unless {@code body} is exactly one message with all its required fields. */

@@ -15,7 +15,10 @@ import java.util.function.BiConsumer;
 public interface Network {
     NodeId getLocalNode();
 
-    /** Sends without blocking. The local node is a valid destination within a region; an unknown one is ignored. */
+    /**
+     * Sends without blocking, and may read the arrays of {@code message} after it returns. The local node is a valid
+     * destination within a region; an unknown one is ignored.
+     */
     void send(String nodeName, Message message);
 
     /**

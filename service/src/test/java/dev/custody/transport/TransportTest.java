@@ -54,6 +54,26 @@ final class TransportTest {
     }
 
     @Test
+    void keepsTheOrderOfCopiedAndReferencedArrays() {
+        TestNode sender = startRegionNode("a", 1, 0);
+        TestNode receiver = startRegionNode("b", 2, 0);
+        sender.addRoute("b", receiver.address);
+        var random = new Random(1);
+        List<byte[]> arrays = new ArrayList<>();
+
+        for (int number = 0; number < 200; number++) {
+            byte[] data = new byte[(FieldWriter.MIN_REFERENCED_BYTES << random.nextInt(5)) + random.nextInt(-1, 2)];
+            random.nextBytes(data);
+            arrays.add(data);
+            sender.sendMessage("b", new Payload(number, true, data));
+        }
+
+        await().until(() -> receiver.deliveries.size() == arrays.size());
+        arrays.forEach(expected ->
+                assertThat(receiver.deliveries.remove().payload().data()).isEqualTo(expected));
+    }
+
+    @Test
     void opensOneConnectionPerStripeAndKeepsTheOrderWithinEach() {
         int stripeCount = 4;
         TestNode sender = startRegionNode("a", 1, 0);
