@@ -71,7 +71,11 @@ final class ChunkReceiver {
             if (chunk == null) {
                 return false;
             }
-            context.propose(target.createCommand(chunk), chunk.payload().blocks());
+            if (chunk.bypassesLog()) {
+                context.proposeBulk(target.createCommand(chunk), chunk.payload().blocks());
+            } else {
+                context.propose(target.createCommand(chunk), chunk.payload().blocks());
+            }
             if (chunk.completed() != null) {
                 return true;
             }

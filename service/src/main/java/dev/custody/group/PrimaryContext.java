@@ -99,6 +99,15 @@ final class PrimaryContext {
 
     void propose(GroupCommand command, @Nullable BlockBatch blocks) {
         log.append(CommandCodec.encodeCommand(command), blocks);
+        recordProposal(command, blocks);
+    }
+
+    void proposeBulk(GroupCommand command, BlockBatch blocks) {
+        log.appendBulk(CommandCodec.encodeCommand(command), blocks);
+        recordProposal(command, blocks);
+    }
+
+    private void recordProposal(GroupCommand command, @Nullable BlockBatch blocks) {
         proposed.apply(log.getLastIndex(), command, DiscardingEditor.INSTANCE);
         admission.recordLoggedBytes(blocks == null ? 0 : blocks.getBytes().length);
     }

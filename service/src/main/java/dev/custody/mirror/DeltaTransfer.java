@@ -40,6 +40,7 @@ public final class DeltaTransfer implements Flow {
     private final FlowScheduler scheduler;
     private final PeerPath path;
     private final SendWindow window;
+    private final boolean bypassesLog;
     private final Map<Integer, Long> endAddressByStripe = new HashMap<>();
 
     private ChunkSource source;
@@ -76,6 +77,9 @@ public final class DeltaTransfer implements Flow {
         ChangeEstimate changes = layers.estimateChanges(plan.baseLayerId(), plan.targetLayerId());
         this.remainingBlockCount = changes.dataBlockCount();
         this.unsentBytes = BlockBatch.computeByteCount(changes.extentCount(), changes.dataBlockCount());
+        // A protected group's deltas follow each other closely, and often overwrite blocks that are still in the log.
+        this.bypassesLog =
+                precedence.trafficClass() != TrafficClass.PROTECTED && unsentBytes >= shard.getMinBypassBytes();
         this.lastProbeMillis = loop.getMonotonicMillis();
         this.connectionGeneration = link.getConnectionGeneration(plan.peerNode());
     }
@@ -141,6 +145,7 @@ public final class DeltaTransfer implements Flow {
                         address,
                         address,
                         ChunkPayload.EMPTY,
+                        bypassesLog,
                         null));
         return true;
     }
@@ -235,6 +240,7 @@ public final class DeltaTransfer implements Flow {
                         chunk.startAddress(),
                         endAddress,
                         chunk.payload(),
+                        bypassesLog,
                         completed));
     }
 

@@ -26,6 +26,7 @@ public sealed interface MirrorMessage extends Message {
      *
      * @param round rises each time the sender rewinds
      * @param precedingAddress the end of the previous chunk on this stripe, which has arrived unless it was lost
+     * @param bypassesLog whether the standby should store the blocks in bulk files
      * @param completed the target snapshot, in the last chunk only
      */
     record DeltaChunk(
@@ -37,6 +38,7 @@ public sealed interface MirrorMessage extends Message {
             long startAddress,
             long endAddress,
             ChunkPayload payload,
+            boolean bypassesLog,
             @Nullable Snapshot completed)
             implements MirrorMessage {
         @Override
@@ -59,6 +61,7 @@ public sealed interface MirrorMessage extends Message {
                     startAddress,
                     endAddress,
                     newPayload,
+                    bypassesLog,
                     completed);
         }
     }

@@ -6,10 +6,11 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
  * The sizes that a simulation reduces, so that a delta of a few blocks takes several chunks and stripes.
  *
  * @param bytesPerStripe the bytes in flight to one node for which another connection is used
+ * @param minBypassBytes the size from which a delta is worth files and syncs of its own on the standby
  */
-public record TransferOptions(int maxChunkBlockCount, long bytesPerStripe) {
+public record TransferOptions(int maxChunkBlockCount, long bytesPerStripe, long minBypassBytes) {
     /** Under Linux's default limit of 4 MiB on a send buffer, a connection keeps little more than 2 MiB in flight. */
-    public static final TransferOptions DEFAULT = new TransferOptions(256, 2 << 20);
+    public static final TransferOptions DEFAULT = new TransferOptions(256, 2 << 20, 4 << 20);
 
-    public static final TransferOptions SMALL = new TransferOptions(2, 4 * BLOCK_BYTES);
+    public static final TransferOptions SMALL = new TransferOptions(2, 4 * BLOCK_BYTES, 3 * BLOCK_BYTES);
 }

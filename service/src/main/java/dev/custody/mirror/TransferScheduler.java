@@ -70,6 +70,10 @@ public final class TransferScheduler {
         return options.maxChunkBlockCount();
     }
 
+    long getMinBypassBytes() {
+        return options.minBypassBytes();
+    }
+
     PeerPath getPath(String peerNode) {
         return paths.computeIfAbsent(peerNode, name -> new PeerPath(link, name, options.bytesPerStripe()));
     }

@@ -72,11 +72,12 @@ final class Primary implements Role, ReplicatedLog {
 
     @Override
     public void append(byte[] command, @Nullable BlockBatch blocks) {
-        if (closed) {
-            throw new IllegalStateException("groupId=%s: append after term=%d ended".formatted(getGroupId(), term));
-        }
-        log.append(new LogEntry(term, log.getLastIndex() + 1, command, blocks));
-        progressTask.scheduleRun();
+        appendEntry(new LogEntry(term, log.getLastIndex() + 1, command, blocks));
+    }
+
+    @Override
+    public void appendBulk(byte[] command, BlockBatch blocks) {
+        appendEntry(new LogEntry(term, log.getLastIndex() + 1, command, blocks, true));
     }
 
     @Override
@@ -182,6 +183,14 @@ final class Primary implements Role, ReplicatedLog {
 
     long createSessionId() {
         return ++lastSessionId;
+    }
+
+    private void appendEntry(LogEntry entry) {
+        if (closed) {
+            throw new IllegalStateException("groupId=%s: append after term=%d ended".formatted(getGroupId(), term));
+        }
+        log.append(entry);
+        progressTask.scheduleRun();
     }
 
     /** Returns a round that no follower has been sent yet, so its acknowledgements are newer than this call. */

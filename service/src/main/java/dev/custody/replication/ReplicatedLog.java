@@ -2,6 +2,7 @@ package dev.custody.replication;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.LogEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ public interface ReplicatedLog {
 
     /** Appends and replicates an entry at {@code getLastIndex() + 1}. It is never applied inside this call. */
     void append(byte[] command, @Nullable BlockBatch blocks);
+
+    /** Like {@link #append}, for an entry that {@link LogEntry#isBulk}. */
+    void appendBulk(byte[] command, BlockBatch blocks);
 
     /**
      * Runs {@code callback} as soon as all the entries appended so far are committed and applied, before any later entry

@@ -84,7 +84,9 @@ final class DiskGroupLog implements GroupLog {
     @Override
     public void append(LogEntry entry) {
         checkNextIndex(entry.index());
-        EntryLocation location = appendRecord(LogRecord.createForEntry(group.getGroupId(), entry));
+        group.markDirty();
+        LogRecord record = LogRecord.createForEntry(group.getGroupId(), entry);
+        EntryLocation location = entry.isBulk() ? writeAheadLog.appendBulk(record) : writeAheadLog.append(record);
         locations.addLocation(location);
         cache.addEntry(location, entry);
     }
@@ -139,6 +141,12 @@ final class DiskGroupLog implements GroupLog {
             case ENTRY -> {
                 checkNextIndex(header.index());
                 locations.addLocation(location);
+            }
+            case BULK_ENTRY -> {
+                checkNextIndex(header.index());
+                EntryLocation bulkLocation = BulkFiles.decodeReference(header.term(), payload);
+                writeAheadLog.adoptBulkRecord(bulkLocation);
+                locations.addLocation(bulkLocation);
             }
             case TRUNCATE_AFTER -> removeEntriesAfter(header.index());
             case RETAIN_FROM -> retainedIndex = header.index();
@@ -204,9 +212,9 @@ final class DiskGroupLog implements GroupLog {
         return locations.listFiles();
     }
 
-    private EntryLocation appendRecord(LogRecord record) {
+    private void appendRecord(LogRecord record) {
         group.markDirty();
-        return writeAheadLog.append(record);
+        writeAheadLog.append(record);
     }
 
     private LogEntry readEntry(long index, EntryLocation location) {

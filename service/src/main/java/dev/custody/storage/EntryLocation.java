@@ -4,7 +4,7 @@ import dev.custody.model.BlockBatch;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 
-/** Where an entry's record is stored: in a segment of the write-ahead log, or in an archive. */
+/** Where an entry's record is stored: in a segment of the write-ahead log, in a bulk file or in an archive. */
 record EntryLocation(long term, String fileName, int position, int length) {
     LogEntry readEntry(Volume volume, UUID groupId, long index) {
         ByteBuffer content = volume.readBytes(fileName, position, length);
@@ -18,6 +18,6 @@ record EntryLocation(long term, String fileName, int position, int length) {
                     .formatted(index, groupId, fileName, position));
         }
         BlockBatch blocks = header.blocksLength() == 0 ? null : BlockBatch.wrap(header.copyBlocks(content, 0));
-        return new LogEntry(term, index, header.copyPayload(content, 0), blocks);
+        return new LogEntry(term, index, header.copyPayload(content, 0), blocks, FileKind.BULK.matchesName(fileName));
     }
 }

@@ -10,12 +10,13 @@ enum FileKind {
     MANIFEST("manifest", "CUMF"),
     SEGMENT("log", "CULG"),
     ARCHIVE("archive", "CUAR"),
+    BULK("bulk", "CUBK"),
     RUN("run", "CURN"),
     INDEX("index", "CUIX"),
     BASE_DATA("base", ""),
     BASE_CHECKSUMS("checksums", "");
 
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
     static final int HEADER_BYTES = 8;
 
     private static final Pattern NUMBERED_NAME = Pattern.compile("[0-9]{1,18}\\.[a-z]+");

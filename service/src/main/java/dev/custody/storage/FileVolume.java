@@ -141,6 +141,15 @@ public final class FileVolume implements Volume, AutoCloseable {
     }
 
     @Override
+    public void writeUncached(String name, long position, ByteBuffer source) {
+        int byteCount = access("write", name, path -> LinuxFileCalls.writeDirectly(path, position, source));
+        source.position(source.position() + byteCount);
+        if (source.hasRemaining()) {
+            write(name, position + byteCount, source);
+        }
+    }
+
+    @Override
     public void punchHole(String name, long position, long length) {
         if (!accessFile(
                 "punch a hole in", name, file -> LinuxFileCalls.punchHole(file.descriptor(), position, length))) {

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.custody.runtime.OpenFlags;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -32,6 +33,7 @@ final class LinuxFileCalls {
     private static final int ENOENT = 2;
     private static final int EINTR = 4;
     private static final int ENXIO = 6;
+    private static final int EINVAL = 22;
     private static final int EOPNOTSUPP = 95;
 
     private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
@@ -40,6 +42,7 @@ final class LinuxFileCalls {
     private static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
     private static final MethodHandle FALLOCATE = link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle LSEEK = link("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle PWRITE = link("pwrite", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle SYNCFS = link("syncfs", JAVA_INT, JAVA_INT);
     private static final MethodHandle FADVISE =
             link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
@@ -61,13 +64,26 @@ final class LinuxFileCalls {
     private LinuxFileCalls() {}
 
     static int openFile(Path path) throws IOException {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment pathName = arena.allocateFrom(path.toString());
-            long result = invokeCall(state -> (int) OPEN.invokeExact(state, pathName, O_RDWR | O_CLOEXEC));
-            if (result == -ENOENT) {
-                throw new NoSuchFileException(path.toString());
-            }
-            return (int) checkResult("open", result);
+        return (int) checkResult("open", callOpen(path, 0));
+    }
+
+    /**
+     * Writes from {@code source} with {@code O_DIRECT}, and returns how many bytes. That is 0 if the file system does not
+     * support it at this alignment, and can also be too few when the volume is full.
+     */
+    static int writeDirectly(Path path, long position, ByteBuffer source) throws IOException {
+        long openResult = callOpen(path, OpenFlags.O_DIRECT);
+        if (openResult == -EINVAL) {
+            return 0;
+        }
+        int descriptor = (int) checkResult("open", openResult);
+        try {
+            MemorySegment bytes = MemorySegment.ofBuffer(source);
+            long result = invokeCall(
+                    state -> (long) PWRITE.invokeExact(state, descriptor, bytes, bytes.byteSize(), position));
+            return result == -EINVAL ? 0 : (int) checkResult("pwrite", result);
+        } finally {
+            closeFile(descriptor);
         }
     }
 
@@ -120,6 +136,17 @@ final class LinuxFileCalls {
 
     static void syncFileSystem(int descriptor) throws IOException {
         checkResult("syncfs", invokeCall(state -> (int) SYNCFS.invokeExact(state, descriptor)));
+    }
+
+    private static long callOpen(Path path, int flags) throws NoSuchFileException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment pathName = arena.allocateFrom(path.toString());
+            long result = invokeCall(state -> (int) OPEN.invokeExact(state, pathName, O_RDWR | O_CLOEXEC | flags));
+            if (result == -ENOENT) {
+                throw new NoSuchFileException(path.toString());
+            }
+            return result;
+        }
     }
 
     private static boolean callFallocate(int descriptor, int mode, long position, long length) throws IOException {

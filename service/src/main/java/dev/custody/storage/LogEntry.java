@@ -7,6 +7,12 @@ import org.jspecify.annotations.Nullable;
  * One record of a group's log. Indexes start at 1.
  *
  * @param command opaque to storage and replication; empty for an entry that only marks the start of a term
+ * @param isBulk whether the blocks belong to a large copy, and will be neither read nor overwritten soon. It affects only
+ *     where a replica stores them.
  */
 public record LogEntry(
-        long term, long index, byte[] command, @Nullable BlockBatch blocks) {}
+        long term, long index, byte[] command, @Nullable BlockBatch blocks, boolean isBulk) {
+    public LogEntry(long term, long index, byte[] command, @Nullable BlockBatch blocks) {
+        this(term, index, command, blocks, false);
+    }
+}

@@ -7,12 +7,17 @@ import java.util.zip.CRC32C;
 
 /** A record of the write-ahead log, before it has a position. A field that its type does not use is 0 or empty. */
 record LogRecord(Type type, UUID groupId, long term, long index, byte[] payload, byte[] blocks) {
+    /** A small record or a zero extent costs more heap in a memtable than space in the log, so it is weighted up. */
+    private static final int MIN_EXTENT_WEIGHT = 1024;
+
     private static final byte[] NO_BYTES = new byte[0];
     private static final UUID NO_GROUP = new UUID(0, 0);
 
     enum Type {
         /** A {@link LogEntry}; the payload is its command. */
         ENTRY('E'),
+        /** An entry whose record is in a bulk file; the payload is its location. */
+        BULK_ENTRY('B'),
         TRUNCATE_AFTER('T'),
         RETAIN_FROM('K'),
         REPLICA_STATE('S'),
@@ -58,8 +63,10 @@ record LogRecord(Type type, UUID groupId, long term, long index, byte[] payload,
         return RecordHeader.BYTES + payload.length + blocks.length;
     }
 
-    int countExtents() {
-        return blocks.length == 0 ? 0 : ByteBuffer.wrap(blocks).getInt();
+    /** Returns the bytes that the record counts as towards a checkpoint. */
+    long computeWeight() {
+        int extentCount = blocks.length == 0 ? 0 : ByteBuffer.wrap(blocks).getInt();
+        return Math.max(countBytes(), (long) MIN_EXTENT_WEIGHT * Math.max(1, extentCount));
     }
 
     RecordHeader createHeader(long stamp, int durableBytes) {

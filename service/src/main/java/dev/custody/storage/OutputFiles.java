@@ -67,6 +67,11 @@ final class OutputFiles {
         context.volume().truncateFile(name, sizeBytes);
     }
 
+    void writeUncached(String name, long position, ByteBuffer source) {
+        context.volume().writeUncached(name, position, source);
+        changedNames.add(name);
+    }
+
     void punchHole(String name, long position, long length) {
         context.volume().punchHole(name, position, length);
         changedNames.add(name);

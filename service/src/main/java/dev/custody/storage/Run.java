@@ -35,7 +35,11 @@ record Run(
     static final int POSITION_BITS = 48;
 
     /** @param endSegmentNumber a number above those of all log segments among {@code fileNames} */
-    record References(long endSegmentNumber, List<String> fileNames) {}
+    record References(long endSegmentNumber, List<String> fileNames) {
+        boolean refersToBulkFilesOnly() {
+            return !fileNames.isEmpty() && fileNames.stream().allMatch(FileKind.BULK::matchesName);
+        }
+    }
 
     @Override
     public Cursor openCursor(StorageContext context, long scanEndAddress) {
@@ -68,12 +72,13 @@ record Run(
         return dataBlockCount * BLOCK_BYTES + extentCount * EXTENT_BYTES;
     }
 
+    /** Returns whether the blocks are in files of the group alone, so that they need not be copied to free the log. */
     boolean holdsOwnData() {
-        return references == null;
+        return references == null || references.refersToBulkFilesOnly();
     }
 
     boolean refersToLogBefore(long segmentNumber) {
-        return references != null && references.endSegmentNumber() <= segmentNumber;
+        return references != null && references.endSegmentNumber() <= segmentNumber && !holdsOwnData();
     }
 
     boolean overlaps(Run other) {

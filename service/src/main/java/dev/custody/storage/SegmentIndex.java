@@ -37,7 +37,7 @@ final class SegmentIndex {
             blockIndex += (int) Math.max(signedCount, 0);
         }
         encoded.asIntBuffer().get(checksums);
-        locations = new long[run.holdsOwnData() ? 0 : checksums.length];
+        locations = new long[run.references() == null ? 0 : checksums.length];
         encoded.position(encoded.position() + checksums.length * Integer.BYTES)
                 .asLongBuffer()
                 .get(locations);

@@ -14,6 +14,9 @@ public interface Volume {
     /** The result of {@link #findData} when only holes follow. */
     long NO_DATA = Long.MAX_VALUE;
 
+    /** See {@link #writeUncached}. */
+    int UNCACHED_ALIGNMENT_BYTES = 4096;
+
     /** Returns the file names in sorted order. */
     List<String> listFiles();
 
@@ -45,6 +48,14 @@ public interface Volume {
 
     /** Writes all of {@code source}. */
     void write(String name, long position, ByteBuffer source);
+
+    /**
+     * Like {@link #write}, but bypasses the page cache where it can. {@code source} is native memory. Its address, its
+     * length and {@code position} are multiples of {@link #UNCACHED_ALIGNMENT_BYTES}.
+     */
+    default void writeUncached(String name, long position, ByteBuffer source) {
+        write(name, position, source);
+    }
 
     /** Makes a range read as zero and frees its space, without changing the file's size. */
     void punchHole(String name, long position, long length);

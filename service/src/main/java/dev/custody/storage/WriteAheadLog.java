@@ -11,9 +11,6 @@ import java.util.Queue;
  * job at a time writes and syncs all those that have accumulated.
  */
 final class WriteAheadLog {
-    /** A small record or a zero extent costs more heap in a memtable than space in the log, so it is weighted up. */
-    private static final int MIN_EXTENT_WEIGHT = 1024;
-
     private static final int MAX_BUFFER_BYTES = 256 << 10;
 
     /** The spare segments suffice for a whole log, because deleting one costs a disk about as much as writing it. */
@@ -27,6 +24,8 @@ final class WriteAheadLog {
     private final StorageContext context;
     private final WriteActivity activity;
     private final SegmentWriter writer;
+    private final BulkFiles bulkFiles;
+    private final BulkWriter bulkWriter;
     private final FileRegistry.Hold segments;
     private final Queue<SyncRequest> syncRequests = new ArrayDeque<>();
     private List<SegmentWriter.PlacedRecord> pendingRecords = new ArrayList<>();
@@ -52,6 +51,8 @@ final class WriteAheadLog {
         ByteBuffer buffer = ByteBuffer.allocateDirect(Math.min(context.options().segmentBytes(), MAX_BUFFER_BYTES));
         writer = new SegmentWriter(
                 context.volume(), salt, buffer, context.options().computePaddingBytes());
+        bulkFiles = new BulkFiles(context);
+        bulkWriter = new BulkWriter(context);
         segments = context.files().holdFiles(List.of());
         segmentNumber = firstSegmentNumber;
         checkpointedSegmentNumber = firstSegmentNumber;
@@ -63,6 +64,19 @@ final class WriteAheadLog {
         segments.addFiles(List.of(FileKind.SEGMENT.formatName(segmentNumber++)));
         endOffset += byteCount;
         durableOffset = endOffset;
+    }
+
+    /** Takes over a bulk record to which the segment being replayed refers. */
+    void adoptBulkRecord(EntryLocation location) {
+        bulkFiles.holdRecord(location, location.length(), segmentNumber);
+    }
+
+    /** Appends only a reference to {@code record}. The record counts towards a checkpoint, but not in any offset. */
+    EntryLocation appendBulk(LogRecord record) {
+        EntryLocation location = bulkFiles.placeRecord(record);
+        append(BulkFiles.createReference(record, location));
+        bulkFiles.holdRecord(location, record.computeWeight(), segmentNumber);
+        return location;
     }
 
     EntryLocation append(LogRecord record) {
@@ -110,6 +124,7 @@ final class WriteAheadLog {
     void recordCheckpoint(long firstSegmentNumber, long offset) {
         checkpointedSegmentNumber = firstSegmentNumber;
         checkpointedOffset = offset;
+        bulkFiles.releaseFiles(firstSegmentNumber);
         recycleSegments();
     }
 
@@ -140,7 +155,7 @@ final class WriteAheadLog {
     }
 
     long countUncheckpointedBytes() {
-        return endOffset - checkpointedOffset;
+        return endOffset - checkpointedOffset + bulkFiles.getHeldBytes();
     }
 
     /** Returns the time since the last record of a group. */
@@ -160,7 +175,7 @@ final class WriteAheadLog {
     private void queueRecord(LogRecord record) {
         pendingRecords.add(new SegmentWriter.PlacedRecord(record, segmentNumber, segmentLength));
         segmentLength = Math.addExact(segmentLength, record.countBytes());
-        endOffset += Math.max(record.countBytes(), (long) MIN_EXTENT_WEIGHT * Math.max(1, record.countExtents()));
+        endOffset += record.computeWeight();
         scheduleFlush();
     }
 
@@ -187,11 +202,13 @@ final class WriteAheadLog {
 
     private void writePendingRecords() {
         List<SegmentWriter.PlacedRecord> batch = pendingRecords;
+        List<BulkWriter.PlacedRecord> bulkBatch = bulkFiles.takePendingRecords();
         long batchEndOffset = endOffset;
         pendingRecords = new ArrayList<>();
         context.loop()
                 .runInBackground(
                         () -> {
+                            bulkWriter.writeDurably(bulkBatch);
                             writer.writeDurably(batch);
                             return batchEndOffset;
                         },

@@ -131,7 +131,8 @@ class DeltaTransferTest {
         Network region = new NetworkFabric(scheduler).attachNode(senderLink.getLocalNode(), loop, List.of("north-1"));
         FlowScheduler flows = new LinkCoordinator(loop, 1_000_000).attachShard(0, loop, region);
         var delta = new Delta(1, 1, Snapshot.INITIAL.id(), TARGET.id());
-        DeltaTransfer transfer = new TransferScheduler(loop, senderLink, flows, new TransferOptions(2, BLOCK_BYTES))
+        DeltaTransfer transfer = new TransferScheduler(
+                        loop, senderLink, flows, new TransferOptions(2, BLOCK_BYTES, BLOCK_BYTES))
                 .startTransfer(
                         new DeltaTransfer.Plan(GROUP_ID, delta, 0, 1, TARGET, "south-1"),
                         stagedAddress,

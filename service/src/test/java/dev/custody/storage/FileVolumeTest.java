@@ -59,6 +59,24 @@ class FileVolumeTest {
     }
 
     @Test
+    void readsWhatItWroteUncached() {
+        int length = 3 * Volume.UNCACHED_ALIGNMENT_BYTES;
+        byte[] content = new byte[2 * length];
+        new SplittableRandom(1).nextBytes(content);
+        ByteBuffer buffer = ByteBuffer.allocateDirect(2 * length).alignedSlice(Volume.UNCACHED_ALIGNMENT_BYTES);
+        volume.createFile("uncached");
+
+        for (int position = 0; position < content.length; position += length) {
+            volume.writeUncached(
+                    "uncached",
+                    position,
+                    buffer.clear().put(content, position, length).flip());
+
+            assertThat(volume.readFile("uncached")).isEqualTo(ByteBuffer.wrap(content, 0, position + length));
+        }
+    }
+
+    @Test
     void sparseDiskCostsItsDataAndZeroingFreesIt() throws Exception {
         StoreFixture fixture = new StoreFixture(volume, StorageOptions.DEFAULT);
         long emptyKib = measureAllocatedKib();

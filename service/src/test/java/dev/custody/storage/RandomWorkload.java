@@ -46,7 +46,9 @@ final class RandomWorkload {
         };
         BlockBatch blocks =
                 command.kind() == LayerCommand.Kind.WRITE ? TestBlocks.createBatch(drawExtents(), serialNumber) : null;
-        return new LogEntry(1 + serialNumber / 16, precedingEntries.size() + 1, command.encode(), blocks);
+        // Long series make runs that refer to bulk files only, and their ends make mixed ones.
+        boolean isBulk = blocks != null && serialNumber / 40 % 2 == 1;
+        return new LogEntry(1 + serialNumber / 16, precedingEntries.size() + 1, command.encode(), blocks, isBulk);
     }
 
     void checkLayers(Layers layers, List<LogEntry> appliedEntries) {

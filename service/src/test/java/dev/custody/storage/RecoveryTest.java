@@ -90,11 +90,11 @@ class RecoveryTest {
 
     @Test
     void refusesNewerFormatVersion() {
-        ByteBuffer manifest = volume.readFile(Manifest.FILE_NAME).putInt(Integer.BYTES, 3);
+        ByteBuffer manifest = volume.readFile(Manifest.FILE_NAME).putInt(Integer.BYTES, 4);
         volume.write(
                 Manifest.FILE_NAME, 0, Checksums.appendChecksum(manifest.position(manifest.limit() - Integer.BYTES)));
 
-        assertThatThrownBy(fixture::restart).hasMessageContaining("formatVersion=3, expected 2");
+        assertThatThrownBy(fixture::restart).hasMessageContaining("formatVersion=4, expected 3");
     }
 
     @Test
