@@ -54,6 +54,10 @@ final class BackupCopyReceiver implements ChunkReceiver.Target {
         chunks.handleChunk(peerNode, chunk);
     }
 
+    void stop() {
+        chunks.stop();
+    }
+
     void advance(long nowMillis) {
         chunks.advance(nowMillis);
         BackupCopies.Incoming incoming = context.getProposed().getCopies().getIncoming();

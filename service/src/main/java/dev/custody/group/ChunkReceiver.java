@@ -6,6 +6,11 @@ import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
 import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.mirror.StagingBudget;
+import dev.custody.model.BlockBatch;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Logs the chunks of one transfer in address order, and acknowledges what has committed. */
 final class ChunkReceiver {
@@ -21,64 +26,112 @@ final class ChunkReceiver {
         void sendState(String peerNode, Delta delta);
     }
 
+    private record Arrival(String peerNode, DeltaChunk chunk) {}
+
     private final PrimaryContext context;
     private final Target target;
     private final ChunkSequencer sequencer;
+    private final StagingBudget.Share budget;
+
+    /** Their receipts wait too, so that a store that is behind slows the senders as a slow link would. */
+    private final Queue<Arrival> waitingArrivals = new ArrayDeque<>();
+
+    /** The last chunk given to the sequencer, without its blocks. The sequencer holds chunks of that delta only. */
+    private @Nullable Arrival lastOffer;
 
     ChunkReceiver(PrimaryContext context, Target target) {
         this.context = context;
         this.target = target;
         this.sequencer = new ChunkSequencer(context.getLoop());
+        this.budget = context.getShard().transfers().getStagingBudget().createShare();
     }
 
     void handleChunk(String peerNode, DeltaChunk chunk) {
-        sequencer.decompressChunk(chunk, decompressed -> receiveChunk(peerNode, decompressed));
+        sequencer.decompressChunk(
+                chunk,
+                decompressed -> context.runWhenAdmitted(() -> {
+                    waitingArrivals.add(new Arrival(peerNode, decompressed));
+                    stageChunks();
+                }));
     }
 
     void advance(long nowMillis) {
         sequencer.advanceTime(nowMillis);
     }
 
-    private void receiveChunk(String peerNode, DeltaChunk chunk) {
-        context.runWhenAdmitted(() -> {
-            Delta delta = chunk.delta();
-            if (!target.isAcceptable(delta)) {
-                context.publish(() -> target.sendState(peerNode, delta));
-                return;
+    /** Called when the primary stops, after which no commit is reported. */
+    void stop() {
+        budget.releaseBytes();
+    }
+
+    /** Offers a chunk only when no held one can be staged, so that the sequencer judges it by the current address. */
+    private void stageChunks() {
+        while (budget.hasRoom()) {
+            if (lastOffer == null || !stageNextChunk(lastOffer)) {
+                if (waitingArrivals.isEmpty()) {
+                    return;
+                }
+                offerChunk(waitingArrivals.remove());
             }
-            // After admission, so that a store that is behind slows the senders as a slow link would.
-            sendFeedback(
-                    peerNode, new ChunkReceipt(chunk.groupId(), delta.targetId(), chunk.round(), chunk.endAddress()));
-            boolean gap = !sequencer.offerChunk(chunk, target.getStagedAddress(delta));
-            if (stageChunks(delta)) {
-                context.getLog().runAfterCommit(() -> target.sendState(peerNode, delta));
-                return;
-            }
-            var acknowledgement = new ChunkAcknowledgement(
-                    chunk.groupId(), delta.targetId(), chunk.round(), target.getStagedAddress(delta), gap);
-            context.getLog().runAfterCommit(() -> sendFeedback(peerNode, acknowledgement));
+        }
+    }
+
+    private void offerChunk(Arrival arrival) {
+        DeltaChunk chunk = arrival.chunk();
+        Delta delta = chunk.delta();
+        if (!target.isAcceptable(delta)) {
+            context.publish(() -> target.sendState(arrival.peerNode(), delta));
+            return;
+        }
+        sendFeedback(arrival, new ChunkReceipt(chunk.groupId(), delta.targetId(), chunk.round(), chunk.endAddress()));
+        lastOffer = new Arrival(arrival.peerNode(), chunk.withoutPayload());
+        long stagedAddress = target.getStagedAddress(delta);
+        boolean gap = !sequencer.offerChunk(chunk, stagedAddress);
+        if (gap || chunk.endAddress() <= stagedAddress) {
+            acknowledgeAfterCommit(lastOffer, stagedAddress, gap);
+        }
+    }
+
+    /** Logs the held chunk that continues the staged address, and returns whether there was one. */
+    private boolean stageNextChunk(Arrival offer) {
+        Delta delta = offer.chunk().delta();
+        // Custody can change while a chunk is held.
+        DeltaChunk chunk = target.isAcceptable(delta) ? sequencer.pollChunk(target.getStagedAddress(delta)) : null;
+        if (chunk == null) {
+            return false;
+        }
+        BlockBatch blocks = chunk.payload().blocks();
+        if (chunk.bypassesLog()) {
+            context.proposeBulk(target.createCommand(chunk), blocks);
+        } else {
+            context.propose(target.createCommand(chunk), blocks);
+        }
+        if (chunk.completed() == null) {
+            acknowledgeAfterCommit(offer, chunk.endAddress(), false);
+        } else {
+            lastOffer = null;
+            context.getLog().runAfterCommit(() -> target.sendState(offer.peerNode(), delta));
+        }
+        chargeUntilCommit(blocks.getBytes().length);
+        return true;
+    }
+
+    private void chargeUntilCommit(int byteCount) {
+        budget.addBytes(byteCount);
+        context.getLog().runAfterCommit(() -> {
+            budget.addBytes(-byteCount);
+            stageChunks();
         });
     }
 
-    private void sendFeedback(String peerNode, ChunkFeedback feedback) {
-        context.getShard().context().linkNetwork().send(peerNode, feedback);
+    private void acknowledgeAfterCommit(Arrival offer, long stagedAddress, boolean gap) {
+        DeltaChunk chunk = offer.chunk();
+        var acknowledgement =
+                new ChunkAcknowledgement(chunk.groupId(), chunk.delta().targetId(), chunk.round(), stagedAddress, gap);
+        context.getLog().runAfterCommit(() -> sendFeedback(offer, acknowledgement));
     }
 
-    /** Logs the chunks that continue the staged address, and returns whether they complete the delta. */
-    private boolean stageChunks(Delta delta) {
-        while (true) {
-            DeltaChunk chunk = sequencer.pollChunk(target.getStagedAddress(delta));
-            if (chunk == null) {
-                return false;
-            }
-            if (chunk.bypassesLog()) {
-                context.proposeBulk(target.createCommand(chunk), chunk.payload().blocks());
-            } else {
-                context.propose(target.createCommand(chunk), chunk.payload().blocks());
-            }
-            if (chunk.completed() != null) {
-                return true;
-            }
-        }
+    private void sendFeedback(Arrival arrival, ChunkFeedback feedback) {
+        context.getShard().context().linkNetwork().send(arrival.peerNode(), feedback);
     }
 }

@@ -45,6 +45,10 @@ final class DeltaReceiver implements ChunkReceiver.Target {
         }
     }
 
+    void stop() {
+        chunks.stop();
+    }
+
     void advance(long nowMillis) {
         chunks.advance(nowMillis);
     }

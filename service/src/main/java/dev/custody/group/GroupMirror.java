@@ -144,6 +144,8 @@ final class GroupMirror {
     void stop() {
         sender.closeTransfer();
         copySender.closeTransfer();
+        receiver.stop();
+        copyReceiver.stop();
     }
 
     void readFreshReport(Duration timeout, Consumer<@Nullable PeerReport> callback) {

@@ -51,6 +51,10 @@ public sealed interface MirrorMessage extends Message {
             return stripeIndex;
         }
 
+        public DeltaChunk withoutPayload() {
+            return withPayload(ChunkPayload.EMPTY);
+        }
+
         DeltaChunk withPayload(ChunkPayload newPayload) {
             return new DeltaChunk(
                     groupId,

@@ -7,10 +7,14 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
  *
  * @param bytesPerStripe the bytes in flight to one node for which another connection is used
  * @param minBypassBytes the size from which a delta is worth files and syncs of its own on the standby
+ * @param maxUncommittedBytes the {@link StagingBudget}. The store's cache of entries holds three times as much, because a
+ *     shard also follows other nodes. An entry that it evicts is read back on the event loop, and may be archived.
  */
-public record TransferOptions(int maxChunkBlockCount, long bytesPerStripe, long minBypassBytes) {
+public record TransferOptions(
+        int maxChunkBlockCount, long bytesPerStripe, long minBypassBytes, long maxUncommittedBytes) {
     /** Under Linux's default limit of 4 MiB on a send buffer, a connection keeps little more than 2 MiB in flight. */
-    public static final TransferOptions DEFAULT = new TransferOptions(256, 2 << 20, 4 << 20);
+    public static final TransferOptions DEFAULT = new TransferOptions(256, 2 << 20, 4 << 20, 20 << 20);
 
-    public static final TransferOptions SMALL = new TransferOptions(2, 4 * BLOCK_BYTES, 3 * BLOCK_BYTES);
+    public static final TransferOptions SMALL =
+            new TransferOptions(2, 4 * BLOCK_BYTES, 3 * BLOCK_BYTES, 4 * BLOCK_BYTES);
 }

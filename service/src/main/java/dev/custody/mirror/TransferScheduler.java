@@ -21,6 +21,7 @@ public final class TransferScheduler {
     private final FlowScheduler flowScheduler;
     private final TransferOptions options;
     private final ChunkCompressor compressor;
+    private final StagingBudget stagingBudget;
     private final Map<String, PeerPath> paths = new HashMap<>();
 
     /** The chunks that are being read or compressed. */
@@ -32,6 +33,7 @@ public final class TransferScheduler {
         this.flowScheduler = flowScheduler;
         this.options = options;
         this.compressor = new ChunkCompressor(loop, flowScheduler);
+        this.stagingBudget = new StagingBudget(options.maxUncommittedBytes());
     }
 
     /**
@@ -68,6 +70,11 @@ public final class TransferScheduler {
 
     int getMaxChunkBlockCount() {
         return options.maxChunkBlockCount();
+    }
+
+    /** Returns what the shard's incoming transfers share. */
+    public StagingBudget getStagingBudget() {
+        return stagingBudget;
     }
 
     long getMinBypassBytes() {
