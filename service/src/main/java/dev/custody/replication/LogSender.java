@@ -3,9 +3,11 @@ package dev.custody.replication;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendAck;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
+import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the primary's log to one follower, in one session. It never resends entries: after a loss, a probe or the next
@@ -13,6 +15,7 @@ import java.util.List;
  */
 final class LogSender {
     private static final int PROBE_TICKS = 2;
+    private static final int MAX_ARCHIVE_READ_BYTES = 2 << 20;
 
     private final ReplicationContext context;
     private final Primary primary;
@@ -27,6 +30,7 @@ final class LogSender {
     private long ackedCommitIndex;
     private long ackedConfirmationRound;
     private int ackedPlacementVersion = -1;
+    private PermitQueue.@Nullable Permit readPermit;
     private boolean streaming;
     private boolean reachedEnd;
     private boolean waitingForWindow;
@@ -115,6 +119,7 @@ final class LogSender {
 
     void close() {
         closed = true;
+        releaseReadPermit();
     }
 
     private void requestWindow() {
@@ -122,8 +127,16 @@ final class LogSender {
             reachedEnd = true;
         } else if (!waitingForWindow) {
             waitingForWindow = true;
-            context.outbox().runWhenWritable(followerNode, isAwaited(), this::sendEntries);
+            if (log.isArchived(nextIndex)) {
+                readPermit = context.outbox().getReadPermits(followerNode).requestPermit(this::waitForWindow);
+            } else {
+                waitForWindow();
+            }
         }
+    }
+
+    private void waitForWindow() {
+        context.outbox().runWhenWritable(followerNode, isAwaited(), this::readEntries);
     }
 
     /** Returns whether commits wait for this follower. */
@@ -131,20 +144,63 @@ final class LogSender {
         return reachedEnd || primary.isRequired(followerNode);
     }
 
-    private void sendEntries() {
-        waitingForWindow = false;
+    private boolean canSendEntries() {
         if (closed || failed || isBehindRetainedLog() || nextIndex > log.getLastIndex()) {
-            return;
+            return false;
         }
         // Catching up waits for space, unless the group needs this follower in order to serve reads at all.
-        if (!isAwaited() && context.outbox().getAvailableBytes(followerNode) == 0 && primary.isServing()) {
+        return isAwaited() || context.outbox().getAvailableBytes(followerNode) > 0 || !primary.isServing();
+    }
+
+    /** Recent entries are in memory. Reading those at once also lets a follower reach the end of a growing log. */
+    private void readEntries() {
+        if (!canSendEntries()) {
+            endWaitForWindow();
+        } else if (readPermit != null && log.isArchived(nextIndex)) {
+            log.readArchivedEntries(nextIndex, MAX_ARCHIVE_READ_BYTES, this::sendArchivedEntries, this::handleDamage);
+        } else {
+            endWaitForWindow();
+            sendEntries(primary.getCopy().readEntries(nextIndex));
+        }
+    }
+
+    private void sendArchivedEntries(List<LogEntry> entries) {
+        endWaitForWindow();
+        if (!canSendEntries()) {
             return;
         }
-        List<LogEntry> entries = primary.getCopy().readEntries(nextIndex);
+        if (entries.getFirst().index() == nextIndex) {
+            sendEntries(entries);
+        } else {
+            requestWindow();
+        }
+    }
+
+    private void handleDamage(CorruptDataException damage) {
+        endWaitForWindow();
+        if (!closed) {
+            failed = true;
+            primary.getCopy().markDamaged(damage);
+        }
+    }
+
+    private void sendEntries(List<LogEntry> entries) {
         failed = entries.isEmpty();
         if (!failed) {
             sendAppend(entries, true);
             requestWindow();
+        }
+    }
+
+    private void endWaitForWindow() {
+        waitingForWindow = false;
+        releaseReadPermit();
+    }
+
+    private void releaseReadPermit() {
+        if (readPermit != null) {
+            readPermit.release();
+            readPermit = null;
         }
     }
 

@@ -26,6 +26,10 @@ final class Outbox {
     private static final int MAX_BATCH_BYTES = 2 << 20;
     private static final int MAX_BATCH_MESSAGE_COUNT = 2000;
     private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    /** Each of these reads may exceed the window by its size. */
+    private static final int MAX_BACKGROUND_READ_COUNT = 4;
+
     private static final Duration MAX_PIGGYBACK_DELAY = Duration.ofMillis(10);
     private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -77,6 +81,11 @@ final class Outbox {
         channel.runSenders();
     }
 
+    /** A sender holds a permit from before it waits for the window until it has sent what it read in the background. */
+    PermitQueue getReadPermits(NodeId destination) {
+        return getChannel(destination).readPermits;
+    }
+
     /** Handles the flow control of a batch whose messages have been processed. */
     void recordBatch(NodeId sender, ReplicationBatch batch) {
         Channel channel = getChannel(sender);
@@ -110,6 +119,7 @@ final class Outbox {
     private final class Channel {
         final Queue<Runnable> commitSenders = new ArrayDeque<>();
         final Queue<Runnable> catchUpSenders = new ArrayDeque<>();
+        final PermitQueue readPermits = new PermitQueue(loop, MAX_BACKGROUND_READ_COUNT);
         final CoalescedTask flushTask = new CoalescedTask(loop, this::flushBatch);
         long creditedByteCount;
 

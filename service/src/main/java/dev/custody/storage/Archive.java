@@ -1,6 +1,9 @@
 package dev.custody.storage;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
 
 /**
  * A file with consecutive entries of one group and one term, moved out of the shared log. A sparse table of slots, one
@@ -47,6 +50,18 @@ record Archive(String fileName, long term, long firstIndex, long lastIndex, int 
             throw new CorruptDataException("slot of index=%d in file=%s fails its checksum".formatted(index, fileName));
         }
         return new EntryLocation(term, fileName, slot.getInt(), slot.getInt());
+    }
+
+    /** Returns at least one entry, and no more once {@code maxBytes} is reached. */
+    List<LogEntry> readEntries(Volume volume, UUID groupId, long startIndex, int maxBytes) {
+        List<LogEntry> entries = new ArrayList<>();
+        long byteCount = 0;
+        for (long index = startIndex; index <= lastIndex && byteCount < maxBytes; index++) {
+            EntryLocation location = locateEntry(volume, index);
+            entries.add(location.readEntry(volume, groupId, index));
+            byteCount += location.length();
+        }
+        return entries;
     }
 
     private long getSlotPosition(long index) {

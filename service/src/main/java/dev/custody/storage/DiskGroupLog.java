@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A group's view of the shared write-ahead log and of its own archives. */
@@ -114,6 +115,25 @@ final class DiskGroupLog implements GroupLog {
             byteCount += location.length();
         } while (index <= getLastIndex() && byteCount < maxBytes);
         return entries;
+    }
+
+    @Override
+    public boolean isArchived(long index) {
+        return index >= getFirstIndex() && index < locations.getFirstTailIndex() && index <= group.getAppliedIndex();
+    }
+
+    @Override
+    public void readArchivedEntries(
+            long firstIndex,
+            int maxBytes,
+            Consumer<List<LogEntry>> onEntries,
+            Consumer<CorruptDataException> onDamage) {
+        // Applied entries are never truncated, so the result is still valid when it arrives.
+        Archive archive = requireNonNull(locations.findArchive(firstIndex)).truncateAfter(group.getAppliedIndex());
+        group.submitRead(
+                () -> archive.readEntries(context.volume(), group.getGroupId(), firstIndex, maxBytes),
+                onEntries,
+                onDamage);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.custody.storage;
 
 import java.util.List;
+import java.util.function.Consumer;
 
 /** One group's part of the shard's write-ahead log. Changes become durable through {@link ShardStore#sync}. */
 public interface GroupLog {
@@ -24,6 +25,16 @@ public interface GroupLog {
 
     /** Returns consecutive entries from {@code firstIndex}: at least one, and no more once maxBytes is reached. */
     List<LogEntry> readEntries(long firstIndex, int maxBytes);
+
+    /** Returns whether the entry has been applied and moved out of the shared log, so that reading it may be slow. */
+    boolean isArchived(long index);
+
+    /**
+     * Like {@link #readEntries}, without blocking, for an entry that {@link #isArchived}. Exactly one callback runs, never
+     * inside this call.
+     */
+    void readArchivedEntries(
+            long firstIndex, int maxBytes, Consumer<List<LogEntry>> onEntries, Consumer<CorruptDataException> onDamage);
 
     /** Returns the bytes last given to {@link #saveReplicaState}; empty for a new replica. */
     byte[] getReplicaState();

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.simulation.InMemoryVolume;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +30,29 @@ class LogRetentionTest {
         assertThat(fixture.readVersions(ROOT)).isEqualTo(Map.of(0L, 5L));
         fixture.finishBackgroundWork();
         assertThat(fixture.listFiles(FileKind.ARCHIVE)).isEmpty();
+    }
+
+    @Test
+    void readsArchivedEntriesInBackground() {
+        fixture.getLog().retainFrom(1);
+        writeEntries(20, 1);
+        fixture.finishBackgroundWork();
+        writeEntries(1, 1);
+        List<LogEntry> entries = new ArrayList<>();
+
+        while (fixture.getLog().isArchived(entries.size() + 1)) {
+            var result = new CompletableFuture<List<LogEntry>>();
+            fixture.getLog()
+                    .readArchivedEntries(entries.size() + 1, 10_000, result::complete, result::completeExceptionally);
+            assertThat(result).isNotDone();
+            fixture.scheduler.runUntil("the read", result::isDone, Duration.ofSeconds(1));
+            assertThat(result.join()).hasSizeBetween(1, 3);
+            entries.addAll(result.join());
+        }
+
+        assertThat(entries)
+                .extracting(entry -> TestBlocks.decodeVersions(entry.blocks()).get(0L))
+                .isEqualTo(LongStream.rangeClosed(1, 20).boxed().toList());
     }
 
     @Test
