@@ -25,6 +25,9 @@ final class LogReclaimer {
     /** A checkpoint's blocks stay in the log for at most this many checkpoint intervals before their round starts. */
     private static final int MAX_AGE_INTERVAL_COUNT = 4;
 
+    /** A shard counts as busy for this many intervals, so that a slow disk does not make it start scattered folds too. */
+    private static final int PRESSURE_INTERVAL_COUNT = 3;
+
     /** The log that one checkpoint has indexed. */
     private record Generation(long endSegmentNumber, long endOffset, long millis) {}
 
@@ -105,7 +108,7 @@ final class LogReclaimer {
         while (queue.isEmpty() && !generations.isEmpty()) {
             round = null;
             if (countExcessBytes() >= 0) {
-                pressureEndMillis = getNowMillis() + intervalMillis;
+                pressureEndMillis = getNowMillis() + PRESSURE_INTERVAL_COUNT * intervalMillis;
             } else if (getNowMillis() - generations.element().millis() < MAX_AGE_INTERVAL_COUNT * intervalMillis
                     && !load.allowsEarlyRound(writeAheadLog.getEndOffset() - reclaimedOffset)) {
                 return;

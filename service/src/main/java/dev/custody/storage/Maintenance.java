@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -25,6 +26,14 @@ final class Maintenance {
     /** Below this, a fold is worth its scattered writes for the overwritten blocks that it frees, and no deletion waits. */
     private static final double LOW_HEADROOM = 0.25;
 
+    /** From this on, a busy shard spends space to write less. */
+    private static final double AMPLE_HEADROOM = 0.5;
+
+    private static final int BUSY_MIN_COMPACTED_RUN_COUNT = 12;
+
+    /** More groups are planned while the small rewrites have less than this fraction of a checkpoint left. */
+    private static final int QUEUED_INPUT_DIVISOR = 8;
+
     private final StorageContext context;
     private final ShardLoad load;
     private final Collection<DiskGroupStore> groups;
@@ -32,8 +41,11 @@ final class Maintenance {
     private final RewriteQueue smallRewrites;
     private final RewriteQueue largeRewrites;
 
-    /** The groups whose fold waits until the disk has time for scattered writes. */
+    /** The groups whose fold or compaction waits until the disk has more time. */
     private final Set<DiskGroupStore> deferredGroups = new LinkedHashSet<>();
+
+    private final SequencedSet<DiskGroupStore> unplannedGroups = new LinkedHashSet<>();
+    private int maxPackedRunCount;
 
     /** {@code groups} is a live view of the shard's groups. */
     Maintenance(StorageContext context, ShardLoad load, Collection<DiskGroupStore> groups) {
@@ -42,8 +54,8 @@ final class Maintenance {
         this.groups = groups;
         WriteAheadLog writeAheadLog = load.writeAheadLog();
         reclaimer = new LogReclaimer(context, writeAheadLog, load, this::planLogReclaim, this::completeRewrite);
-        smallRewrites = new RewriteQueue(context, writeAheadLog, load::choosePace, this::completeRewrite);
-        largeRewrites = new RewriteQueue(context, writeAheadLog, load::choosePace, this::completeRewrite);
+        smallRewrites = new RewriteQueue(context, writeAheadLog, this::choosePace, this::completeRewrite);
+        largeRewrites = new RewriteQueue(context, writeAheadLog, this::choosePace, this::completeRewrite);
     }
 
     /** {@code firstSegmentNumber} is that of the manifest that was loaded. */
@@ -62,18 +74,32 @@ final class Maintenance {
         return reclaimer;
     }
 
+    /** A group waits for its turn unplanned, because a later plan merges more runs and skips more overwritten blocks. */
     void planPackedRewrites(DiskGroupStore group) {
+        unplannedGroups.add(group);
+        planWaitingGroups();
+    }
+
+    private void planWaitingGroups() {
+        long maxQueuedBytes = context.options().checkpointBytes() / QUEUED_INPUT_DIVISOR;
+        while (!unplannedGroups.isEmpty() && smallRewrites.getRemainingBytes() < maxQueuedBytes) {
+            planGroup(unplannedGroups.removeFirst());
+        }
+    }
+
+    private void planGroup(DiskGroupStore group) {
         if (group.isRetired()) {
             return;
         }
         RewritePlanner planner = group.getPlanner();
         for (RewriteTask task : planner.planPackedRewrites(
-                runs -> group.allowsFolds() && (RewritePlanner.isDense(runs) || allowsScatteredFolds()))) {
+                runs -> group.allowsFolds() && (RewritePlanner.isDense(runs) || allowsScatteredFolds()),
+                prefersBandwidthToSpace() ? BUSY_MIN_COMPACTED_RUN_COUNT : RewritePlanner.MIN_COMPACTED_RUN_COUNT)) {
             boolean isSmall = task.estimateCostBytes()
                     <= SMALL_CHECKPOINT_COUNT * context.options().checkpointBytes();
             (isSmall ? smallRewrites : largeRewrites).addRewrite(new Rewrite(context, group, task));
         }
-        if (planner.hasFoldableRuns()) {
+        if (planner.hasFoldableRuns() || prefersBandwidthToSpace()) {
             deferredGroups.add(group);
         }
     }
@@ -97,24 +123,35 @@ final class Maintenance {
         return reclaimer.hasSpareCapacity() || load.computeHeadroom() < LOW_HEADROOM;
     }
 
+    private boolean prefersBandwidthToSpace() {
+        return reclaimer.isUnderPressure() && load.computeHeadroom() >= AMPLE_HEADROOM;
+    }
+
+    private Pace choosePace(RewriteQueue queue) {
+        return load.choosePace(queue, maxPackedRunCount);
+    }
+
     private GarbageFiles.Policy chooseGarbagePolicy() {
-        double headroom = load.computeHeadroom();
-        if (headroom < LOW_HEADROOM) {
+        if (load.computeHeadroom() < LOW_HEADROOM) {
             return GarbageFiles.Policy.DELETE_AT_ONCE;
         }
-        return headroom == 1 && reclaimer.isUnderPressure()
-                ? GarbageFiles.Policy.REUSE_RUNS
-                : GarbageFiles.Policy.DELETE_SLOWLY;
+        return prefersBandwidthToSpace() ? GarbageFiles.Policy.REUSE_RUNS : GarbageFiles.Policy.DELETE_SLOWLY;
     }
 
     private void runPeriodicCheck() {
         reclaimer.startRoundIfDue();
         context.files().setGarbagePolicy(chooseGarbagePolicy());
-        if (!deferredGroups.isEmpty() && allowsScatteredFolds()) {
-            List<DiskGroupStore> dueGroups = List.copyOf(deferredGroups);
-            deferredGroups.clear();
-            dueGroups.forEach(this::planPackedRewrites);
+        if (!smallRewrites.isEmpty() || !largeRewrites.isEmpty()) {
+            maxPackedRunCount = groups.stream()
+                    .mapToInt(group -> group.getTree().countMaxPackedRuns())
+                    .max()
+                    .orElse(0);
         }
+        if (allowsScatteredFolds()) {
+            unplannedGroups.addAll(deferredGroups);
+            deferredGroups.clear();
+        }
+        planWaitingGroups();
     }
 
     private void completeRewrite(Rewrite rewrite) {
@@ -140,6 +177,7 @@ final class Maintenance {
             case Rewrite.Outcome.Cancelled() -> {}
         }
         rewrite.releaseFiles();
+        planWaitingGroups();
     }
 
     private void continueGroup(Rewrite rewrite) {

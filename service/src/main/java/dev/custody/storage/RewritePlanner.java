@@ -75,7 +75,7 @@ final class RewritePlanner {
     }
 
     /** Plans the folds, compactions and indexing of packed runs. */
-    List<RewriteTask> planPackedRewrites(Predicate<List<Run>> isFoldAffordable) {
+    List<RewriteTask> planPackedRewrites(Predicate<List<Run>> isFoldAffordable, int minCompactedCount) {
         List<RewriteTask> tasks = new ArrayList<>();
         List<Run> foldedRuns = listFoldableRuns(Run::holdsOwnData);
         if (!foldedRuns.isEmpty() && isFoldAffordable.test(foldedRuns)) {
@@ -83,7 +83,7 @@ final class RewritePlanner {
         }
         for (List<Run> layerRuns : tree.listRunsByLayer()) {
             for (List<Run> sequence : listUnclaimedSequences(layerRuns, Run::holdsOwnData)) {
-                List<Run> runs = selectCompactedRuns(sequence);
+                List<Run> runs = selectCompactedRuns(sequence, minCompactedCount);
                 if (!runs.isEmpty()) {
                     tasks.add(claimCompaction(runs, layerRuns));
                 }
@@ -164,9 +164,9 @@ final class RewritePlanner {
      * Selects the runs from the oldest one that is no larger than all newer ones together. Sizes then at least double
      * with age, which keeps the file count logarithmic and the space near twice the distinct blocks.
      */
-    static List<Run> selectCompactedRuns(List<Run> runs) {
+    static List<Run> selectCompactedRuns(List<Run> runs, int minCount) {
         long newerBytes = Run.sumBytes(runs);
-        for (int firstIndex = 0; firstIndex + MIN_COMPACTED_RUN_COUNT <= runs.size(); firstIndex++) {
+        for (int firstIndex = 0; firstIndex + minCount <= runs.size(); firstIndex++) {
             Run run = runs.get(firstIndex);
             newerBytes -= run.countBytes();
             List<Run> newerRuns = runs.subList(firstIndex + 1, runs.size());

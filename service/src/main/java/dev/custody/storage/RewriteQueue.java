@@ -17,11 +17,8 @@ final class RewriteQueue {
     private static final int MAX_REWRITES_PER_STEP = 32;
     private static final int PAUSE_TO_STEP_RATIO = 19;
 
-    /**
-     * @param costBytes see {@link Rewrite#advance}
-     * @param packedRunCount the most that a layer has in any of the groups that are next
-     */
-    record Step(long startMillis, long endMillis, long startLogOffset, long costBytes, int packedRunCount) {
+    /** @param costBytes see {@link Rewrite#advance} */
+    record Step(long startMillis, long endMillis, long startLogOffset, long costBytes) {
         /** Returns whether the pause since this step limits such steps to a twentieth of the time. */
         boolean hasPauseEnded(long nowMillis) {
             return nowMillis >= endMillis + PAUSE_TO_STEP_RATIO * Math.max(1, endMillis - startMillis);
@@ -33,7 +30,7 @@ final class RewriteQueue {
     private final Function<RewriteQueue, Pace> pacer;
     private final Consumer<Rewrite> onEnd;
     private final Queue<Rewrite> rewrites = new ArrayDeque<>();
-    private Step lastStep = new Step(Long.MIN_VALUE, Long.MIN_VALUE, 0, 0, 0);
+    private Step lastStep = new Step(Long.MIN_VALUE, Long.MIN_VALUE, 0, 0);
     private long remainingBytes;
     private boolean running;
 
@@ -92,12 +89,7 @@ final class RewriteQueue {
         long previousBytes = sumRemainingBytes(candidates);
         candidates.stream().filter(rewrite -> rewrite.getGroup().isRetired()).forEach(Rewrite::cancel);
         context.loop().runInBackground(() -> writeStep(candidates, pace), costBytes -> {
-            lastStep = new Step(
-                    startMillis,
-                    context.loop().getMonotonicMillis(),
-                    startLogOffset,
-                    costBytes,
-                    countPackedRuns(candidates));
+            lastStep = new Step(startMillis, context.loop().getMonotonicMillis(), startLogOffset, costBytes);
             remainingBytes -= previousBytes - sumRemainingBytes(candidates);
             while (!rewrites.isEmpty() && rewrites.element().getOutcome() != null) {
                 onEnd.accept(rewrites.remove());
@@ -117,13 +109,6 @@ final class RewriteQueue {
         }
         OutputFiles.syncAll(context.volume(), outputs);
         return costBytes;
-    }
-
-    private static int countPackedRuns(List<Rewrite> rewrites) {
-        return rewrites.stream()
-                .mapToInt(rewrite -> rewrite.getGroup().getTree().countMaxPackedRuns())
-                .max()
-                .orElse(0);
     }
 
     private static long sumRemainingBytes(List<Rewrite> rewrites) {

@@ -11,9 +11,9 @@ record ShardLoad(StorageContext context, WriteAheadLog writeAheadLog, WriteActiv
      * Paced work may write one byte for each byte of log when a layer has this many packed runs. Slow rewrites let runs
      * accumulate, so the pace settles at what the workload needs, and the disk sees no bursts.
      */
-    private static final double UNIT_PACE_RUN_COUNT = 12;
+    private static final double UNIT_PACE_RUN_COUNT = 32;
 
-    private static final double MIN_COST_PER_LOG_BYTE = 1 / 3.0;
+    private static final double MIN_COST_PER_LOG_BYTE = 0.25;
     private static final double MAX_COST_PER_LOG_BYTE = 2;
 
     /** Large work runs unpaced after this many checkpoint intervals without a write. */
@@ -38,8 +38,8 @@ record ShardLoad(StorageContext context, WriteAheadLog writeAheadLog, WriteActiv
         return isIdle(byteCount, 1) || isVolumeFull();
     }
 
-    /** Paces a queue in proportion to the writes that create its work. */
-    Pace choosePace(RewriteQueue queue) {
+    /** Paces a queue in proportion to the writes that create its work. {@code packedRunCount} is the most in any layer. */
+    Pace choosePace(RewriteQueue queue, int packedRunCount) {
         if (allowsFullSpeed(queue.getRemainingBytes())) {
             return Pace.FULL_STEP;
         }
@@ -48,15 +48,14 @@ record ShardLoad(StorageContext context, WriteAheadLog writeAheadLog, WriteActiv
         // A short step follows an idle one only once the appends would have paid for either.
         long dueBytes = Math.max(step.costBytes(), Pace.SHORT_STEP.getCostBytes());
         return Pace.choosePace(
-                appendedBytes * computeCostPerLogByte(step) - dueBytes,
+                appendedBytes * computeCostPerLogByte(packedRunCount) - dueBytes,
                 Pace.SHORT_STEP.getCostBytes(),
                 step.hasPauseEnded(context.loop().getMonotonicMillis()));
     }
 
     /** Rewrites free the space of overwritten blocks, so a shortage of it speeds them up too. */
-    private double computeCostPerLogByte(RewriteQueue.Step step) {
-        double cost =
-                Math.max(step.packedRunCount() / UNIT_PACE_RUN_COUNT, (1 - computeHeadroom()) * MAX_COST_PER_LOG_BYTE);
+    private double computeCostPerLogByte(int packedRunCount) {
+        double cost = Math.max(packedRunCount / UNIT_PACE_RUN_COUNT, (1 - computeHeadroom()) * MAX_COST_PER_LOG_BYTE);
         return Math.clamp(cost, MIN_COST_PER_LOG_BYTE, MAX_COST_PER_LOG_BYTE);
     }
 

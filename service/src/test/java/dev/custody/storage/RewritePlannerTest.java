@@ -17,7 +17,7 @@ class RewritePlannerTest {
         long copiedBlockCount = 0;
         for (long index = 0; index < writtenRunCount; index++) {
             runs.add(createRun(index * RUN_BLOCK_COUNT, (index + 1) * RUN_BLOCK_COUNT));
-            List<Run> inputs = RewritePlanner.selectCompactedRuns(runs);
+            List<Run> inputs = RewritePlanner.selectCompactedRuns(runs, RewritePlanner.MIN_COMPACTED_RUN_COUNT);
             if (!inputs.isEmpty()) {
                 Run output = createRun(
                         inputs.getFirst().startAddress(), inputs.getLast().endAddress());
