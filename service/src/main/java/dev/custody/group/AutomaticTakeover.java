@@ -22,24 +22,15 @@ final class AutomaticTakeover {
     private final PrimaryContext context;
     private final GroupMirror mirror;
     private final CustodyCommands commands;
-    private long silenceStartMillis;
-
-    /** At the previous advance, which for an idle group was seconds ago. */
-    private boolean hadContact;
 
     AutomaticTakeover(PrimaryContext context, GroupMirror mirror, CustodyCommands commands) {
         this.context = context;
         this.mirror = mirror;
         this.commands = commands;
-        this.silenceStartMillis = context.getLoop().getMonotonicMillis();
     }
 
     void advance(long nowMillis) {
         boolean hasContact = mirror.isPeerReachable();
-        silenceStartMillis = hadContact || hasContact
-                ? nowMillis
-                : Math.max(silenceStartMillis, context.getShard().ticker().computeResumeMillis(nowMillis));
-        hadContact = hasContact;
         GroupState state = context.getProposed();
         Long periodMillis = findPeriodMillis(state);
         boolean shouldBeArmed = periodMillis != null && (hasContact ? isPeerProtected() : state.isTakeoverArmed());
@@ -68,7 +59,7 @@ final class AutomaticTakeover {
     }
 
     private boolean hasSilenceLasted(long nowMillis, long periodMillis) {
-        long silentMillis = nowMillis - silenceStartMillis;
+        long silentMillis = mirror.measureSilenceMillis(nowMillis);
         return silentMillis >= periodMillis
                 && silentMillis >= periodMillis << Math.min(MAX_DOUBLING_COUNT, countRecentTakeovers());
     }

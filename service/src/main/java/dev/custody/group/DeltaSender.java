@@ -83,6 +83,11 @@ final class DeltaSender {
                 || (hasProgressed && estimateUnsentBytes() >= transferBytes * MIN_SHRINK_RATIO);
     }
 
+    /** Returns whether a transfer has completed, and the mirror has been neither idle nor interrupted since. */
+    boolean hasJustCompletedTransfer() {
+        return previousTransferMillis > 0;
+    }
+
     /** Returns whether the current delta has stopped at a block that no running replica can supply. */
     boolean isBlockedByDamage() {
         return transfer != null && transfer.isBlockedByDamage();

@@ -21,6 +21,8 @@ import dev.custody.model.Protection;
 import dev.custody.storage.Layers;
 import dev.custody.transport.Network;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class GroupMirror {
     /** A group that cannot commit answers nothing. The peer resends a query that is dropped above this limit. */
     private static final int MAX_UNANSWERED_QUERY_COUNT = 16;
+
+    /** Covers a resent query, and is shorter than the API's timeout for a status. */
+    private static final long MAX_FIRST_CONTACT_MILLIS = 1_500;
 
     /** The part of the local report whose change the peer is told of at once. */
     private record Announcement(
@@ -44,6 +49,9 @@ final class GroupMirror {
     private final DeltaReceiver receiver;
     private final BackupCopySender copySender;
     private final BackupCopyReceiver copyReceiver;
+    private final PeerSilence silence;
+    private final long startMillis;
+    private final List<Runnable> firstContactTasks = new ArrayList<>();
     private @Nullable PeerReport peerReport;
     private @Nullable Announcement announcement;
     private int unansweredQueryCount;
@@ -66,7 +74,9 @@ final class GroupMirror {
         this.receiver = new DeltaReceiver(context, channel);
         this.copySender = new BackupCopySender(context, channel);
         this.copyReceiver = new BackupCopyReceiver(context);
-        this.newestWriteMillis = context.getLoop().getMonotonicMillis();
+        this.startMillis = context.getLoop().getMonotonicMillis();
+        this.silence = new PeerSilence(startMillis);
+        this.newestWriteMillis = startMillis;
     }
 
     void handleMessage(String peerNode, MirrorMessage message) {
@@ -115,7 +125,25 @@ final class GroupMirror {
         newestWriteMillis = context.getLoop().getMonotonicMillis();
     }
 
+    long measureSilenceMillis(long nowMillis) {
+        return silence.measureMillis(nowMillis);
+    }
+
+    /** Delays {@code task} while a new primary's first query is under way, so that a failover does not look like a cut. */
+    void runAfterFirstContact(Runnable task) {
+        if (isAwaitingFirstContact()) {
+            firstContactTasks.add(task);
+        } else {
+            task.run();
+        }
+    }
+
     void advance(long nowMillis) {
+        long resumeMillis = context.getShard().ticker().computeResumeMillis(nowMillis);
+        silence.advance(nowMillis, resumeMillis, isPeerReachable(), isPeerReachable() || isLinkUp());
+        while (!firstContactTasks.isEmpty() && !isAwaitingFirstContact()) {
+            firstContactTasks.removeFirst().run();
+        }
         Announcement current = new Announcement(
                 context.getCommitted().getCustody().current(),
                 computeProtection() == Protection.PROTECTED,
@@ -183,7 +211,7 @@ final class GroupMirror {
     /** Under the enforce policy, protection is claimed only once enforcement is committed and so survives a failover. */
     Protection computeProtection() {
         GroupState state = context.getCommitted();
-        Protection protection = computeMirrorState();
+        Protection protection = computeMirrorState(isPeerReachable() || isPeerFailingOver());
         if (protection == Protection.PROTECTED
                 && !state.isEnforcing()
                 && LagControl.findEnforcedSpec(state) != null
@@ -197,6 +225,10 @@ final class GroupMirror {
 
     /** Judges protection from the two regions' records and the age alone. */
     Protection computeMirrorState() {
+        return computeMirrorState(isPeerReachable());
+    }
+
+    private Protection computeMirrorState(boolean isPeerAvailable) {
         RegionCustody custody = context.getCommitted().getCustody();
         SnapshotChain chain = context.getCommitted().getChain();
         PeerRecord peer = custody.peer();
@@ -213,7 +245,7 @@ final class GroupMirror {
                     ? Protection.PAUSED
                     : Protection.SEEDING;
         }
-        if (peer == null || !isPeerReachable()) {
+        if (peer == null || !isPeerAvailable) {
             return peer == null && isLinkUp() ? Protection.SEEDING : Protection.PEER_UNREACHABLE;
         }
         if (custody.atFork() || peer.atFork()) {
@@ -260,6 +292,26 @@ final class GroupMirror {
 
     long measureAgeMillis() {
         return writeTimes.measureFromOldestWrite(context.getLoop().getMonotonicMillis());
+    }
+
+    private boolean isAwaitingFirstContact() {
+        return peerReport == null
+                && context.getCommitted().getCustody().peer() != null
+                && context.getLoop().getMonotonicMillis() - startMillis < MAX_FIRST_CONTACT_MILLIS
+                && isLinkUp();
+    }
+
+    /** The standby's replicas keep its snapshot while it changes its primary, so a protected group stays protected. */
+    private boolean isPeerFailingOver() {
+        return silence.mayBePeerFailover(context.getLoop().getMonotonicMillis())
+                && isLinkUp()
+                && isEnforcedIfRequired(context.getCommitted())
+                && isEnforcedIfRequired(context.getProposed())
+                && computeMirrorState(true) == Protection.PROTECTED;
+    }
+
+    private static boolean isEnforcedIfRequired(GroupState state) {
+        return state.isEnforcing() || LagControl.findEnforcedSpec(state) == null;
     }
 
     private void answerQuery(String peerNode, CustodyQuery query) {

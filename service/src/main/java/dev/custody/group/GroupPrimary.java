@@ -8,6 +8,7 @@ import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.DeferredTasks.Priority;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A group's primary for one term: routes requests, peer messages, commits and time to its parts. */
 final class GroupPrimary {
@@ -102,16 +103,16 @@ final class GroupPrimary {
                 log.runUnderLease(() -> reader.listBackupChanges(list, respond));
             case GroupRequest.ReadAllocated read -> log.runUnderLease(() -> reader.readAllocated(read, respond));
             case GroupRequest.GetStatus _ ->
-                log.runUnderLease(() -> respond.accept(describer.buildStatus(divergence.countDivergedBytes())));
+                sendDescription(respond, () -> describer.buildStatus(divergence.countDivergedBytes()));
             case GroupRequest.GetQuickStatus _ ->
-                log.runUnderLease(() -> respond.accept(describer.buildStatus(divergence.estimateDivergedBytes())));
+                sendDescription(respond, () -> describer.buildStatus(divergence.estimateDivergedBytes()));
             case GroupRequest.GetDetail detail ->
-                log.runUnderLease(() -> respond.accept(describer.buildDetail(detail.afterBackupId())));
+                sendDescription(respond, () -> describer.buildDetail(detail.afterBackupId()));
             case GroupRequest.ApplySpec apply -> specs.applySpec(apply, respond);
             case GroupRequest.AbortAttempt abort -> commands.abortAttempt(abort, respond);
             case GroupRequest.PrioritizeResync priority -> resyncs.setPriority(priority, respond);
             case GroupRequest.GetResyncProgress progress ->
-                log.runUnderLease(() -> respond.accept(resyncs.describeProgress(progress)));
+                sendDescription(respond, () -> resyncs.describeProgress(progress));
             case GroupRequest.DiffWithFork _ -> divergence.diffWithFork(respond);
             case GroupRequest.PinSnapshot pin -> digests.pinSnapshot(pin, respond);
             case GroupRequest.DigestRange range -> digests.digestRange(range, respond);
@@ -126,6 +127,10 @@ final class GroupPrimary {
             case GroupRequest.CreateClone create -> specs.createClone(create, respond);
             case GroupRequest.ReleaseOrigin release -> cloneSource.releaseOrigin(release, respond);
         }
+    }
+
+    private void sendDescription(Consumer<GroupReply> respond, Supplier<GroupReply> buildReply) {
+        mirror.runAfterFirstContact(() -> context.getLog().runUnderLease(() -> respond.accept(buildReply.get())));
     }
 
     /** Called inside replication's apply, so it only notes the commit; the reaction runs as a task of its own. */
@@ -177,7 +182,7 @@ final class GroupPrimary {
     private boolean isQuiescent() {
         return runningCalls.isEmpty()
                 && switch (mirror.computeProtection()) {
-                    case PROTECTED -> mirror.measureAgeMillis() == 0;
+                    case PROTECTED -> mirror.measureAgeMillis() == 0 && mirror.isPeerReachable();
                     case PEER_UNREACHABLE -> !mirror.isLinkUp();
                     case SPLIT, PAUSED, UNKNOWN, NO_COMMON_SNAPSHOT -> true;
                     default -> false;

@@ -13,14 +13,17 @@ import org.jspecify.annotations.Nullable;
  * writers well before the objective is at risk, and no write is acknowledged that would take the lag past it.
  */
 final class LagControl {
-    /** Contact is lost for a few seconds in any failover, in either region, and enforcement outlasts that. */
-    private static final long CONTACT_GRACE_MILLIS = 15_000;
-
     /** A node that has just started or resumed has not heard the peer's heartbeats yet. */
     private static final long START_GRACE_MILLIS = 3_000;
 
     /** Covers the time from the decision until the client has the reply. */
     private static final int ACKNOWLEDGEMENT_MARGINS_PER_RPO = 30;
+
+    /** Enforcement begins with this much to spare, which covers the next delta's round trips and a failover. */
+    private static final int START_MARGINS_PER_RPO = 6;
+
+    /** After a cut, all groups' backlogs compete, and the link's rate for this one is unknown until its first delta. */
+    private static final int UNMEASURED_START_MARGINS_PER_RPO = 2;
 
     private static final double QUEUED_LINK_SHARE = 0.02;
 
@@ -29,10 +32,6 @@ final class LagControl {
     private final WriteThrottle throttle;
     private final Queue<Runnable> heldAcknowledgements = new ArrayDeque<>();
     private long startMillis;
-    private long lastContactMillis;
-
-    /** At the previous advance, which for an idle group was seconds ago. */
-    private boolean hadContact;
 
     /** Stays set until enforcement starts, because pacing itself makes the deltas shrink. */
     private boolean isPacingCatchUp;
@@ -41,7 +40,6 @@ final class LagControl {
         this.context = context;
         this.mirror = mirror;
         this.startMillis = context.getLoop().getMonotonicMillis();
-        this.lastContactMillis = startMillis;
         this.throttle = new WriteThrottle(startMillis);
     }
 
@@ -58,9 +56,6 @@ final class LagControl {
 
     void advance(long nowMillis) {
         startMillis = Math.max(startMillis, context.getShard().ticker().computeResumeMillis(nowMillis));
-        boolean hasContact = mirror.isPeerReachable();
-        lastContactMillis = hadContact || hasContact ? nowMillis : Math.max(lastContactMillis, startMillis);
-        hadContact = hasContact;
         GroupSpec spec = findEnforcedSpec(context.getProposed());
         boolean isEnforcing = context.getProposed().isEnforcing();
         updateThrottle(nowMillis, spec, isEnforcing);
@@ -106,9 +101,13 @@ final class LagControl {
 
     /** If the backlog cannot cross the link before the age reaches the RPO, enforcement would begin with a stall. */
     private boolean mayStartEnforcing(GroupSpec spec) {
+        long marginMillis = spec.rpoMillis()
+                / (mirror.getSender().hasJustCompletedTransfer()
+                        ? START_MARGINS_PER_RPO
+                        : UNMEASURED_START_MARGINS_PER_RPO);
         return mirror.computeMirrorState() == Protection.PROTECTED
                 && mirror.canSendDeltas()
-                && mirror.measureAgeMillis() + throttle.getBacklogMillis() <= spec.rpoMillis();
+                && mirror.measureAgeMillis() + throttle.getBacklogMillis() + marginMillis <= spec.rpoMillis();
     }
 
     private boolean mayKeepEnforcing(long nowMillis) {
@@ -116,7 +115,8 @@ final class LagControl {
             case PROTECTED, CATCHING_UP -> mirror.canSendDeltas();
             case PEER_UNREACHABLE ->
                 nowMillis - startMillis < START_GRACE_MILLIS
-                        || (mirror.isLinkUp() && nowMillis - lastContactMillis < CONTACT_GRACE_MILLIS);
+                        || (mirror.isLinkUp()
+                                && mirror.measureSilenceMillis(nowMillis) < PeerSilence.MAX_FAILOVER_MILLIS);
             default -> false;
         };
     }

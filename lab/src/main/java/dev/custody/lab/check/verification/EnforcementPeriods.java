@@ -1,5 +1,6 @@
 package dev.custody.lab.check.verification;
 
+import dev.custody.api.model.GroupView;
 import dev.custody.lab.check.history.Event;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.Event.JobAnswer;
@@ -87,13 +88,21 @@ final class EnforcementPeriods {
         long contactMicros = 0;
         boolean wasUnreachable = false;
         for (StatusSample sample : samples) {
-            boolean isUnreachable = sample.status().protection() == Protection.PEER_UNREACHABLE;
+            boolean isUnreachable = isPeerSilent(sample.status());
             if ((isUnreachable || wasUnreachable) && sample.time().endMicros() - contactMicros >= PEER_TIMEOUT_MICROS) {
                 addExemption(new Interval(contactMicros, sample.time().endMicros()));
             }
             contactMicros = isUnreachable ? contactMicros : sample.time().startMicros();
             wasUnreachable = isUnreachable;
         }
+    }
+
+    /** A group stays protected during the first seconds of the silence, and shows it only in {@code peer}. */
+    private static boolean isPeerSilent(GroupView.Status status) {
+        return status.protection() == Protection.PEER_UNREACHABLE
+                || (status.protection() == Protection.PROTECTED
+                        && status.peer() != null
+                        && !status.peer().reachable());
     }
 
     private void addExemption(Interval time) {

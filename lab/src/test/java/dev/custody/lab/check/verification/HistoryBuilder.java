@@ -87,7 +87,11 @@ final class HistoryBuilder {
 
     /** Adds a status of north, active at epoch 1, that makes no claim through its lag. */
     void addProtection(Protection protection) {
-        addStatus(NORTH, CustodyState.ACTIVE, 1, protection, null, null);
+        addProtection(protection, null);
+    }
+
+    void addProtection(Protection protection, GroupView.Peer peer) {
+        addStatus(NORTH, CustodyState.ACTIVE, 1, protection, null, peer);
     }
 
     void skipSteps(int stepCount) {

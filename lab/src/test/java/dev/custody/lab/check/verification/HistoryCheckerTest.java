@@ -260,6 +260,20 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"10, BOUNDED_LAG", "15,"})
+    void countsPeerTimeoutWhileStatusStaysProtected(int seconds, Promise expectedPromise) {
+        history.addProtection(Protection.PROTECTED);
+        history.writeCells(NORTH, true, 1);
+        history.skipSteps(5);
+        history.addProtection(
+                Protection.PROTECTED, new GroupView.Peer(false, CustodyState.STANDBY, 1, Protection.UNKNOWN));
+        history.skipSteps(seconds - 6);
+        history.addProtection(Protection.PEER_UNREACHABLE);
+
+        assertViolation(loseLastTwoWrites(), expectedPromise);
+    }
+
+    @ParameterizedTest
     @CsvSource({"north-1,", "north-2, TRANSPARENT_FAILOVER"})
     void excusesOnlyConnectionsOfFailedNode(String gateway, Promise expectedPromise) {
         history.addFault(FaultKind.KILL, HistoryBuilder.STEP_MICROS, "north-1");
