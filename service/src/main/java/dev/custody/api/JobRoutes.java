@@ -46,7 +46,7 @@ final class JobRoutes {
         this.store = store;
         submitter = new JobSubmitter(store);
         dryRun = new JobDryRun(calls);
-        transfers = new ResyncTransfers(calls);
+        transfers = new ResyncTransfers(calls, new ProgressCache());
     }
 
     List<Route> listRoutes() {

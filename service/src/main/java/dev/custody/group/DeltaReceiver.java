@@ -12,7 +12,6 @@ final class DeltaReceiver implements ChunkReceiver.Target {
     private final PrimaryContext context;
     private final PeerChannel channel;
     private final ChunkReceiver chunks;
-    private final SlidingSum resyncDataBytes = new SlidingSum(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
     private final SlidingSum resyncLinkBytes = new SlidingSum(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
 
     DeltaReceiver(PrimaryContext context, PeerChannel channel) {
@@ -25,24 +24,17 @@ final class DeltaReceiver implements ChunkReceiver.Target {
         return context.getLog().getAvailableBytes() > 0;
     }
 
-    long countResyncDataBytes(long intervalMillis) {
-        return resyncDataBytes.countRecentBytes(context.getLoop().getMonotonicMillis(), intervalMillis);
-    }
-
     long countResyncLinkBytes(long intervalMillis) {
         return resyncLinkBytes.countRecentBytes(context.getLoop().getMonotonicMillis(), intervalMillis);
     }
 
     void handleChunk(String peerNode, DeltaChunk chunk) {
-        recordIfResyncing(resyncLinkBytes, chunk.payload().getByteCount());
-        chunks.handleChunk(peerNode, chunk);
-    }
-
-    private void recordIfResyncing(SlidingSum sum, long byteCount) {
         if (context.getProposed().getCustody().atFork()) {
             context.getShard().scans().yieldToResync();
-            sum.addBytes(context.getLoop().getMonotonicMillis(), byteCount);
+            resyncLinkBytes.addBytes(
+                    context.getLoop().getMonotonicMillis(), chunk.payload().getByteCount());
         }
+        chunks.handleChunk(peerNode, chunk);
     }
 
     void stop() {
@@ -56,7 +48,6 @@ final class DeltaReceiver implements ChunkReceiver.Target {
     @Override
     public GroupCommand createCommand(DeltaChunk chunk) {
         long dataBytes = (long) chunk.payload().blocks().getDataBlockCount() * Blocks.BLOCK_BYTES;
-        recordIfResyncing(resyncDataBytes, dataBytes);
         return new GroupCommand.StageChunk(chunk.delta(), chunk.endAddress(), dataBytes, chunk.completed());
     }
 

@@ -2,6 +2,7 @@ package dev.custody.group;
 
 import dev.custody.group.GroupMessage.Call;
 import dev.custody.mirror.MirrorMessage;
+import dev.custody.mirror.link.SlidingSum;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
@@ -35,7 +36,7 @@ final class GroupPrimary {
     private final GroupDescriber describer;
     private final RunningCalls runningCalls = new RunningCalls();
 
-    GroupPrimary(PrimaryContext context, WriteTimes writeTimes) {
+    GroupPrimary(PrimaryContext context, WriteTimes writeTimes, SlidingSum resyncDataBytes) {
         this.context = context;
         this.reader = new DiskReader(context);
         this.mirror = new GroupMirror(context, writeTimes);
@@ -43,7 +44,7 @@ final class GroupPrimary {
         this.writer = new DiskWriter(context, lag);
         this.servers = new ServerControl(context);
         this.commands = new CustodyCommands(context, mirror, servers);
-        this.resyncs = new ResyncRequests(context, mirror);
+        this.resyncs = new ResyncRequests(context, mirror, resyncDataBytes);
         this.failoverSource = new FailoverSource(context, mirror, servers);
         this.failoverTarget = new FailoverTarget(context, mirror);
         this.specs = new SpecChanges(context);

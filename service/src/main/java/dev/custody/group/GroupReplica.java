@@ -3,6 +3,7 @@ package dev.custody.group;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.mirror.SnapshotChain.LayerEditor;
+import dev.custody.mirror.link.SlidingSum;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.replication.StateMachine;
@@ -18,6 +19,10 @@ final class GroupReplica implements StateMachine {
     private final GroupState state;
     private final WriteTimes writeTimes;
     private final ShardServices shard;
+
+    /** Every replica counts, so that a resync's rate is known across a failover. */
+    private final SlidingSum resyncDataBytes = new SlidingSum(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
+
     private @Nullable GroupPrimary primary;
 
     GroupReplica(UUID groupId, Layers layers, byte[] encodedState, ShardServices shard) {
@@ -31,6 +36,10 @@ final class GroupReplica implements StateMachine {
     @Override
     public void apply(LogEntry entry) {
         GroupCommand command = CommandCodec.decodeCommand(entry.command());
+        if (command instanceof GroupCommand.StageChunk chunk
+                && state.getCustody().atFork()) {
+            resyncDataBytes.addBytes(shard.context().loop().getMonotonicMillis(), chunk.dataBytes());
+        }
         state.apply(entry.index(), command, new EntryEditor(layers, entry));
         if (command instanceof GroupCommand.WriteBlocks) {
             writeTimes.recordWrite();
@@ -55,7 +64,8 @@ final class GroupReplica implements StateMachine {
     public void startPrimary(ReplicatedLog log) {
         Placement placement =
                 requireNonNull(shard.context().catalog().findPlacement(groupId), "primary without a placement");
-        primary = new GroupPrimary(new PrimaryContext(placement, log, state, layers, shard), writeTimes);
+        primary =
+                new GroupPrimary(new PrimaryContext(placement, log, state, layers, shard), writeTimes, resyncDataBytes);
         shard.primaries().put(groupId, primary);
     }
 

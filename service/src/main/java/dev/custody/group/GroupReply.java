@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.CommandResult;
@@ -95,10 +96,22 @@ public sealed interface GroupReply {
             boolean complete,
             long totalBytes,
             long receivedBytes,
-            long recentDataBytes,
+            RateHistory dataHistory,
             long recentLinkBytes,
             long ceilingBytesPerSecond)
-            implements GroupReply {}
+            implements GroupReply {
+        /** Returns this progress as it is {@code elapsedMillis} later, if nothing has arrived. */
+        public ResyncProgress addSilence(long elapsedMillis) {
+            return new ResyncProgress(
+                    begun,
+                    complete,
+                    totalBytes,
+                    receivedBytes,
+                    dataHistory.addSilence(elapsedMillis),
+                    recentLinkBytes,
+                    ceilingBytesPerSecond);
+        }
+    }
 
     record Command(CommandResult result) implements GroupReply {}
 

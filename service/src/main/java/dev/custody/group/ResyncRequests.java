@@ -1,10 +1,12 @@
 package dev.custody.group;
 
 import dev.custody.custody.RegionCustody;
+import dev.custody.mirror.link.RateHistory;
+import dev.custody.mirror.link.SlidingSum;
 import java.util.function.Consumer;
 
 /** Changes the priority of a resync, and reports its progress, on the losing side. */
-record ResyncRequests(PrimaryContext context, GroupMirror mirror) {
+record ResyncRequests(PrimaryContext context, GroupMirror mirror, SlidingSum resyncDataBytes) {
     /** The survivor learns of the change from the next report, which its commit triggers. */
     void setPriority(GroupRequest.PrioritizeResync request, Consumer<GroupReply> respond) {
         GroupState state = context.getProposed();
@@ -27,18 +29,17 @@ record ResyncRequests(PrimaryContext context, GroupMirror mirror) {
                 context.getShard().transfers().getLinkStatus().ceilingBytesPerSecond();
         if (!state.getResync().isLatest(request.requestId())) {
             return new GroupReply.ResyncProgress(
-                    false, false, mirror.getPeerUnmirroredBytes(), 0, 0, 0, ceilingBytesPerSecond);
+                    false, false, mirror.getPeerUnmirroredBytes(), 0, RateHistory.EMPTY, 0, ceilingBytesPerSecond);
         }
         boolean isComplete = !isResyncing(state);
         long receivedBytes = state.getResync().getReceivedBytes();
-        DeltaReceiver receiver = mirror.getReceiver();
         return new GroupReply.ResyncProgress(
                 true,
                 isComplete,
                 isComplete ? receivedBytes : Math.max(receivedBytes, mirror.getPeerUnmirroredBytes()),
                 receivedBytes,
-                receiver.countResyncDataBytes(request.intervalMillis()),
-                receiver.countResyncLinkBytes(request.intervalMillis()),
+                resyncDataBytes.computeHistory(context.getLoop().getMonotonicMillis()),
+                mirror.getReceiver().countResyncLinkBytes(request.intervalMillis()),
                 ceilingBytesPerSecond);
     }
 

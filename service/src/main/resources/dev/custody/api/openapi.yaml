@@ -855,19 +855,19 @@ components:
         priority: {type: integer, minimum: 1, maximum: 1000000, description: 1 goes first}
     JobProgress:
       type: object
-      description: Covers the groups that are queued, running or done. Rates are averages over the last 1 to 30 seconds
+      description: Covers the groups that are queued, running or done. Rates cover the last 1 to 30 seconds
       properties:
         request_id: {type: string}
         priority: {type: [integer, 'null'], description: Null if each group has its own}
         group_count: {type: integer}
         completed_group_count: {type: integer, description: The groups that hold the survivor's delta}
-        unavailable_group_count: {type: integer, description: The groups that did not answer and are left out of the bytes}
+        unavailable_group_count: {type: integer, description: The groups that did not answer; they count with their last answer of the past 30 seconds}
         total_bytes: {type: integer, format: int64, description: Uncompressed; an upper bound until all groups are complete}
         transferred_bytes: {type: integer, format: int64}
         bytes_per_second: {type: integer, format: int64}
         link_bytes_per_second: {type: integer, format: int64, description: After compression}
         link_utilization: {type: number, description: That rate as a fraction of link_rate}
-        remaining_seconds: {type: [number, 'null'], description: Null while nothing arrives or a group is unavailable}
+        remaining_seconds: {type: [number, 'null'], description: Null while nothing arrives}
     JobView:
       type: object
       properties:

@@ -10,6 +10,7 @@ import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.MirrorMessage;
+import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
@@ -122,7 +123,9 @@ final class MessageFuzzTest {
                         new GroupMessage.Call(id, 1, new GroupRequest.PrioritizeResync("r", 1, 1)),
                         new GroupMessage.Call(id, 1, new GroupRequest.GetResyncProgress("r", 1)),
                         new GroupMessage.Response(1, new GroupReply.Acknowledged()),
-                        new GroupMessage.Response(1, new GroupReply.ResyncProgress(true, false, 2, 1, 1, 1, 1)),
+                        new GroupMessage.Response(
+                                1,
+                                new GroupReply.ResyncProgress(true, false, 2, 1, new RateHistory(List.of(1L)), 1, 1)),
                         new ReplicationMessage.RepairRequest(id, range),
                         new ReplicationMessage.RepairRefusal(id, range),
                         new ReplicationMessage.RepairBlocks(id, range, 1, blocks),

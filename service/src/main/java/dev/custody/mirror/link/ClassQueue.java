@@ -109,10 +109,8 @@ final class ClassQueue {
                 : selector.selectNext(flows, this::isReady);
     }
 
-    /** Critical flows go largest first, and then the others smallest first. */
     private long getSortKey(Flow flow) {
-        long unsentBytes = flow.getUnsentBytes();
-        return unsentBytes >= criticalBytes ? -unsentBytes : unsentBytes;
+        return CriticalPath.computeSortKey(flow.getUnsentBytes(), criticalBytes);
     }
 
     private boolean hasDemand(Flow flow) {

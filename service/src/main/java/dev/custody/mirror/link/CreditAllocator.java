@@ -24,9 +24,6 @@ final class CreditAllocator {
 
     private static final long SATURATION_MILLIS = 500;
 
-    /** A cautious figure for what one shard of a standby commits, which is the most that one flow can reach. */
-    private static final double FLOW_BYTES_PER_SECOND = 150e6;
-
     record ShardId(NodeId node, int shardIndex) {}
 
     private final EventLoop loop;
@@ -76,22 +73,14 @@ final class CreditAllocator {
             scheduleRound();
         }
         LinkStatus status = capacity.describeLink(nowMillis < saturatedUntilMillis);
-        long criticalBytes = computeCriticalBytes(status.deliveredBytesPerSecond());
+        long criticalBytes = CriticalPath.computeCriticalBytes(countBacklogBytes(), status.deliveredBytesPerSecond());
         shards.values().forEach(shard -> shard.sendGrantIfDue(capacity.getChunkBytes(), criticalBytes, status));
     }
 
-    /**
-     * Returns what one flow sends while the link sends the whole backlog. On a link that is faster than a flow, a strict
-     * order would leave the largest flows for the end, where they cannot fill it.
-     */
-    private long computeCriticalBytes(long linkBytesPerSecond) {
-        if (linkBytesPerSecond <= FLOW_BYTES_PER_SECOND) {
-            return Long.MAX_VALUE;
-        }
-        long backlogBytes = shards.values().stream()
+    private long countBacklogBytes() {
+        return shards.values().stream()
                 .mapToLong(shard -> shard.getAccount(TrafficClass.UNPROTECTED).getUnsentBytes())
                 .sum();
-        return (long) (FLOW_BYTES_PER_SECOND * backlogBytes / linkBytesPerSecond);
     }
 
     private void removeExpiredShards(long nowMillis) {

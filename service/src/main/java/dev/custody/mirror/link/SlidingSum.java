@@ -1,7 +1,9 @@
 package dev.custody.mirror.link;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /** Sums the byte counts that were added during the last {@code intervalMillis}. */
 public final class SlidingSum {
@@ -41,6 +43,19 @@ public final class SlidingSum {
                 .filter(sample -> sample.timeMillis() > nowMillis - recentMillis)
                 .mapToLong(Sample::byteCount)
                 .sum();
+    }
+
+    public RateHistory computeHistory(long nowMillis) {
+        removeExpiredSamples(nowMillis);
+        List<Long> buckets = new ArrayList<>();
+        for (Sample sample : samples.reversed()) {
+            int index = (int) ((nowMillis - sample.timeMillis()) / RateHistory.BUCKET_MILLIS);
+            while (buckets.size() <= index) {
+                buckets.add(0L);
+            }
+            buckets.set(index, buckets.get(index) + sample.byteCount());
+        }
+        return new RateHistory(buckets);
     }
 
     public long getBytesPerSecond(long nowMillis) {

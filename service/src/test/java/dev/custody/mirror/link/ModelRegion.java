@@ -97,6 +97,7 @@ final class ModelRegion {
 
         private final SimulatedEventLoop loop;
         private final FlowScheduler shard;
+        private final SlidingSum deliveries = new SlidingSum(30_000);
         private long sentBytes;
         private long deliveredBytes;
         private long readyMicros;
@@ -106,6 +107,11 @@ final class ModelRegion {
             this.shard = shards.get(shardNumber);
             this.totalBytes = totalBytes;
             this.precedence = precedence;
+        }
+
+        CompletionForecast.Transfer describeTransfer() {
+            return new CompletionForecast.Transfer(
+                    totalBytes - deliveredBytes, deliveries.computeHistory(scheduler.getTimeMillis()));
         }
 
         boolean isDelivered() {
@@ -153,6 +159,7 @@ final class ModelRegion {
 
         private void acknowledgeChunk(int byteCount) {
             deliveredBytes += byteCount;
+            deliveries.addBytes(scheduler.getTimeMillis(), byteCount);
             shard.recordDelivery(byteCount);
             if (isDelivered()) {
                 completionSeconds = (scheduler.getTimeMicros() - startMicros) / 1e6;

@@ -21,7 +21,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
-/** Stands down a group with very many separate changed blocks, beside empty groups. */
+/** Resyncs a group with very many separate changed blocks on one side, beside empty groups. */
 final class ScatterRun {
     private static final String SCATTERED_GROUP = "scattered";
     private static final String EMPTY_GROUP = "empty";
