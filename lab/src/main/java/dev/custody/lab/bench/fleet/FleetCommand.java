@@ -64,6 +64,11 @@ public final class FleetCommand implements Callable<Integer> {
     private @Nullable Integer scatteredBlockCount;
 
     @Option(
+            names = "--scattered-survivor",
+            description = "Zero those blocks on the surviving side, and time their transfer.")
+    private boolean scatteredSurvivor;
+
+    @Option(
             names = "--runbook",
             description = "Instead, time resync plan, resync apply and failover on the first fleet.")
     private boolean runbook;
@@ -84,6 +89,12 @@ public final class FleetCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         checkOptions();
         Integer blockCount = scatteredBlockCount;
+        if (blockCount != null && scatteredSurvivor) {
+            ScatterTransferRun.Result result = runOnNewCluster(
+                    (cluster, operations) -> new ScatterTransferRun(cluster, operations, blockCount).measureResync());
+            output.printResult(result, result::formatText);
+            return ExitCode.DONE;
+        }
         if (blockCount != null) {
             ScatterRun.Result result = runOnNewCluster(
                     (cluster, operations) -> new ScatterRun(cluster, operations, blockCount).measureStandDown());
@@ -115,6 +126,9 @@ public final class FleetCommand implements Callable<Integer> {
         checkRange("--scattered-blocks", Objects.requireNonNullElse(scatteredBlockCount, 1), 1, Integer.MAX_VALUE);
         if (groupCounts.size() > 1 && !benchmarkCluster.isTemporary()) {
             throw new IllegalArgumentException("--dir holds one cluster, so it needs a single count in --groups");
+        }
+        if (scatteredSurvivor && scatteredBlockCount == null) {
+            throw new IllegalArgumentException("--scattered-survivor needs --scattered-blocks");
         }
         if (idleDuration.toSeconds() < 1) {
             throw new IllegalArgumentException("--idle must be at least 1s");

@@ -14,29 +14,18 @@ import dev.custody.model.Blocks;
 import dev.custody.model.JobAction;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 
-/** Resyncs a group with very many separate changed blocks on one side, beside empty groups. */
+/** Stands down a group with very many separate changed blocks, beside empty groups. */
 final class ScatterRun {
-    private static final String SCATTERED_GROUP = "scattered";
     private static final String EMPTY_GROUP = "empty";
 
     /** Stands down first, so that neither timed group pays for class loading. */
     private static final String WARM_UP_GROUP = "warm-up";
 
-    private static final List<String> GROUP_NAMES = List.of(WARM_UP_GROUP, EMPTY_GROUP, SCATTERED_GROUP);
-    private static final int QUEUE_DEPTH = 512;
-
-    /** Changed blocks are this many blocks apart, so that no two form one extent. */
-    private static final int BLOCK_STRIDE = 4;
-
-    /** A prime above every block count, so multiplying by it permutes the blocks. */
-    private static final long PERMUTATION_FACTOR = 2_654_435_761L;
+    private static final List<String> GROUP_NAMES = List.of(WARM_UP_GROUP, EMPTY_GROUP, ScatteredDisk.GROUP_NAME);
 
     /** See docs/performance.md for the meaning of each figure. */
     record Result(
@@ -64,13 +53,13 @@ final class ScatterRun {
 
     private final LocalCluster cluster;
     private final GroupOperations operations;
-    private final int blockCount;
+    private final ScatteredDisk disk;
     private double workloadSeconds;
 
     ScatterRun(LocalCluster cluster, GroupOperations operations, int blockCount) {
         this.cluster = cluster;
         this.operations = operations;
-        this.blockCount = blockCount;
+        this.disk = new ScatteredDisk(cluster, blockCount);
     }
 
     /** Throws unless the backup reports exactly the zeroed blocks as diverged, and the one that held data as differing. */
@@ -78,7 +67,7 @@ final class ScatterRun {
         createGroups();
         cluster.connectLink().cutLink();
         operations.runJob(JobAction.TAKEOVER, SOUTH, GroupSelection.ALL, true);
-        LoadMonitor.Peaks whileWriting = runMonitored(this::zeroBlocks);
+        LoadMonitor.Peaks whileWriting = runMonitored(() -> disk.zeroBlocks(NORTH));
         double writeSeconds = workloadSeconds;
         cluster.connectLink().healLink();
         operations.awaitGroups(GroupSelection.ALL, GroupCondition.SPLIT);
@@ -86,10 +75,10 @@ final class ScatterRun {
                 Stopwatch.measureSeconds(() -> operations.client().queryGroups(GroupSelection.ALL));
         var _ = standDown(WARM_UP_GROUP);
         double emptySeconds = standDown(EMPTY_GROUP);
-        double scatteredSeconds = standDown(SCATTERED_GROUP);
+        double scatteredSeconds = standDown(ScatteredDisk.GROUP_NAME);
         LoadMonitor.Peaks whileComparing = runMonitored(this::awaitComparison);
         return new Result(
-                blockCount,
+                disk.blockCount(),
                 writeSeconds,
                 statusSeconds,
                 emptySeconds,
@@ -105,11 +94,10 @@ final class ScatterRun {
     }
 
     private void createGroups() throws IOException {
-        long diskBytes = (long) blockCount * BLOCK_STRIDE * Blocks.BLOCK_BYTES;
         operations.applyGroups(GROUP_NAMES.stream()
-                .map(name -> Fleet.defineGroup(name, 1, diskBytes))
+                .map(name -> Fleet.defineGroup(name, 1, disk.getSizeBytes()))
                 .toList());
-        try (NbdClient client = connectDisk()) {
+        try (NbdClient client = disk.connectDisk(NORTH)) {
             client.write(0, new byte[] {1});
         }
         awaitCondition(
@@ -117,22 +105,6 @@ final class ScatterRun {
                 () -> operations.client().queryGroups(GroupSelection.ALL).groups().stream()
                         .allMatch(group ->
                                 GroupCondition.PROTECTED.isMetBy(group) && Objects.equals(group.lagSeconds(), 0.0)));
-    }
-
-    private void zeroBlocks() throws IOException {
-        try (NbdClient client = connectDisk()) {
-            Queue<CompletableFuture<Void>> replies = new ArrayDeque<>();
-            for (long index = 0; index < blockCount; index++) {
-                if (replies.size() == QUEUE_DEPTH) {
-                    client.awaitReply(replies.remove());
-                }
-                long offset = index * PERMUTATION_FACTOR % blockCount * BLOCK_STRIDE * Blocks.BLOCK_BYTES;
-                replies.add(client.writeZeroesAsync(offset, Blocks.BLOCK_BYTES));
-            }
-            for (CompletableFuture<Void> reply : replies) {
-                client.awaitReply(reply);
-            }
-        }
     }
 
     private double standDown(String groupName) throws IOException {
@@ -145,11 +117,11 @@ final class ScatterRun {
                 "the backup is compared with the fork",
                 () -> readBackups().stream().anyMatch(backup -> backup.differingBytes() != null));
         BackupView backup = readBackups().getFirst();
-        if (backup.divergedBytes() != (long) blockCount * Blocks.BLOCK_BYTES
+        if (backup.divergedBytes() != (long) disk.blockCount() * Blocks.BLOCK_BYTES
                 || !Objects.equals(backup.differingBytes(), (long) Blocks.BLOCK_BYTES)) {
             throw new IOException(
                     "the backup has diverged_bytes=%d and differing_bytes=%d, expected %d blocks and 1 block"
-                            .formatted(backup.divergedBytes(), backup.differingBytes(), blockCount));
+                            .formatted(backup.divergedBytes(), backup.differingBytes(), disk.blockCount()));
         }
     }
 
@@ -157,7 +129,7 @@ final class ScatterRun {
         return operations
                 .client()
                 .getRegion(NORTH)
-                .queryBackups(GroupSelection.selectNames(List.of(SCATTERED_GROUP)))
+                .queryBackups(GroupSelection.selectNames(List.of(ScatteredDisk.GROUP_NAME)))
                 .backups();
     }
 
@@ -165,10 +137,5 @@ final class ScatterRun {
         if (!Polling.waitUntil(operations.timeout(), Duration.ofMillis(100), condition)) {
             throw new IOException("timeout while waiting until " + description);
         }
-    }
-
-    private NbdClient connectDisk() throws IOException {
-        return NbdClient.connect(
-                cluster.listNodes(NORTH).getFirst().nbdUrl(), SCATTERED_GROUP + "/" + Fleet.formatDiskName(0));
     }
 }
