@@ -15,7 +15,7 @@ import java.nio.file.Path;
  */
 public final class YamlFiles {
     /** A group file with 30,000 servers and disks takes about 5 MiB. */
-    static final int MAX_FILE_BYTES = 32 << 20;
+    public static final int MAX_FILE_BYTES = 32 << 20;
 
     private YamlFiles() {}
 

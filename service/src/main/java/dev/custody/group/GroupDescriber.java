@@ -45,7 +45,7 @@ record GroupDescriber(PrimaryContext context, GroupMirror mirror, Divergence div
                         ? null
                         : fork.snapshot().timeMillis(),
                 state.findLastWriteMillis(),
-                context.getShard().transfers().getLinkStatus().ceilingBytesPerSecond());
+                context.getShard().transfers().getCeilingBytesPerSecond());
     }
 
     GroupReply.Detail buildDetail(@Nullable String afterBackupId) {

@@ -25,8 +25,7 @@ record ResyncRequests(PrimaryContext context, GroupMirror mirror, SlidingSum res
 
     GroupReply.ResyncProgress describeProgress(GroupRequest.GetResyncProgress request) {
         GroupState state = context.getCommitted();
-        long ceilingBytesPerSecond =
-                context.getShard().transfers().getLinkStatus().ceilingBytesPerSecond();
+        long ceilingBytesPerSecond = context.getShard().transfers().getCeilingBytesPerSecond();
         if (!state.getResync().isLatest(request.requestId())) {
             return new GroupReply.ResyncProgress(
                     false, false, mirror.getPeerUnmirroredBytes(), 0, RateHistory.EMPTY, 0, ceilingBytesPerSecond);

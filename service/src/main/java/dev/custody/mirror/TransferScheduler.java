@@ -56,6 +56,10 @@ public final class TransferScheduler {
         return flowScheduler.getLinkStatus();
     }
 
+    public long getCeilingBytesPerSecond() {
+        return flowScheduler.getCeilingBytesPerSecond();
+    }
+
     EventLoop getLoop() {
         return loop;
     }

@@ -16,7 +16,6 @@ import java.util.Set;
 
 /** Validates a node's configuration, and reports the first problem with the line of its key. */
 final class ConfigurationChecks {
-    private static final long MIN_LINK_BITS_PER_SECOND = 1_000_000;
 
     private final Path file;
     private final NodeConfiguration configuration;
@@ -57,7 +56,8 @@ final class ConfigurationChecks {
         checkKey(
                 "link_rate",
                 () -> checkCondition(
-                        Units.parseBitsPerSecond(configuration.linkRate()) >= MIN_LINK_BITS_PER_SECOND,
+                        Units.parseBitsPerSecond(configuration.linkRate())
+                                >= NodeConfiguration.MIN_LINK_BITS_PER_SECOND,
                         "expected at least 1mbit"));
         configuration.drivers().keySet().forEach(name -> checkKey("drivers", () -> Names.checkName("driver", name)));
     }

@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** The part of a node that runs on the shards' event loops: stores, groups, server supervisors, gateways and sockets. */
@@ -62,6 +63,7 @@ final class DataPlane implements GroupClient {
     /** Binds the node and link ports, and starts to recover the stores in the background. */
     DataPlane(
             NodeConfiguration configuration,
+            LongSupplier linkBytesPerSecond,
             NodeSecurity security,
             NodeId nodeId,
             DataDirectory directory,
@@ -71,8 +73,7 @@ final class DataPlane implements GroupClient {
         this.security = security;
         this.fatalHandler = fatalHandler;
         loops = new ShardLoops(fatalHandler);
-        linkCoordinator = new LinkCoordinator(
-                loops.createLoop("link"), Units.parseBitsPerSecond(configuration.linkRate()) / Byte.SIZE);
+        linkCoordinator = new LinkCoordinator(loops.createLoop("link"), linkBytesPerSecond);
         Duration scrubInterval = Units.parseDuration(configuration.scrubInterval());
         WriteActivity writeActivity = new WriteActivity();
         stores = IntStream.range(0, Shards.COUNT)

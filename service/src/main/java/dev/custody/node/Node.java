@@ -22,7 +22,9 @@ import dev.custody.node.monitoring.LocalNodeMonitor;
 import dev.custody.node.monitoring.MonitoredNode;
 import dev.custody.security.FileReloader;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,8 +42,12 @@ public final class Node {
      * Runs the node until the process ends. It throws only if the node cannot start, and the caller must then exit the
      * process.
      */
-    public static void run(NodeConfiguration configuration) throws IOException, InterruptedException {
-        NodeSecurity security = NodeSecurity.load(configuration, Node::haltProcess);
+    public static void run(Path configurationFile) throws IOException, InterruptedException {
+        NodeConfiguration configuration = NodeConfiguration.load(configurationFile);
+        var reloader = new FileReloader();
+        NodeSecurity security = NodeSecurity.readFiles(configuration, reloader);
+        LongSupplier linkBytesPerSecond = watchLinkRate(configurationFile, reloader);
+        new Worker("file-reloader", Node::haltProcess).scheduleRepeatedly(FileReloader.INTERVAL, reloader::reloadFiles);
         DataDirectory directory =
                 DataDirectory.open(configuration.dataDirectory(), configuration.name(), configuration.region());
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
@@ -62,7 +68,8 @@ public final class Node {
         Ensemble ensemble = new Ensemble(configuration.region(), configuration.zookeeperMembers());
         EnsembleAccess ensembleAccess = EnsembleAccess.start(
                 ensemble, nodeId.name(), configuration.bindHost(), directory.getZooKeeperPath(), Node::haltProcess);
-        DataPlane dataPlane = new DataPlane(configuration, security, nodeId, directory, Node::haltProcess);
+        DataPlane dataPlane =
+                new DataPlane(configuration, linkBytesPerSecond, security, nodeId, directory, Node::haltProcess);
         ZooKeeperRegion region = new ZooKeeperRegion(
                 configuration.region(),
                 new MemberSelector(ensemble, nodeId.name()),
@@ -119,6 +126,13 @@ public final class Node {
     /** Reads the credentials that {@code configuration} names, and throws if a node could not start with them. */
     public static void checkCredentials(NodeConfiguration configuration) {
         NodeSecurity.readFiles(configuration, new FileReloader());
+    }
+
+    /** {@code link_rate} is the only key that takes effect without a restart. */
+    private static LongSupplier watchLinkRate(Path configurationFile, FileReloader reloader) {
+        return reloader.watchFile(
+                configurationFile,
+                file -> Units.parseBitsPerSecond(NodeConfiguration.load(file).linkRate()) / Byte.SIZE)::get;
     }
 
     /** Blocks while the file system is too full for the node to run. */

@@ -53,6 +53,7 @@ public record NodeConfiguration(
     public static final String DEFAULT_REPAIR_DELAY = "5m";
     public static final String DEFAULT_SCRUB_INTERVAL = "6h";
     public static final String DEFAULT_LINK_RATE = "10gbit";
+    public static final long MIN_LINK_BITS_PER_SECOND = 1_000_000;
     private static final String DEFAULT_BIND_HOST = "127.0.0.1";
 
     /** A server driver. {@code type} is {@code process} or {@code qemu}; {@code stopGrace} is a duration such as {@code 10s}. */

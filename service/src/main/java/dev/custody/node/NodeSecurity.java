@@ -1,26 +1,17 @@
 package dev.custody.node;
 
-import dev.custody.control.Worker;
 import dev.custody.security.AccessTokens;
 import dev.custody.security.ChannelSecurity;
 import dev.custody.security.FileReloader;
 import dev.custody.security.NodeTls;
 import java.nio.file.Path;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** A node's credentials. {@code tls} is null for a node without {@code tls_directory}, which listens on loopback. */
 record NodeSecurity(AccessTokens tokens, @Nullable NodeTls tls) {
-    /** Reads the credential files, and keeps reloading them. */
-    static NodeSecurity load(NodeConfiguration configuration, Consumer<Throwable> fatalHandler) {
-        var reloader = new FileReloader();
-        NodeSecurity security = readFiles(configuration, reloader);
-        new Worker("credentials", fatalHandler).scheduleRepeatedly(FileReloader.INTERVAL, reloader::reloadFiles);
-        return security;
-    }
-
+    /** Reads the credential files now, and again with each run of {@code reloader}. */
     static NodeSecurity readFiles(NodeConfiguration configuration, FileReloader reloader) {
         Path tlsDirectory = configuration.tlsDirectory();
         return new NodeSecurity(

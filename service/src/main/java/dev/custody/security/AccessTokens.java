@@ -17,7 +17,7 @@ public final class AccessTokens {
 
     /** Reads {@code file} now, and again with each run of {@code reloader}. */
     public static AccessTokens load(Path file, FileReloader reloader) {
-        return new AccessTokens(reloader.watchFiles(file, () -> TokenFile.load(file), content -> content));
+        return new AccessTokens(reloader.watchFile(file, TokenFile::load));
     }
 
     /** Returns null unless the {@code Authorization} header holds a listed token that has not expired. */

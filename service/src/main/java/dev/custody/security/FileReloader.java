@@ -1,6 +1,9 @@
 package dev.custody.security;
 
 import dev.custody.config.InvalidFileException;
+import dev.custody.config.TextFiles;
+import dev.custody.config.YamlFiles;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +29,14 @@ public final class FileReloader {
     /** Call it from one thread at a time. */
     public void reloadFiles() {
         watches.forEach(Watch::reloadValue);
+    }
+
+    /** Like {@link #watchFiles}, for one file that {@code loadValue} parses only after its bytes have changed. */
+    public <V> Supplier<V> watchFile(Path file, Function<Path, V> loadValue) {
+        return watchFiles(
+                file,
+                () -> ByteBuffer.wrap(TextFiles.readBytes(file, YamlFiles.MAX_FILE_BYTES)),
+                _ -> loadValue.apply(file));
     }
 
     /**

@@ -129,7 +129,7 @@ class DeltaTransferTest {
     /** The link is slower than compression, so the transfer never skips it for speed. */
     private void startTransfer() {
         Network region = new NetworkFabric(scheduler).attachNode(senderLink.getLocalNode(), loop, List.of("north-1"));
-        FlowScheduler flows = new LinkCoordinator(loop, 1_000_000).attachShard(0, loop, region);
+        FlowScheduler flows = new LinkCoordinator(loop, () -> 1_000_000).attachShard(0, loop, region);
         var delta = new Delta(1, 1, Snapshot.INITIAL.id(), TARGET.id());
         DeltaTransfer transfer = new TransferScheduler(
                         loop, senderLink, flows, new TransferOptions(2, BLOCK_BYTES, BLOCK_BYTES, BLOCK_BYTES))

@@ -50,7 +50,7 @@ class SendWindowTest {
         Network region = new NetworkFabric(scheduler).attachNode(SENDER, loop, List.of(SENDER.name()));
         return new SendWindow(
                 loop,
-                new LinkCoordinator(loop, 1_250_000_000).attachShard(0, loop, region),
+                new LinkCoordinator(loop, () -> 1_250_000_000).attachShard(0, loop, region),
                 new PeerPath(link, "south-1", PeerPath.MAX_UNACKNOWLEDGED_BYTES));
     }
 

@@ -62,7 +62,7 @@ final class SimulatedNode {
         loop.setMaxBackgroundDelay(Duration.ofMillis(1 + scheduler.getRandom().nextInt(15)));
         ShardContext context = region.connectNode(id, loop);
         FlowScheduler flows =
-                new LinkCoordinator(loop, LINK_BYTES_PER_SECOND).attachShard(0, loop, context.regionNetwork());
+                new LinkCoordinator(loop, () -> LINK_BYTES_PER_SECOND).attachShard(0, loop, context.regionNetwork());
         var transfers = new TransferScheduler(loop, context.linkNetwork(), flows, TransferOptions.SMALL);
         Shard shard = new Shard(context, DiskShardStore.open(loop, volume, StorageOptions.SMALL), transfers);
         loop.execute(shard::start);

@@ -3,7 +3,6 @@ package dev.custody.cli.commands;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
 import dev.custody.node.Node;
-import dev.custody.node.NodeConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -21,7 +20,7 @@ final class NodeRunCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Node.run(NodeConfiguration.load(configurationFile));
+        Node.run(configurationFile);
         return ExitCode.DONE;
     }
 }

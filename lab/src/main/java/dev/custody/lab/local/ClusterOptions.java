@@ -9,12 +9,14 @@ import java.util.Map;
  * The shape of a new local cluster.
  *
  * @param nodeCount nodes per region
+ * @param nodeLinkBitsPerSecond the nodes' {@code link_rate}; they have to find the rate of a slower {@code link}
  * @param extraDrivers server drivers for every node, in addition to {@link #ORDER_ENTRY_DRIVER}
  * @param nodeJvmOptions further options for every node's JVM, each without whitespace
  */
 public record ClusterOptions(
         int nodeCount,
         LinkSettings link,
+        long nodeLinkBitsPerSecond,
         Map<String, NodeConfiguration.Driver> extraDrivers,
         List<String> nodeJvmOptions,
         boolean tls) {
@@ -34,18 +36,23 @@ public record ClusterOptions(
     }
 
     public ClusterOptions(int nodeCount, LinkSettings link, Map<String, NodeConfiguration.Driver> extraDrivers) {
-        this(nodeCount, link, extraDrivers, List.of(), false);
+        this(nodeCount, link, LinkSettings.DEFAULT.rateBitsPerSecond(), extraDrivers, List.of(), false);
     }
 
     public ClusterOptions withExtraDrivers(Map<String, NodeConfiguration.Driver> newDrivers) {
-        return new ClusterOptions(nodeCount, link, newDrivers, nodeJvmOptions, tls);
+        return new ClusterOptions(nodeCount, link, nodeLinkBitsPerSecond, newDrivers, nodeJvmOptions, tls);
     }
 
     public ClusterOptions withNodeJvmOptions(List<String> newOptions) {
-        return new ClusterOptions(nodeCount, link, extraDrivers, newOptions, tls);
+        return new ClusterOptions(nodeCount, link, nodeLinkBitsPerSecond, extraDrivers, newOptions, tls);
+    }
+
+    /** Returns these options with nodes that are configured for the rate of {@link #link}. */
+    public ClusterOptions withMatchingNodeLinkRate() {
+        return new ClusterOptions(nodeCount, link, link.rateBitsPerSecond(), extraDrivers, nodeJvmOptions, tls);
     }
 
     public ClusterOptions withTls(boolean newTls) {
-        return new ClusterOptions(nodeCount, link, extraDrivers, nodeJvmOptions, newTls);
+        return new ClusterOptions(nodeCount, link, nodeLinkBitsPerSecond, extraDrivers, nodeJvmOptions, newTls);
     }
 }

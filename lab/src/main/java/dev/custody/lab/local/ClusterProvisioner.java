@@ -146,7 +146,7 @@ final class ClusterProvisioner {
                 createDrivers(),
                 NodeConfiguration.DEFAULT_REPAIR_DELAY,
                 NodeConfiguration.DEFAULT_SCRUB_INTERVAL,
-                NodeConfiguration.DEFAULT_LINK_RATE);
+                NodeLinkRates.formatRate(options.nodeLinkBitsPerSecond()));
         YamlFiles.write(layout.getConfigurationFile(name), configuration);
         return new LocalNode(
                 name,

@@ -18,6 +18,10 @@ public final class LinkOptions {
             description = "Rate of each direction of the link (initially 10gbit).")
     private @Nullable Long rateBitsPerSecond;
 
+    boolean hasRate() {
+        return rateBitsPerSecond != null;
+    }
+
     /** Returns {@code base} with the values that were given on the command line. */
     public LinkSettings applyTo(LinkSettings base) {
         return new LinkSettings(

@@ -31,12 +31,16 @@ public final class LocalCommand {
                         Objects.requireNonNullElse(nodeCount, ClusterOptions.MIN_NODE_COUNT),
                         linkOptions.applyTo(LinkSettings.DEFAULT),
                         Map.of())
+                .withMatchingNodeLinkRate()
                 .withTls(tls);
         LocalCluster cluster;
         if (LocalCluster.isClusterDirectory(directoryOption.directory)) {
             cluster = directoryOption.openCluster();
             checkNodeCount(cluster, nodeCount);
             checkTls(cluster, tls);
+            if (linkOptions.hasRate()) {
+                NodeLinkRates.updateRates(cluster, _ -> options.nodeLinkBitsPerSecond());
+            }
             cluster.startAllProcesses();
             cluster.updateLinkSettings(
                     linkOptions.applyTo(cluster.connectLink().getStatus().toSettings()));

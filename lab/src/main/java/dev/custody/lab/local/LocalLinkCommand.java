@@ -25,8 +25,13 @@ final class LocalLinkCommand {
     void updateSettings(@Mixin DirectoryOption directoryOption, @Mixin LinkOptions linkOptions, @Mixin Output output)
             throws IOException {
         LocalCluster cluster = directoryOption.openCluster();
-        LinkSettings current = cluster.connectLink().getStatus().toSettings();
-        printStatus(cluster.updateLinkSettings(linkOptions.applyTo(current)), output);
+        LinkSettings settings =
+                linkOptions.applyTo(cluster.connectLink().getStatus().toSettings());
+        if (linkOptions.hasRate()) {
+            // A drop stays hidden from the nodes, as on a real link that degrades.
+            NodeLinkRates.updateRates(cluster, nodeRate -> Math.max(nodeRate, settings.rateBitsPerSecond()));
+        }
+        printStatus(cluster.updateLinkSettings(settings), output);
     }
 
     @Command(name = "stats", description = "Show the bytes that have crossed the link in each direction.")

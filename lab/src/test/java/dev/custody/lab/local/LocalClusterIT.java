@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.api.model.GroupSelection;
 import dev.custody.cli.ExitCode;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.nbd.NbdClient;
@@ -60,6 +61,22 @@ class LocalClusterIT {
         try (NbdClient disk = cluster.connectExport(NORTH, "orders/data")) {
             assertThat(disk.read(0, data.length)).isEqualTo(data);
         }
+        assertNodesLearnOnlyOfFasterLink();
+    }
+
+    private void assertNodesLearnOnlyOfFasterLink() throws IOException {
+        assertThat(readNodeLinkBytesPerSecond()).isEqualTo(125_000_000);
+        cluster.runCustody("local", "link", "set", "--link-rate=2gbit").assertSuccess();
+        cluster.runCustody("local", "link", "set", "--link-rate=100mbit").assertSuccess();
+        await().atMost(TIMEOUT).until(() -> readNodeLinkBytesPerSecond() == 250_000_000);
+    }
+
+    private long readNodeLinkBytesPerSecond() throws IOException {
+        return cluster.getLocalCluster()
+                .createClient()
+                .getRegion(NORTH)
+                .queryGroups(GroupSelection.ALL)
+                .linkBytesPerSecond();
     }
 
     private void assertMirroringCrossesTheLink() throws IOException {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /** Reports one shard's demand to the link coordinator, and spends the credit that it grants. Idle without flows. */
 public final class FlowScheduler {
@@ -24,6 +25,7 @@ public final class FlowScheduler {
     private final List<ClassQueue> queues;
     private final FairSelector<ClassQueue> queueSelector = new FairSelector<>();
     private final CoalescedTask sendTask;
+    private final LongSupplier ceilingBytesPerSecond;
     private LinkStatus status;
     private int chunkBytes = LinkCapacity.MIN_CHUNK_BYTES;
     private long deliveredBytes;
@@ -32,7 +34,7 @@ public final class FlowScheduler {
     private boolean isReportScheduled;
     private boolean isRefreshScheduled;
 
-    FlowScheduler(EventLoop loop, Network regionNetwork, long ceilingBytesPerSecond) {
+    FlowScheduler(EventLoop loop, Network regionNetwork, LongSupplier ceilingBytesPerSecond) {
         this.loop = loop;
         this.regionNetwork = regionNetwork;
         this.coordinator = new CoordinatorChoice(regionNetwork);
@@ -40,13 +42,19 @@ public final class FlowScheduler {
                 .map(trafficClass -> new ClassQueue(trafficClass, flows))
                 .toList();
         this.sendTask = new CoalescedTask(loop, this::startChunk);
-        this.status = new LinkStatus(ceilingBytesPerSecond, 0, false);
+        this.ceilingBytesPerSecond = ceilingBytesPerSecond;
+        this.status = new LinkStatus(0, false);
         this.nextReportMillis = loop.getMonotonicMillis();
     }
 
     /** Returns what the coordinator said last, which is current while this shard has flows. */
     public LinkStatus getLinkStatus() {
         return status;
+    }
+
+    /** Returns the most that the whole region may send. */
+    public long getCeilingBytesPerSecond() {
+        return ceilingBytesPerSecond.getAsLong();
     }
 
     public void addFlow(Flow flow) {

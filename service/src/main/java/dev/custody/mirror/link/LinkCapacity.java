@@ -75,6 +75,6 @@ final class LinkCapacity {
     }
 
     LinkStatus describeLink(boolean isSaturated) {
-        return new LinkStatus(ceilingBytesPerSecond, recentDeliveries.getBytesPerSecond(updateMillis), isSaturated);
+        return new LinkStatus(recentDeliveries.getBytesPerSecond(updateMillis), isSaturated);
     }
 }

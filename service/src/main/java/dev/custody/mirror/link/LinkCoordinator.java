@@ -6,6 +6,7 @@ import dev.custody.model.NodeId;
 import dev.custody.runtime.EventLoop;
 import dev.custody.transport.Network;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * A node's part in scheduling the link. Every node answers the shards that report to it, and {@link CoordinatorChoice}
@@ -14,9 +15,10 @@ import java.util.List;
 public final class LinkCoordinator {
     private final EventLoop allocatorLoop;
     private final CreditAllocator allocator;
-    private final long ceilingBytesPerSecond;
+    private final LongSupplier ceilingBytesPerSecond;
 
-    public LinkCoordinator(EventLoop allocatorLoop, long ceilingBytesPerSecond) {
+    /** {@code ceilingBytesPerSecond} is called on the shards' loops, and its value may change. */
+    public LinkCoordinator(EventLoop allocatorLoop, LongSupplier ceilingBytesPerSecond) {
         this.allocatorLoop = allocatorLoop;
         this.allocator = new CreditAllocator(allocatorLoop);
         this.ceilingBytesPerSecond = ceilingBytesPerSecond;
@@ -51,8 +53,9 @@ public final class LinkCoordinator {
         List<String> nodeNames = regionNetwork.listNodes();
         long reachableCount =
                 nodeNames.stream().filter(regionNetwork::isReachable).count();
+        long bytesPerSecond = ceilingBytesPerSecond.getAsLong();
         return 2 * reachableCount > nodeNames.size()
-                ? ceilingBytesPerSecond
-                : ceilingBytesPerSecond / nodeNames.size() * reachableCount;
+                ? bytesPerSecond
+                : bytesPerSecond / nodeNames.size() * reachableCount;
     }
 }

@@ -30,7 +30,7 @@ final class ModelRegion {
         IntStream.range(0, Shards.COUNT).forEach(_ -> fabrics.add(new NetworkFabric(scheduler)));
         for (String nodeName : nodeNames) {
             var loop = new SimulatedEventLoop(scheduler);
-            var coordinator = new LinkCoordinator(loop, ceilingBytesPerSecond);
+            var coordinator = new LinkCoordinator(loop, () -> ceilingBytesPerSecond);
             nodeLoops.add(loop);
             for (int shardIndex = 0; shardIndex < Shards.COUNT; shardIndex++) {
                 shards.add(coordinator.attachShard(

@@ -81,7 +81,7 @@ public final class OverloadCommand implements Callable<Integer> {
         var parameters = new OverloadParameters(
                 scenario, heavyCount, lightCount, loadFactor, rpo.toMillis(), duration.toMillis(), link);
         OverloadReport report = benchmarkCluster.runScenario(
-                new ClusterOptions(nodeCount, link, Map.of()),
+                new ClusterOptions(nodeCount, link, Map.of()).withMatchingNodeLinkRate(),
                 output,
                 cluster -> new OverloadRun(cluster, parameters, benchmarkCluster.getTimeout(), output::printProgress)
                         .runScenario(),
