@@ -1,18 +1,22 @@
 package dev.custody.cli;
 
+import dev.custody.cli.client.ClientWarmUp;
 import dev.custody.config.ProductVersion;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -51,6 +55,7 @@ public final class Main {
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         if (selectCommandClasses(moveLeadingOptions(arguments)).stream()
                 .allMatch(Interruptible.class::isAssignableFrom)) {
+            ClientWarmUp.startWarmUp();
             interruptOnShutdown(Thread.currentThread(), exitCode);
         }
         try {
@@ -68,7 +73,8 @@ public final class Main {
     public static int runCommand(PrintWriter stdout, PrintWriter stderr, String... arguments) {
         List<String> orderedArguments = moveLeadingOptions(arguments);
         CommandLine commandLine = new CommandLine(new Main());
-        selectCommandClasses(orderedArguments).forEach(commandLine::addSubcommand);
+        selectCommandClasses(orderedArguments)
+                .forEach(commandClass -> addCommand(commandLine, commandClass, orderedArguments));
         ErrorReporter errorReporter = new ErrorReporter(stderr);
         int exitCode = commandLine
                 .setOut(stdout)
@@ -114,6 +120,22 @@ public final class Main {
                         !arguments.isEmpty() && getCommandName(commandClass).equals(arguments.getFirst()))
                 .toList();
         return namedClasses.isEmpty() ? allClasses : namedClasses;
+    }
+
+    /** For the same reason, a command that only groups subcommands is replaced by one with just the named subcommand. */
+    private static void addCommand(CommandLine root, Class<?> commandClass, List<String> arguments) {
+        String name = getCommandName(commandClass);
+        Class<?> subcommandClass = Arrays.stream(
+                        commandClass.getAnnotation(Command.class).subcommands())
+                .filter(candidate -> arguments.size() > 1
+                        && arguments.subList(0, 2).equals(List.of(name, getCommandName(candidate))))
+                .findFirst()
+                .orElse(null);
+        if (subcommandClass == null || Callable.class.isAssignableFrom(commandClass)) {
+            root.addSubcommand(commandClass);
+        } else {
+            root.addSubcommand(new CommandLine(CommandSpec.create().name(name)).addSubcommand(subcommandClass));
+        }
     }
 
     private static String getCommandName(Class<?> commandClass) {

@@ -43,6 +43,11 @@ public final class YamlFiles {
         }
     }
 
+    /** Does the work of a first {@link #read} of YAML that does not depend on the file. */
+    public static void prepareReader(Class<?> type) {
+        Mappers.selectMapper(".yaml").readerFor(type);
+    }
+
     /** Reports a problem with a value that {@link #read} returned. {@code pointer} locates it, as in /groups/0/name. */
     public static InvalidFileException createValueError(Path file, String pointer, String problem) {
         Document document = new Document(file.toString(), TextFiles.readBytes(file, MAX_FILE_BYTES));
