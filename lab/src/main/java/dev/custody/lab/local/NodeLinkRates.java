@@ -1,8 +1,8 @@
 package dev.custody.lab.local;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.custody.config.Units;
 import dev.custody.config.YamlFiles;
+import dev.custody.model.Units;
 import dev.custody.node.NodeConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
