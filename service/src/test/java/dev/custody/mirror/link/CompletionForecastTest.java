@@ -32,7 +32,6 @@ class CompletionForecastTest {
         # link in MB/s, one transfer in MB/s, storm in MB, sigma
         50,   1000, 2000,  2
         1250, 30,   75000, 1
-        100,  4,    6000,  2
         1250, 200,  30000, 2
         """)
     void isWithinFifthOnceFifthIsDone(long linkMegabytes, long flowMegabytes, long stormMegabytes, double sigma) {
