@@ -51,7 +51,7 @@ public final class CompletionForecast {
             List<Transfer> transfers, int intervalSeconds, double meanBytesPerSecond) {
         RateHistory total = RateHistory.addHistories(
                 transfers.stream().map(Transfer::history).toList());
-        long linkRate = total.computeTypicalBytesPerSecond(intervalSeconds);
+        double linkRate = (double) total.computeTypicalBytesPerSecond(intervalSeconds);
         if (linkRate == 0) {
             return null;
         }
