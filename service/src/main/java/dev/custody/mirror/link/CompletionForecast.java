@@ -119,7 +119,7 @@ public final class CompletionForecast {
         while (!backlogs.isEmpty()) {
             // A step that can be the last is cut to what remains.
             double elapsedSeconds = Math.min(stepSeconds, computeLowerBoundSeconds(backlogs, linkRate));
-            long criticalBytes = CriticalPath.computeCriticalBytes((long) sumBytes(backlogs), linkRate);
+            long criticalBytes = CriticalPath.computeCriticalBytes((long) sumBytes(backlogs), (long) linkRate);
             backlogs.sort(Comparator.comparingLong(
                     backlog -> CriticalPath.computeSortKey((long) backlog.byteCount, criticalBytes)));
             double linkBytes = linkRate * elapsedSeconds;

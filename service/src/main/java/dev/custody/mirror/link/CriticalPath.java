@@ -8,7 +8,7 @@ final class CriticalPath {
     private CriticalPath() {}
 
     /** Returns what one flow sends while the link sends the whole backlog. A flow with that much left goes first. */
-    static long computeCriticalBytes(long backlogBytes, double linkBytesPerSecond) {
+    static long computeCriticalBytes(long backlogBytes, long linkBytesPerSecond) {
         return linkBytesPerSecond <= FLOW_BYTES_PER_SECOND
                 ? Long.MAX_VALUE
                 : (long) (FLOW_BYTES_PER_SECOND * backlogBytes / linkBytesPerSecond);
