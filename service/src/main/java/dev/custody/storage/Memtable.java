@@ -7,14 +7,11 @@ import dev.custody.model.Extent;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** Writes whose data is still in the log. Once its layer stops writing to it, any thread may read it. */
 final class Memtable implements BlockSource {
-    private final NavigableMap<Long, Mapping> mappings = new TreeMap<>();
+    private final MappingIndex mappings = new MappingIndex();
     private final Set<String> fileNames = new LinkedHashSet<>();
     private long blockCount;
     private long dataBlockCount;
@@ -46,7 +43,7 @@ final class Memtable implements BlockSource {
 
     @Override
     public Layers.ChangeEstimate estimateChanges() {
-        return new Layers.ChangeEstimate(blockCount, dataBlockCount, mappings.size());
+        return new Layers.ChangeEstimate(blockCount, dataBlockCount, mappings.getMappingCount());
     }
 
     @Override
@@ -59,30 +56,30 @@ final class Memtable implements BlockSource {
      * returns the address up to which the copy is complete.
      */
     long copyRange(long startAddress, long endAddress, int maxCount, Memtable target) {
-        long firstAddress = findMapping(startAddress).startAddress();
-        for (Mapping mapping : mappings.subMap(firstAddress, endAddress).values()) {
-            if (target.mappings.size() == maxCount) {
-                return mapping.startAddress();
+        for (long address = startAddress; address < endAddress; ) {
+            Mapping mapping = findMapping(address);
+            if (!(mapping instanceof Mapping.Gap)) {
+                if (target.mappings.getMappingCount() == maxCount) {
+                    return mapping.startAddress();
+                }
+                target.addMapping(mapping);
             }
-            target.addMapping(mapping);
+            address = mapping.endAddress();
         }
         return endAddress;
     }
 
     private Mapping findMapping(long address) {
-        Map.Entry<Long, Mapping> floor = mappings.floorEntry(address);
-        if (floor != null && floor.getValue().endAddress() > address) {
-            return floor.getValue();
-        }
-        Long nextAddress = mappings.higherKey(address);
-        return new Mapping.Gap(address, nextAddress == null ? END_ADDRESS : nextAddress);
+        Mapping floor = mappings.findFloorMapping(address);
+        return floor != null && floor.endAddress() > address
+                ? floor
+                : new Mapping.Gap(address, mappings.findNextStartAddress(address, END_ADDRESS));
     }
 
     private void removeRange(long startAddress, long endAddress) {
-        Map.Entry<Long, Mapping> entry = mappings.lowerEntry(endAddress);
-        while (entry != null && entry.getValue().endAddress() > startAddress) {
-            Mapping overlapped = entry.getValue();
-            mappings.remove(overlapped.startAddress());
+        Mapping overlapped = mappings.findFloorMapping(endAddress - 1);
+        while (overlapped != null && overlapped.endAddress() > startAddress) {
+            mappings.removeMapping(overlapped);
             updateCounts(overlapped, -1);
             if (overlapped.endAddress() > endAddress) {
                 addMapping(overlapped.slice(endAddress, overlapped.endAddress()));
@@ -90,12 +87,12 @@ final class Memtable implements BlockSource {
             if (overlapped.startAddress() < startAddress) {
                 addMapping(overlapped.slice(overlapped.startAddress(), startAddress));
             }
-            entry = mappings.lowerEntry(endAddress);
+            overlapped = overlapped.startAddress() > startAddress ? mappings.findFloorMapping(endAddress - 1) : null;
         }
     }
 
     private void addMapping(Mapping mapping) {
-        mappings.put(mapping.startAddress(), mapping);
+        mappings.addMapping(mapping);
         updateCounts(mapping, 1);
     }
 
