@@ -85,13 +85,9 @@ final class Checkpointer {
         }
         long nowMillis = context.loop().getMonotonicMillis();
         boolean isIdle = writeAheadLog.getEndOffset() == previousTickOffset;
-        writeAheadLog.recycleSegments();
-        boolean isSpaceLow = space.computeHeadroom(countLogBytes()) < 1;
-        if (isSpaceLow) {
-            writeAheadLog.discardSpareSegments();
-        } else if (isIdle) {
-            writeAheadLog.discardSpareSegmentsIfUnneeded();
-        }
+        double headroom = space.computeHeadroom(countLogBytes());
+        boolean isSpaceLow = headroom < 1;
+        writeAheadLog.adjustSpareSegments(headroom, isIdle);
         writeAheadLog.appendSyncMarkerIfIdle();
         startIfLogIsLong();
         previousTickOffset = writeAheadLog.getEndOffset();

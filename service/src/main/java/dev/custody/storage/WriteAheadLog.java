@@ -13,10 +13,10 @@ import java.util.Queue;
 final class WriteAheadLog {
     private static final int MAX_BUFFER_BYTES = 256 << 10;
 
-    /** The spare segments suffice for a whole log, because deleting one costs a disk about as much as writing it. */
-    private static final int SPARE_CHECKPOINT_COUNT = 5;
+    /** The spare segments suffice for a whole log, because a disk takes synced overwrites twice as fast as appends. */
+    private static final int SPARE_CHECKPOINT_COUNT = 6;
 
-    /** After a long log, the spare segments outlast a pause of this many checkpoint intervals. */
+    /** After a long log, the spare segments stay until the whole node has been idle for this many checkpoint intervals. */
     private static final int SPARE_INTERVAL_COUNT = 4;
 
     private record SyncRequest(long endOffset, Runnable callback) {}
@@ -125,33 +125,24 @@ final class WriteAheadLog {
         checkpointedSegmentNumber = firstSegmentNumber;
         checkpointedOffset = offset;
         bulkFiles.releaseFiles(firstSegmentNumber);
-        recycleSegments();
+        recycleSegments(1);
     }
 
-    /** Offers for reuse the checkpointed segments to which nothing refers any more. */
-    void recycleSegments() {
-        FileRegistry files = context.files();
-        List<String> names = segments.takeFiles(
-                name -> FileKind.parseNumber(name) < checkpointedSegmentNumber && files.hasSingleHolder(name));
+    /**
+     * Recycles the obsolete segments, and limits the spare ones to what the log is likely to need again.
+     *
+     * @param headroom see {@link SpaceMonitor#computeHeadroom}; the log itself shrinks in the same proportion
+     * @param isIdle whether nothing was appended since the previous call
+     */
+    void adjustSpareSegments(double headroom, boolean isIdle) {
         StorageOptions options = context.options();
-        long maxSpareCount = SPARE_CHECKPOINT_COUNT * Math.ceilDiv(options.checkpointBytes(), options.segmentBytes());
-        context.reads().runAfterPendingReads(() -> files.discardFiles(writer.addSpareSegments(names, maxSpareCount)));
-    }
-
-    void discardSpareSegments() {
-        context.files().discardFiles(writer.addSpareSegments(List.of(), 0));
-    }
-
-    /** Called while the log is idle. */
-    void discardSpareSegmentsIfUnneeded() {
-        StorageOptions options = context.options();
-        if (getIdleMillis()
-                >= SPARE_INTERVAL_COUNT * options.checkpointInterval().toMillis()) {
+        long longIdleMillis =
+                SPARE_INTERVAL_COUNT * options.checkpointInterval().toMillis();
+        if (activity.isIdleSince(context.loop().getMonotonicMillis() - longIdleMillis)) {
             lastLongIdleOffset = endOffset;
         }
-        if (endOffset - lastLongIdleOffset < options.checkpointBytes()) {
-            discardSpareSegments();
-        }
+        boolean isLogShort = endOffset - lastLongIdleOffset < options.checkpointBytes();
+        recycleSegments(isIdle && isLogShort ? 0 : headroom);
     }
 
     long countUncheckpointedBytes() {
@@ -170,6 +161,18 @@ final class WriteAheadLog {
 
     long getDurableOffset() {
         return durableOffset;
+    }
+
+    /** Offers the checkpointed segments to which nothing refers for reuse, up to {@code spareFraction} of the maximum. */
+    private void recycleSegments(double spareFraction) {
+        FileRegistry files = context.files();
+        List<String> names = segments.takeFiles(
+                name -> FileKind.parseNumber(name) < checkpointedSegmentNumber && files.hasSingleHolder(name));
+        StorageOptions options = context.options();
+        long maxSpareCount = (long) (spareFraction
+                * SPARE_CHECKPOINT_COUNT
+                * Math.ceilDiv(options.checkpointBytes(), options.segmentBytes()));
+        context.reads().runAfterPendingReads(() -> files.discardFiles(writer.addSpareSegments(names, maxSpareCount)));
     }
 
     private void queueRecord(LogRecord record) {
