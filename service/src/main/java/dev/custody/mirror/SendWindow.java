@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SendWindow {
     /** What a transfer may have in flight beyond its bandwidth-delay product. It bounds what a crash makes it resend. */
-    private static final long MAX_QUEUED_BYTES = 32 << 20;
+    private static final long MAX_QUEUED_BYTES = 56 << 20;
 
     private static final long RATE_INTERVAL_MILLIS = 250;
 

@@ -24,7 +24,7 @@ class SendWindowTest {
     private long sentChunkCount;
 
     @ParameterizedTest
-    @CsvSource({"3, 32", "4, 32", "16, 8", "64, 2", "100, 2"})
+    @CsvSource({"2, 56", "4, 32", "16, 8", "64, 2", "100, 2"})
     void startsSmallerTowardsLargerRegion(int peerNodeCount, int expectedMib) {
         assertThat(fillWindow(createWindow(peerNodeCount))).isEqualTo(expectedMib);
     }
