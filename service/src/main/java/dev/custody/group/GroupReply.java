@@ -98,7 +98,8 @@ public sealed interface GroupReply {
             long receivedBytes,
             RateHistory dataHistory,
             long recentLinkBytes,
-            long ceilingBytesPerSecond)
+            long ceilingBytesPerSecond,
+            int peerNodeCount)
             implements GroupReply {
         /** Returns this progress as it is {@code elapsedMillis} later, if nothing has arrived. */
         public ResyncProgress addSilence(long elapsedMillis) {
@@ -109,7 +110,8 @@ public sealed interface GroupReply {
                     receivedBytes,
                     dataHistory.addSilence(elapsedMillis),
                     recentLinkBytes,
-                    ceilingBytesPerSecond);
+                    ceilingBytesPerSecond,
+                    peerNodeCount);
         }
     }
 

@@ -26,9 +26,18 @@ record ResyncRequests(PrimaryContext context, GroupMirror mirror, SlidingSum res
     GroupReply.ResyncProgress describeProgress(GroupRequest.GetResyncProgress request) {
         GroupState state = context.getCommitted();
         long ceilingBytesPerSecond = context.getShard().transfers().getCeilingBytesPerSecond();
+        int peerNodeCount =
+                context.getShard().context().linkNetwork().listNodes().size();
         if (!state.getResync().isLatest(request.requestId())) {
             return new GroupReply.ResyncProgress(
-                    false, false, mirror.getPeerUnmirroredBytes(), 0, RateHistory.EMPTY, 0, ceilingBytesPerSecond);
+                    false,
+                    false,
+                    mirror.getPeerUnmirroredBytes(),
+                    0,
+                    RateHistory.EMPTY,
+                    0,
+                    ceilingBytesPerSecond,
+                    peerNodeCount);
         }
         boolean isComplete = !isResyncing(state);
         long receivedBytes = state.getResync().getReceivedBytes();
@@ -39,7 +48,8 @@ record ResyncRequests(PrimaryContext context, GroupMirror mirror, SlidingSum res
                 receivedBytes,
                 resyncDataBytes.computeHistory(context.getLoop().getMonotonicMillis()),
                 mirror.getReceiver().countResyncLinkBytes(request.intervalMillis()),
-                ceilingBytesPerSecond);
+                ceilingBytesPerSecond,
+                peerNodeCount);
     }
 
     static boolean isResyncing(GroupState state) {

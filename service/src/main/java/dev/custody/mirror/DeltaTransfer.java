@@ -178,7 +178,8 @@ public final class DeltaTransfer implements Flow {
     public long getSendableBytes() {
         return awaitsRepair
                 ? 0
-                : Math.clamp(window.getAvailableBytes() - source.getReservedBytes(), 0, getUnsentBytes());
+                : Math.clamp(
+                        window.getAvailableBytes(getUnsentBytes()) - source.getReservedBytes(), 0, getUnsentBytes());
     }
 
     @Override

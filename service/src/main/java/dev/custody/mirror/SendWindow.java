@@ -25,6 +25,12 @@ final class SendWindow {
      */
     private static final long RECEIPT_INTERVAL_MILLIS = 200;
 
+    /**
+     * A full link delays each receipt by about twice that interval, so a transfer's rate is then its initial window per
+     * interval. With this one, a transfer that decides when the last group is protected still reaches 40 MB/s.
+     */
+    private static final long MIN_CRITICAL_WINDOW_BYTES = 8 << 20;
+
     /** {@code chargedBytes} is what the chunk costs on the link; {@code byteCount} is its uncompressed size. */
     record SentChunk(
             long endAddress, int stripeIndex, int byteCount, int chargedBytes, int dataBlockCount, long sendMillis) {}
@@ -58,11 +64,13 @@ final class SendWindow {
         return progressMillis;
     }
 
-    long getAvailableBytes() {
+    long getAvailableBytes(long unsentBytes) {
         if (isStalled()) {
             return 0;
         }
-        long maxUnreceivedBytes = path.getInitialWindowBytes() + receipts.getBytes(loop.getMonotonicMillis());
+        long initialBytes = Math.max(
+                path.getInitialWindowBytes(), scheduler.isCritical(unsentBytes) ? MIN_CRITICAL_WINDOW_BYTES : 0);
+        long maxUnreceivedBytes = initialBytes + receipts.getBytes(loop.getMonotonicMillis());
         return Math.min(
                 Math.min(windowBytes - unacknowledgedBytes, maxUnreceivedBytes - unreceivedBytes),
                 path.getAvailableBytes());

@@ -32,6 +32,6 @@ class ProgressCacheTest {
     }
 
     private static ResyncProgress createProgress(Long... buckets) {
-        return new ResyncProgress(true, false, 100, 10, new RateHistory(List.of(buckets)), 0, 1);
+        return new ResyncProgress(true, false, 100, 10, new RateHistory(List.of(buckets)), 0, 1, 3);
     }
 }

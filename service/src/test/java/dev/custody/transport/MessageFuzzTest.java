@@ -125,7 +125,8 @@ final class MessageFuzzTest {
                         new GroupMessage.Response(1, new GroupReply.Acknowledged()),
                         new GroupMessage.Response(
                                 1,
-                                new GroupReply.ResyncProgress(true, false, 2, 1, new RateHistory(List.of(1L)), 1, 1)),
+                                new GroupReply.ResyncProgress(
+                                        true, false, 2, 1, new RateHistory(List.of(1L)), 1, 1, 3)),
                         new ReplicationMessage.RepairRequest(id, range),
                         new ReplicationMessage.RepairRefusal(id, range),
                         new ReplicationMessage.RepairBlocks(id, range, 1, blocks),

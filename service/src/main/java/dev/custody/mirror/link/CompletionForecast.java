@@ -48,7 +48,7 @@ public final class CompletionForecast {
      * @param meanBytesPerSecond of all the transfers together, since they began
      */
     public static @Nullable Double predictSeconds(
-            List<Transfer> transfers, int intervalSeconds, double meanBytesPerSecond) {
+            List<Transfer> transfers, int intervalSeconds, double meanBytesPerSecond, int senderNodeCount) {
         RateHistory total = RateHistory.addHistories(
                 transfers.stream().map(Transfer::history).toList());
         double linkRate = (double) total.computeTypicalBytesPerSecond(intervalSeconds);
@@ -65,7 +65,7 @@ public final class CompletionForecast {
                 backlogs.add(new Backlog(transfer.remainingBytes(), rate));
             }
         }
-        return simulateSchedule(backlogs, linkRate);
+        return simulateSchedule(backlogs, linkRate, senderNodeCount);
     }
 
     /** Returns {@code usualRate} for a transfer that is not running. The last second counts if its turn has just come. */
@@ -113,13 +113,14 @@ public final class CompletionForecast {
     }
 
     /** In each step the link is full or every transfer runs at its limit, so there are at most twice the lower bound's. */
-    private static double simulateSchedule(List<Backlog> backlogs, double linkRate) {
+    private static double simulateSchedule(List<Backlog> backlogs, double linkRate, int nodeCount) {
         double stepSeconds = computeLowerBoundSeconds(backlogs, linkRate) / STEPS_PER_LOWER_BOUND;
         double seconds = 0;
         while (!backlogs.isEmpty()) {
             // A step that can be the last is cut to what remains.
             double elapsedSeconds = Math.min(stepSeconds, computeLowerBoundSeconds(backlogs, linkRate));
-            long criticalBytes = CriticalPath.computeCriticalBytes((long) sumBytes(backlogs), (long) linkRate);
+            long criticalBytes =
+                    CriticalPath.computeCriticalBytes((long) sumBytes(backlogs), (long) linkRate, nodeCount);
             backlogs.sort(Comparator.comparingLong(
                     backlog -> CriticalPath.computeSortKey((long) backlog.byteCount, criticalBytes)));
             double linkBytes = linkRate * elapsedSeconds;

@@ -31,6 +31,7 @@ final class CreditAllocator {
     private final Map<ShardId, ShardAccounts> shards = new LinkedHashMap<>();
     private final FairSelector<TrafficClass> classSelector = new FairSelector<>();
     private final Map<TrafficClass, FairSelector<ShardAccounts>> shardSelectors = new EnumMap<>(TrafficClass.class);
+    private int regionNodeCount;
     private long nextRoundMillis;
     private long saturatedUntilMillis;
     private boolean isRoundScheduled;
@@ -50,6 +51,7 @@ final class CreditAllocator {
             Consumer<CreditGrant> grantSender) {
         capacity.setCeiling(ceilingBytesPerSecond);
         capacity.setNodeCount(nodeCount);
+        regionNodeCount = nodeCount;
         shards.computeIfAbsent(shardId, _ -> new ShardAccounts(report, grantSender))
                 .applyReport(report, loop.getMonotonicMillis(), capacity);
         scheduleRound();
@@ -73,7 +75,8 @@ final class CreditAllocator {
             scheduleRound();
         }
         LinkStatus status = capacity.describeLink(nowMillis < saturatedUntilMillis);
-        long criticalBytes = CriticalPath.computeCriticalBytes(countBacklogBytes(), status.deliveredBytesPerSecond());
+        long criticalBytes = CriticalPath.computeCriticalBytes(
+                countBacklogBytes(), status.deliveredBytesPerSecond(), regionNodeCount);
         shards.values().forEach(shard -> shard.sendGrantIfDue(capacity.getChunkBytes(), criticalBytes, status));
     }
 

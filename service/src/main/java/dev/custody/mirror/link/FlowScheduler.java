@@ -28,6 +28,7 @@ public final class FlowScheduler {
     private final LongSupplier ceilingBytesPerSecond;
     private LinkStatus status;
     private int chunkBytes = LinkCapacity.MIN_CHUNK_BYTES;
+    private long criticalBytes = Long.MAX_VALUE;
     private long deliveredBytes;
     private long reportSequence;
     private long nextReportMillis;
@@ -55,6 +56,11 @@ public final class FlowScheduler {
     /** Returns the most that the whole region may send. */
     public long getCeilingBytesPerSecond() {
         return ceilingBytesPerSecond.getAsLong();
+    }
+
+    /** Returns whether a flow with {@code unsentBytes} left is on the {@link CriticalPath}. */
+    public boolean isCritical(long unsentBytes) {
+        return unsentBytes >= criticalBytes;
     }
 
     public void addFlow(Flow flow) {
@@ -92,6 +98,7 @@ public final class FlowScheduler {
         if (coordinator.acceptAnswer(senderName)) {
             queues.forEach(queue -> queue.applyGrant(grant));
             chunkBytes = grant.chunkBytes();
+            criticalBytes = grant.criticalBytes();
             status = grant.status();
             sendTask.scheduleRun();
         }

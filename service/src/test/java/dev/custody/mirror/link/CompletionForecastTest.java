@@ -62,7 +62,7 @@ class CompletionForecastTest {
         List<Long> buckets = new ArrayList<>(Collections.nCopies(12, 5 * MB));
         var transfer = new Transfer(200 * MB, new RateHistory(buckets).addSilence(3_000));
 
-        assertThat(CompletionForecast.predictSeconds(List.of(transfer), 9, 10 * MB))
+        assertThat(CompletionForecast.predictSeconds(List.of(transfer), 9, 10 * MB, NODE_COUNT))
                 .isBetween(19.9, 20.1);
     }
 
@@ -70,8 +70,10 @@ class CompletionForecastTest {
     void predictsFromSparseChunksButNotFromNone() {
         var sparse = new Transfer(10 * MB, new RateHistory(List.of(MB)).addSilence(2_000));
 
-        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 10, 0)).isBetween(99.0, 101.0);
-        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 1, 0)).isNull();
+        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 10, 0, NODE_COUNT))
+                .isBetween(99.0, 101.0);
+        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 1, 0, NODE_COUNT))
+                .isNull();
     }
 
     private static List<ModelFlow> startFlows(
@@ -106,7 +108,10 @@ class CompletionForecastTest {
                 forecasts.add(new Forecast(
                         seconds,
                         CompletionForecast.predictSeconds(
-                                transfers, Math.clamp(seconds / 2, 1, 30), (double) deliveredBytes / seconds)));
+                                transfers,
+                                Math.clamp(seconds / 2, 1, 30),
+                                (double) deliveredBytes / seconds,
+                                NODE_COUNT)));
             }
         }
         return forecasts;
