@@ -39,6 +39,8 @@ final class ChunkSource {
     private record Reservation(TrafficClass trafficClass, int byteCount) {}
 
     private final TransferScheduler shard;
+    private final DeltaTransfer.Plan plan;
+    private final Layers layers;
     private final ChangeReader reader;
     private final Consumer<Chunk> onChunk;
     private final CompletionOrder order = new CompletionOrder();
@@ -56,6 +58,8 @@ final class ChunkSource {
             Consumer<Chunk> onChunk,
             Consumer<CorruptDataException> onDamage) {
         this.shard = shard;
+        this.plan = plan;
+        this.layers = layers;
         this.onChunk = onChunk;
         this.nextAddress = startAddress;
         this.reader = new ChangeReader(
@@ -99,8 +103,18 @@ final class ChunkSource {
 
     private void encodeSlice(BlockSlice slice) {
         Consumer<Runnable> slot = order.reserveSlot();
-        shard.getCompressor()
-                .encodeBlocks(slice.blocks(), backoff, payload -> slot.accept(() -> deliverChunk(slice, payload)));
+        shard.getEqualBlocks()
+                .filterBlocks(
+                        plan,
+                        layers,
+                        slice.blocks(),
+                        (blocks, held) -> shard.getCompressor()
+                                .encodeBlocks(
+                                        blocks,
+                                        backoff,
+                                        payload -> slot.accept(() -> deliverChunk(
+                                                slice,
+                                                new ChunkPayload(payload.blocks(), payload.zstdFrame(), held)))));
     }
 
     private void deliverChunk(BlockSlice slice, ChunkPayload payload) {

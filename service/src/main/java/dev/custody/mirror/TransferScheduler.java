@@ -21,6 +21,7 @@ public final class TransferScheduler {
     private final FlowScheduler flowScheduler;
     private final TransferOptions options;
     private final ChunkCompressor compressor;
+    private final EqualBlocks equalBlocks = new EqualBlocks(this);
     private final StagingBudget stagingBudget;
     private final Map<String, PeerPath> paths = new HashMap<>();
 
@@ -58,6 +59,10 @@ public final class TransferScheduler {
 
     public long getCeilingBytesPerSecond() {
         return flowScheduler.getCeilingBytesPerSecond();
+    }
+
+    public EqualBlocks getEqualBlocks() {
+        return equalBlocks;
     }
 
     EventLoop getLoop() {
