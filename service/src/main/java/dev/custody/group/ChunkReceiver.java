@@ -50,24 +50,9 @@ final class ChunkReceiver {
         sequencer.decompressChunk(
                 chunk,
                 decompressed -> context.runWhenAdmitted(() -> {
-                    waitingArrivals.add(new Arrival(peerNode, restoreHeldBlocks(decompressed)));
+                    waitingArrivals.add(new Arrival(peerNode, decompressed));
                     stageChunks();
                 }));
-    }
-
-    private DeltaChunk restoreHeldBlocks(DeltaChunk chunk) {
-        if (chunk.payload().heldAddresses().isEmpty()) {
-            return chunk;
-        }
-        StoredBackup backup = context.getCommitted().listBackups().getLast();
-        return chunk.withPayload(new dev.custody.mirror.ChunkPayload(
-                dev.custody.mirror.EqualBlocks.restoreBlocks(
-                        context.getLayers(),
-                        backup.forkLayerId(),
-                        backup.layerId(),
-                        chunk.payload().blocks(),
-                        chunk.payload().heldAddresses()),
-                null));
     }
 
     void advance(long nowMillis) {

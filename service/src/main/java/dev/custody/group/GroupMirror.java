@@ -95,9 +95,6 @@ final class GroupMirror {
                 sender.handleFeedback(feedback);
                 copySender.handleFeedback(feedback);
             }
-            case MirrorMessage.DigestQuery query -> answerDigestQuery(peerNode, query);
-            case MirrorMessage.DigestAnswer answer ->
-                context.getShard().transfers().getEqualBlocks().handleAnswer(answer);
             case MirrorMessage.CopyOffer offer -> copyReceiver.handleOffer(peerNode, offer);
             case MirrorMessage.CopyAnswer answer -> copySender.handleAnswer(peerNode, answer);
         }
@@ -315,25 +312,6 @@ final class GroupMirror {
 
     private static boolean isEnforcedIfRequired(GroupState state) {
         return state.isEnforcing() || LagControl.findEnforcedSpec(state) == null;
-    }
-
-    private void answerDigestQuery(String peerNode, MirrorMessage.DigestQuery query) {
-        Consumer<byte[]> respond = digests ->
-                link.send(peerNode, new MirrorMessage.DigestAnswer(query.groupId(), query.queryId(), digests));
-        if (!context.getCommitted().getCustody().atFork()) {
-            respond.accept(new byte[0]);
-            return;
-        }
-        StoredBackup backup = context.getCommitted().listBackups().getLast();
-        dev.custody.mirror.EqualBlocks.digestBackup(
-                context.getLoop(),
-                context.getLayers(),
-                backup.forkLayerId(),
-                backup.layerId(),
-                query.startAddress(),
-                query.endAddress(),
-                new java.io.ByteArrayOutputStream(),
-                respond);
     }
 
     private void answerQuery(String peerNode, CustodyQuery query) {

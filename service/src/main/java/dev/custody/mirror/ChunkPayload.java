@@ -9,11 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A chunk's blocks as they cross the link: either {@code blocks}, or {@code zstdFrame} with their encoded form. */
-public record ChunkPayload(BlockBatch blocks, byte @Nullable [] zstdFrame, java.util.List<Long> heldAddresses) {
-    public ChunkPayload(BlockBatch blocks, byte @Nullable [] zstdFrame) {
-        this(blocks, zstdFrame, java.util.List.of());
-    }
-
+public record ChunkPayload(BlockBatch blocks, byte @Nullable [] zstdFrame) {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkPayload.class);
 
     static final ChunkPayload EMPTY = createUncompressed(BlockBatch.EMPTY);
@@ -69,7 +65,7 @@ public record ChunkPayload(BlockBatch blocks, byte @Nullable [] zstdFrame, java.
                 return null;
             }
             BlockBatch decompressed = BlockBatch.wrap(Zstd.decompress(zstdFrame, (int) byteCount));
-            return decompressed.hasValidChecksums() ? new ChunkPayload(decompressed, null, heldAddresses) : null;
+            return decompressed.hasValidChecksums() ? createUncompressed(decompressed) : null;
         } catch (ZstdException | IllegalArgumentException _) {
             return null;
         }

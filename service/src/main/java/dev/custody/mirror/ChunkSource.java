@@ -39,8 +39,6 @@ final class ChunkSource {
     private record Reservation(TrafficClass trafficClass, int byteCount) {}
 
     private final TransferScheduler shard;
-    private final DeltaTransfer.Plan plan;
-    private final Layers layers;
     private final ChangeReader reader;
     private final Consumer<Chunk> onChunk;
     private final CompletionOrder order = new CompletionOrder();
@@ -58,8 +56,6 @@ final class ChunkSource {
             Consumer<Chunk> onChunk,
             Consumer<CorruptDataException> onDamage) {
         this.shard = shard;
-        this.plan = plan;
-        this.layers = layers;
         this.onChunk = onChunk;
         this.nextAddress = startAddress;
         this.reader = new ChangeReader(
@@ -103,18 +99,8 @@ final class ChunkSource {
 
     private void encodeSlice(BlockSlice slice) {
         Consumer<Runnable> slot = order.reserveSlot();
-        shard.getEqualBlocks()
-                .filterBlocks(
-                        plan,
-                        layers,
-                        slice.blocks(),
-                        (blocks, held) -> shard.getCompressor()
-                                .encodeBlocks(
-                                        blocks,
-                                        backoff,
-                                        payload -> slot.accept(() -> deliverChunk(
-                                                slice,
-                                                new ChunkPayload(payload.blocks(), payload.zstdFrame(), held)))));
+        shard.getCompressor()
+                .encodeBlocks(slice.blocks(), backoff, payload -> slot.accept(() -> deliverChunk(slice, payload)));
     }
 
     private void deliverChunk(BlockSlice slice, ChunkPayload payload) {

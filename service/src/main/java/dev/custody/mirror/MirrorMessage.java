@@ -55,7 +55,7 @@ public sealed interface MirrorMessage extends Message {
             return withPayload(ChunkPayload.EMPTY);
         }
 
-        public DeltaChunk withPayload(ChunkPayload newPayload) {
+        DeltaChunk withPayload(ChunkPayload newPayload) {
             return new DeltaChunk(
                     groupId,
                     delta,
@@ -85,10 +85,6 @@ public sealed interface MirrorMessage extends Message {
             NOT_STAGING
         }
     }
-
-    record DigestQuery(UUID groupId, long queryId, long startAddress, long endAddress) implements MirrorMessage {}
-
-    record DigestAnswer(UUID groupId, long queryId, byte[] digests) implements MirrorMessage {}
 
     /** What the receiver of a transfer tells its sender about chunks. */
     sealed interface ChunkFeedback extends MirrorMessage {

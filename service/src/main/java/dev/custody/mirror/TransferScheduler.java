@@ -21,7 +21,6 @@ public final class TransferScheduler {
     private final FlowScheduler flowScheduler;
     private final TransferOptions options;
     private final ChunkCompressor compressor;
-    private final EqualBlocks equalBlocks = new EqualBlocks(this);
     private final StagingBudget stagingBudget;
     private final Map<String, PeerPath> paths = new HashMap<>();
 
@@ -59,10 +58,6 @@ public final class TransferScheduler {
 
     public long getCeilingBytesPerSecond() {
         return flowScheduler.getCeilingBytesPerSecond();
-    }
-
-    public EqualBlocks getEqualBlocks() {
-        return equalBlocks;
     }
 
     EventLoop getLoop() {

@@ -67,7 +67,7 @@ public final class WorkloadGenerator {
         List<DiskWrite> mirrored = drawMirroredWrites(diskCount, mirroredCounts[groupIndex], random.split());
         WriteSource source = new WriteSource(parameters, diskCount, mirrored, random.split());
         double bytesPerSecond = splitShares[groupIndex] * parameters.writeBytesPerSecond();
-        GroupWorkload workload = new GroupWorkload(
+        return new GroupWorkload(
                 StormGroup.describeGroup(parameters, groupIndex),
                 mirrored,
                 createReferenceSchedule(groupIndex, mirrored, bytesPerSecond, random.nextLong()),
@@ -78,24 +78,6 @@ public final class WorkloadGenerator {
                 createServerSchedule(groupIndex, mirrored, bytesPerSecond, random.nextLong()),
                 WriteSchedule.createPeriodic(
                         parameters, Duration.ofMillis(parameters.loserWriteIntervalMillis()), random.nextLong()));
-        List<DiskWrite> survivor = new ArrayList<>(workload.survivorWrites());
-        List<DiskWrite> loser = new ArrayList<>(workload.loserWrites());
-        List<DiskWrite> secondHalf = survivor.subList(survivor.size() / 2, survivor.size());
-        String equalTo = System.getProperty("custody.equalTo", "none");
-        if (equalTo.equals("fork")) {
-            secondHalf.clear();
-            survivor.addAll(mirrored.subList(0, mirrored.size() / 2));
-        } else if (equalTo.equals("loser")) {
-            loser.addAll(secondHalf);
-        }
-        return new GroupWorkload(
-                workload.group(),
-                mirrored,
-                workload.referenceSchedule(),
-                survivor,
-                loser,
-                workload.survivorSchedule(),
-                workload.loserSchedule());
     }
 
     private GroupWorkload generateUnsplitWorkload(int groupIndex, SplittableRandom random) {
