@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Compares the forecast with what the production scheduler then does, for transfers that last seconds. */
 class CompletionForecastTest {
     private static final long MB = 1_000_000;
-    private static final int NODE_COUNT = 16;
+    private static final int NODES_PER_REGION = 16;
     private static final int FLOW_COUNT = 600;
 
     /** Closer to the end, one bucket is a large part of the remaining time. */
@@ -35,7 +35,7 @@ class CompletionForecastTest {
         1250, 200,  30000, 2
         """)
     void isWithinFifthOnceFifthIsDone(long linkMegabytes, long flowMegabytes, long stormMegabytes, double sigma) {
-        var region = new ModelRegion(NODE_COUNT, linkMegabytes * MB, linkMegabytes * MB);
+        var region = new ModelRegion(NODES_PER_REGION, linkMegabytes * MB, linkMegabytes * MB);
         List<ModelFlow> flows = startFlows(region, stormMegabytes * MB, sigma, flowMegabytes * MB);
 
         assertThat(listErrorRatios(recordForecasts(region, flows), flows))
@@ -45,7 +45,7 @@ class CompletionForecastTest {
 
     @Test
     void followsSlowTransferThatFinishesAlone() {
-        var region = new ModelRegion(NODE_COUNT, 100 * MB, 100 * MB);
+        var region = new ModelRegion(NODES_PER_REGION, 100 * MB, 100 * MB);
         List<ModelFlow> flows = startFlows(region, 3000 * MB, 1.5, 15 * MB);
         Collections.max(flows, Comparator.comparingLong(flow -> flow.totalBytes)).sourceBytesPerSecond = 5 * MB;
 
@@ -86,7 +86,7 @@ class CompletionForecastTest {
         List<ModelFlow> flows = new ArrayList<>();
         for (double weight : weights) {
             ModelFlow flow = region.startFlow(
-                    random.nextInt(NODE_COUNT * Shards.COUNT),
+                    random.nextInt(NODES_PER_REGION * Shards.COUNT),
                     1 + (long) (totalBytes * weight / weightSum),
                     Precedence.createUnprotected(5, true));
             flow.sourceBytesPerSecond = flowBytesPerSecond;
