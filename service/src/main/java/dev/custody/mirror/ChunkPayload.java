@@ -23,10 +23,11 @@ public record ChunkPayload(BlockBatch blocks, byte @Nullable [] zstdFrame) {
     /** Above the size of any chunk. A frame must not make its receiver allocate more. */
     private static final int MAX_DECOMPRESSED_BYTES = 4 << 20;
 
-    /** Unpacks and loads the native library, which would otherwise delay a node's first large chunk by 0.1 to 1 s. */
+    /** Loads the native library and links its functions, which would otherwise delay a node's first large chunk by 0.1 to 1 s. */
     public static void loadCompressor() {
         try {
             Native.load();
+            Zstd.decompress(Zstd.compress(new byte[1], ZSTD_LEVEL), 1);
         } catch (LinkageError error) {
             // A node whose temporary directory is full must still start. The first chunk loads the library again.
             LOG.warn("cannot load the zstd library: {}", error.toString());
