@@ -35,6 +35,7 @@ record StormScore(
         @Nullable Distribution estimateErrorRatio,
         long ongoingWriteBytes,
         @Nullable Distribution writeLatencySeconds,
+        @Nullable List<Double> maxWriteLatencyBySecond,
         @Nullable Distribution referenceWriteLatencySeconds,
         RecoveryAudit audit,
         @JsonUnwrapped MachineMeter.@Nullable Readings machine) {
@@ -60,6 +61,9 @@ record StormScore(
         Distribution protection = summarizeProtection(samples, resync.commandNanos());
         LinkDemand demand = new LinkDemand(generator, record);
         LinkLimit limit = demand.computeExclusiveLimit();
+        Distribution writeLatency = summarizeIfPresent(record.servers()
+                .streamLatencySeconds(resync.commandNanos(), resync.endNanos())
+                .toArray());
         return new StormScore(
                 toSeconds(resync.stoodDownNanos() - resync.commandNanos()),
                 parameters.loserWriteIntervalMillis() == 0 ? null : measureFencing(record),
@@ -74,9 +78,10 @@ record StormScore(
                 measureUnsplit(StormGroup.listUnsplitGroups(parameters), resync, demand),
                 measureEstimateErrors(groups, resync),
                 demand.countScheduledBytes(groups),
-                summarizeIfPresent(record.servers().survivorLogs().values().stream()
-                        .flatMapToDouble(log -> log.streamLatencySeconds(resync.commandNanos(), resync.endNanos()))
-                        .toArray()),
+                writeLatency,
+                writeLatency == null
+                        ? null
+                        : record.servers().listMaxLatencySeconds(resync.commandNanos(), resync.endNanos()),
                 summarizeIfPresent(record.referenceLatencySeconds()),
                 audit,
                 record.machine());

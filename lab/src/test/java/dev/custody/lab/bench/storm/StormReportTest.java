@@ -57,6 +57,7 @@ class StormReportTest {
         assertThat(score.writeLatencySeconds().p99())
                 .as("of the only write after the command")
                 .isEqualTo(3);
+        assertThat(score.maxWriteLatencyBySecond()).containsExactly(0.0, 0.0, 3.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0);
         assertThat(report.targets())
                 .contains(
                         new StormTarget("last_fence_seconds", 3, 2, false),
