@@ -113,6 +113,8 @@ final class BackupRoutes {
         Attachment attachment = attachDisk(backup, call.getPathParameter("disk"));
         long offset = call.getInteger("offset", 0, attachment.sizeBytes());
         context.contentType(SparseStreamWriter.CONTENT_TYPE);
+        // This avoids chunked encoding, which slows the JDK's client by a quarter. The stream has its own end marker.
+        context.header("Connection", "close");
         new DiskStreamer(calls, backup.group(), attachment)
                 .writeContent(offset, context.res().getOutputStream());
     }

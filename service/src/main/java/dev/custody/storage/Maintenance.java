@@ -26,9 +26,6 @@ final class Maintenance {
     /** Below this, a fold is worth its scattered writes for the overwritten blocks that it frees, and no deletion waits. */
     private static final double LOW_HEADROOM = 0.25;
 
-    /** From this on, a busy shard spends space to write less. */
-    private static final double AMPLE_HEADROOM = 0.5;
-
     private static final int BUSY_MIN_COMPACTED_RUN_COUNT = 12;
 
     /** More groups are planned while the small rewrites have less than this fraction of a checkpoint left. */
@@ -124,7 +121,7 @@ final class Maintenance {
     }
 
     private boolean prefersBandwidthToSpace() {
-        return reclaimer.isUnderPressure() && load.computeHeadroom() >= AMPLE_HEADROOM;
+        return reclaimer.isUnderPressure() && load.computeHeadroom() >= SpaceMonitor.SPARE_FILE_HEADROOM;
     }
 
     private Pace choosePace(RewriteQueue queue) {

@@ -4,6 +4,9 @@ import dev.custody.model.Shards;
 
 /** Divides a volume's free space between new block data and the checkpoints that must follow it. */
 final class SpaceMonitor {
+    /** From this headroom on, a shard spends space on spare files and on runs that it could merge. */
+    static final double SPARE_FILE_HEADROOM = 0.5;
+
     private static final long MEASUREMENT_INTERVAL_MILLIS = 10;
     private static final int AMPLE_SPACE_TO_RESERVE_RATIO = 3;
 
