@@ -141,7 +141,7 @@ final class LogReclaimer {
                 (double) countExcessBytes(),
                 context.options().checkpointBytes() / SHORT_STEP_EXCESS_DIVISOR,
                 getNowMillis() - round.startMillis() >= (1 - getRemainingFraction(round)) * intervalMillis
-                        && queue.getLastStep().hasPauseEnded(getNowMillis()));
+                        && load.allowsIdleStep(queue));
     }
 
     /** Returns by how much the log exceeds its target, counting the finished part of the round as reclaimed. */

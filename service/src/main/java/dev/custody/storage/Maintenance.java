@@ -125,7 +125,8 @@ final class Maintenance {
     }
 
     private Pace choosePace(RewriteQueue queue) {
-        return load.choosePace(queue, maxPackedRunCount);
+        long remainingBytes = unplannedGroups.isEmpty() ? queue.getRemainingBytes() : Long.MAX_VALUE;
+        return load.allowsFullSpeed(remainingBytes) ? Pace.FULL_STEP : load.choosePace(queue, maxPackedRunCount);
     }
 
     private GarbageFiles.Policy chooseGarbagePolicy() {

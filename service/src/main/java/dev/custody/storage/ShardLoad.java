@@ -3,8 +3,9 @@ package dev.custody.storage;
 /** Tells background work how much of the disk it may take from writers. */
 record ShardLoad(StorageContext context, WriteAheadLog writeAheadLog, WriteActivity activity, SpaceMonitor space) {
     private static final long SHORT_IDLE_MILLIS = 1000;
+    private static final long BULK_TIMEOUT_MILLIS = 3000;
 
-    /** Work of this fraction of a checkpoint is over before it can disturb the other shards on the disk. */
+    /** Work of this fraction of a checkpoint is short, and need not wait for a long idle time. */
     private static final int SMALL_WORK_DIVISOR = 4;
 
     /**
@@ -30,7 +31,8 @@ record ShardLoad(StorageContext context, WriteAheadLog writeAheadLog, WriteActiv
 
     /** Returns whether work on {@code byteCount} bytes need not be paced, because nobody writes or space is short. */
     boolean allowsFullSpeed(long byteCount) {
-        return isIdle(byteCount, LONG_IDLE_INTERVAL_COUNT) || isVolumeFull();
+        boolean isNodeIdle = activity.isIdleSince(context.loop().getMonotonicMillis() - SHORT_IDLE_MILLIS);
+        return (isNodeIdle && isIdle(byteCount, LONG_IDLE_INTERVAL_COUNT)) || isVolumeFull();
     }
 
     /** Returns whether to reclaim a log of {@code byteCount} bytes although it is neither long nor old. */
@@ -40,9 +42,6 @@ record ShardLoad(StorageContext context, WriteAheadLog writeAheadLog, WriteActiv
 
     /** Paces a queue in proportion to the writes that create its work. {@code packedRunCount} is the most in any layer. */
     Pace choosePace(RewriteQueue queue, int packedRunCount) {
-        if (allowsFullSpeed(queue.getRemainingBytes())) {
-            return Pace.FULL_STEP;
-        }
         RewriteQueue.Step step = queue.getLastStep();
         long appendedBytes = writeAheadLog.getEndOffset() - step.startLogOffset();
         // A short step follows an idle one only once the appends would have paid for either.
@@ -50,7 +49,15 @@ record ShardLoad(StorageContext context, WriteAheadLog writeAheadLog, WriteActiv
         return Pace.choosePace(
                 appendedBytes * computeCostPerLogByte(packedRunCount) - dueBytes,
                 Pace.SHORT_STEP.getCostBytes(),
-                step.hasPauseEnded(context.loop().getMonotonicMillis()));
+                allowsIdleStep(queue));
+    }
+
+    /** Work that nothing waits for leaves the disk to a resync or a seeding, unless space is short. */
+    boolean allowsIdleStep(RewriteQueue queue) {
+        long nowMillis = context.loop().getMonotonicMillis();
+        return queue.getLastStep().hasPauseEnded(nowMillis)
+                && !(activity.hasBulkAppendAfter(nowMillis - BULK_TIMEOUT_MILLIS)
+                        && computeHeadroom() >= SpaceMonitor.SPARE_FILE_HEADROOM);
     }
 
     /** Rewrites free the space of overwritten blocks, so a shortage of it speeds them up too. */

@@ -75,6 +75,7 @@ final class WriteAheadLog {
     EntryLocation appendBulk(LogRecord record) {
         EntryLocation location = bulkFiles.placeRecord(record);
         append(BulkFiles.createReference(record, location));
+        activity.recordBulkAppend(lastAppendMillis);
         bulkFiles.holdRecord(location, record.computeWeight(), segmentNumber);
         return location;
     }

@@ -139,6 +139,20 @@ class LogReclaimTest {
     }
 
     @Test
+    void postponesIdleWorkWhileAnotherShardReceivesBulkData() {
+        fixture.write(ROOT, TestBlocks.createData(0, 16, 1));
+        for (int second = 0; second < 120; second++) {
+            fixture.activity.recordAppend(fixture.getLoop().getMonotonicMillis());
+            fixture.activity.recordBulkAppend(fixture.getLoop().getMonotonicMillis());
+            fixture.scheduler.runFor(Duration.ofMillis(900));
+        }
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).isEmpty();
+
+        fixture.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).hasSize(1);
+    }
+
+    @Test
     void reclaimsLogOfEarlierProcess() {
         for (int index = 0; index < 40; index++) {
             writeScatteredBlocks(index);
