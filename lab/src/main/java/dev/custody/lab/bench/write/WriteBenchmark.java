@@ -70,11 +70,21 @@ final class WriteBenchmark {
         List<String> urls = listFioUrls(groups.listPrimaryTargets());
         fio.fillDisks(urls, parameters.diskBytes());
         if (parameters.warmUpSeconds() > 0) {
-            progressListener.accept("warming up");
-            cutLink();
-            fio.runJobs(RowRunner.RANDOM_WRITE, urls, Duration.ofSeconds(parameters.warmUpSeconds()));
-            fio.runJobs(RowRunner.RANDOM_READ, urls, Duration.ofSeconds(Math.ceilDiv(parameters.warmUpSeconds(), 4)));
-            link.healLink();
+            warmUp(urls);
+        }
+    }
+
+    private void warmUp(List<String> urls) throws IOException {
+        progressListener.accept("warming up");
+        long seconds = parameters.warmUpSeconds();
+        cutLink();
+        fio.runJobs(RowRunner.RANDOM_WRITE, urls, Duration.ofSeconds(seconds));
+        fio.runJobs(RowRunner.RANDOM_READ, urls, Duration.ofSeconds(Math.ceilDiv(seconds, 4)));
+        link.healLink();
+        if (parameters.conditions().contains(Condition.MIRRORING)) {
+            // The standby has not compiled the path of scattered deltas yet, nor allocated its log.
+            groups.awaitMirrored();
+            fio.runJobs(RowRunner.RANDOM_WRITE, urls, Duration.ofSeconds(seconds));
         }
     }
 
