@@ -62,7 +62,7 @@ class CompletionForecastTest {
         List<Long> buckets = new ArrayList<>(Collections.nCopies(12, 5 * MB));
         var transfer = new Transfer(200 * MB, new RateHistory(buckets).addSilence(3_000));
 
-        assertThat(CompletionForecast.predictSeconds(List.of(transfer), 9, 10 * MB, NODE_COUNT))
+        assertThat(CompletionForecast.predictSeconds(List.of(transfer), 9, 10 * MB, NODES_PER_REGION))
                 .isBetween(19.9, 20.1);
     }
 
@@ -70,9 +70,9 @@ class CompletionForecastTest {
     void predictsFromSparseChunksButNotFromNone() {
         var sparse = new Transfer(10 * MB, new RateHistory(List.of(MB)).addSilence(2_000));
 
-        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 10, 0, NODE_COUNT))
+        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 10, 0, NODES_PER_REGION))
                 .isBetween(99.0, 101.0);
-        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 1, 0, NODE_COUNT))
+        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 1, 0, NODES_PER_REGION))
                 .isNull();
     }
 
@@ -111,7 +111,7 @@ class CompletionForecastTest {
                                 transfers,
                                 Math.clamp(seconds / 2, 1, 30),
                                 (double) deliveredBytes / seconds,
-                                NODE_COUNT)));
+                                NODES_PER_REGION)));
             }
         }
         return forecasts;
