@@ -38,14 +38,14 @@ enum ResyncStep {
             Role.CONTROLLER,
             "control.jobs.GroupProgress.applyCompletion",
             (stack, target) -> stack.isInside("ZooKeeperJobStore.readJob") && isTargetResult(stack, target)),
-    BEFORE_STAGING(Role.PRIMARY, "group.ChunkReceiver.receiveChunk", ResyncStep::isTargetPrimary),
+    BEFORE_STAGING(Role.PRIMARY, "group.ChunkReceiver.offerChunk", ResyncStep::isTargetPrimary),
     AFTER_STAGING(
             Role.PRIMARY,
             "mirror.SnapshotChain.stageChunk",
             (stack, target) -> isApplyingTarget(stack, target) && stack.readValue("completed") == null),
     BEFORE_DELTA_COMMIT(
             Role.PRIMARY,
-            "group.ChunkReceiver.receiveChunk",
+            "group.DeltaReceiver.createCommand",
             (stack, target) -> isTargetPrimary(stack, target) && stack.readValue("chunk.completed") != null),
     AFTER_DELTA_COMMIT(
             Role.PRIMARY,
