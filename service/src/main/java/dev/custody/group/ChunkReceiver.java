@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Logs the chunks of one transfer in address order, and acknowledges what has committed. */
 final class ChunkReceiver {
+    /** A sender gives up a transfer before this time without a commit, and later starts it again. */
+    private static final long COMMIT_TIMEOUT_MILLIS = 10_000;
+
     /** What the chunks are staged into. All its answers follow the proposed state. */
     interface Target {
         boolean isAcceptable(Delta delta);
@@ -39,6 +42,8 @@ final class ChunkReceiver {
     /** The last chunk given to the sequencer, without its blocks. The sequencer holds chunks of that delta only. */
     private @Nullable Arrival lastOffer;
 
+    private long lastStagingMillis;
+
     ChunkReceiver(PrimaryContext context, Target target) {
         this.context = context;
         this.target = target;
@@ -57,6 +62,10 @@ final class ChunkReceiver {
 
     void advance(long nowMillis) {
         sequencer.advanceTime(nowMillis);
+        if (nowMillis - lastStagingMillis > COMMIT_TIMEOUT_MILLIS) {
+            // They count as lost. Otherwise each new start would add a window of chunks while the group cannot commit.
+            waitingArrivals.clear();
+        }
     }
 
     /** Called when the primary stops, after which no commit is reported. */
@@ -117,6 +126,7 @@ final class ChunkReceiver {
     }
 
     private void chargeUntilCommit(int byteCount) {
+        lastStagingMillis = context.getLoop().getMonotonicMillis();
         budget.addBytes(byteCount);
         context.getLog().runAfterCommit(() -> {
             budget.addBytes(-byteCount);

@@ -15,15 +15,14 @@ import org.junit.jupiter.api.Test;
 /** A primary without its followers answers nothing. The answers that it sends afterwards show what it had queued. */
 class StalledGroupTest {
     private static final int STALL_SECONDS = 1_000;
+    private static final int DELTA_BLOCK_COUNT = 64;
 
     private final PairFixture pair = new PairFixture();
 
     @Test
     void queuesBoundedWorkDuringStall() {
         SimulatedNode primary = pair.findPrimary(pair.north);
-        List<SimulatedNode> followers = pair.north.region().listNodes().stream()
-                .filter(node -> !node.equals(primary))
-                .toList();
+        List<SimulatedNode> followers = listFollowers(pair.north);
         followers.forEach(SimulatedNode::crash);
         for (int second = 0; second < STALL_SECONDS; second++) {
             primary.getProcess()
@@ -43,10 +42,32 @@ class StalledGroupTest {
         pair.awaitMirrored();
     }
 
-    private static AtomicInteger countMessages(NetworkFabric network, String typeName) {
+    /** Each query of the standby makes the sender start its delta again. */
+    @Test
+    void queuesBoundedChunksDuringStallOfStandby() {
+        List<SimulatedNode> followers = listFollowers(pair.south);
+        followers.forEach(SimulatedNode::crash);
+        pair.writeBytes(pair.north, DELTA_BLOCK_COUNT * BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(STALL_SECONDS));
+        AtomicInteger replyCount = countMessages(pair.link, "ChunkReceipt", "CustodyAnswer");
+
+        followers.forEach(SimulatedNode::start);
+        pair.awaitMirrored();
+
+        assertThat(replyCount.get()).isBetween(1, 3 * DELTA_BLOCK_COUNT);
+    }
+
+    private List<SimulatedNode> listFollowers(Site site) {
+        SimulatedNode primary = pair.findPrimary(site);
+        return site.region().listNodes().stream()
+                .filter(node -> !node.equals(primary))
+                .toList();
+    }
+
+    private static AtomicInteger countMessages(NetworkFabric network, String... typeNames) {
         AtomicInteger messageCount = new AtomicInteger();
         network.setDropFilter(message -> {
-            if (message.getClass().getSimpleName().equals(typeName)) {
+            if (List.of(typeNames).contains(message.getClass().getSimpleName())) {
                 messageCount.incrementAndGet();
             }
             return false;
