@@ -67,9 +67,7 @@ public final class DiskShardStore implements ShardStore {
 
     @Override
     public double measureBacklog() {
-        return Math.max(
-                services.checkpointer().measureBacklog(),
-                maintenance.getReclaimer().measureBacklog());
+        return Math.max(services.checkpointer().measureBacklog(), maintenance.measureBacklog());
     }
 
     @Override

@@ -23,8 +23,11 @@ final class Maintenance {
     /** The input of a fold that writers may have to wait for, in checkpoints. */
     private static final int DIRECT_FOLD_CHECKPOINT_COUNT = 4;
 
-    /** Below this, a fold is worth its scattered writes for the overwritten blocks that it frees, and no deletion waits. */
+    /** Below this, a fold is worth its scattered writes for the overwritten blocks that it frees, and nothing is paced. */
     private static final double LOW_HEADROOM = 0.25;
+
+    /** Below 1, so that a volume that is really full ends in a refused write and not in a stall. */
+    private static final double MAX_SHORTAGE_BACKLOG = 0.97;
 
     private static final int BUSY_MIN_COMPACTED_RUN_COUNT = 12;
 
@@ -65,6 +68,12 @@ final class Maintenance {
         reclaimer.adoptGeneration(firstSegmentNumber, Run.sumBytes(referenceRuns));
         groups.forEach(this::planPackedRewrites);
         context.loop().scheduleRepeatedly(CHECK_INTERVAL, this::runPeriodicCheck);
+    }
+
+    /** Besides the log's, a shortage of space is a backlog: slower writers give rewrites the time to free some. */
+    double measureBacklog() {
+        double shortage = 1 - load.computeHeadroom() / SpaceMonitor.SPARE_FILE_HEADROOM;
+        return Math.max(reclaimer.measureBacklog(), Math.min(shortage, MAX_SHORTAGE_BACKLOG));
     }
 
     LogReclaimer getReclaimer() {
@@ -126,7 +135,8 @@ final class Maintenance {
 
     private Pace choosePace(RewriteQueue queue) {
         long remainingBytes = unplannedGroups.isEmpty() ? queue.getRemainingBytes() : Long.MAX_VALUE;
-        return load.allowsFullSpeed(remainingBytes) ? Pace.FULL_STEP : load.choosePace(queue, maxPackedRunCount);
+        boolean isUrgent = load.allowsFullSpeed(remainingBytes) || load.computeHeadroom() < LOW_HEADROOM;
+        return isUrgent ? Pace.FULL_STEP : load.choosePace(queue, maxPackedRunCount);
     }
 
     private GarbageFiles.Policy chooseGarbagePolicy() {

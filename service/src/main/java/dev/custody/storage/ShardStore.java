@@ -17,7 +17,7 @@ public interface ShardStore {
      */
     void sync(Runnable callback);
 
-    /** Returns how far checkpoints or the reclaiming of the log have fallen behind: from 0 to 1, the maximum. */
+    /** Returns how far checkpoints or the freeing of log and space have fallen behind: from 0 to 1, the maximum. */
     double measureBacklog();
 
     /** Returns whether new block data must wait. */

@@ -8,6 +8,7 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.simulation.InMemoryVolume;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,20 @@ class LogReclaimTest {
 
             assertThat(fixture.getStore().getAvailableBytes()).isPositive();
         }
+    }
+
+    @Test
+    void reportsShortageOfSpaceAsBacklogThatNeverStopsWriters() {
+        volume.setCapacityBytes(8L * CHECKPOINT_BYTES);
+        List<Double> backlogs = new ArrayList<>();
+        for (int index = 0; fixture.getStore().getAvailableBytes() > 0; index++) {
+            fixture.write(ROOT, TestBlocks.createData(index * 16L, 16, 1));
+            fixture.finishBackgroundWork();
+            backlogs.add(fixture.getStore().measureBacklog());
+        }
+
+        assertThat(backlogs).isSorted().startsWith(0.0).anyMatch(backlog -> backlog > 0.3 && backlog < 0.7);
+        assertThat(backlogs.getLast()).isBetween(0.9, 0.99);
     }
 
     @Test
