@@ -17,7 +17,7 @@ record StorageContext(
         SpareRuns spareRuns,
         IndexCache indexCache,
         boolean mayBlock) {
-    private static final int SPARE_RUN_CHECKPOINT_COUNT = 5;
+    private static final int SPARE_RUN_CHECKPOINT_COUNT = 8;
 
     static StorageContext create(EventLoop loop, Volume volume, StorageOptions options) {
         BackgroundReads reads = new BackgroundReads(loop);
