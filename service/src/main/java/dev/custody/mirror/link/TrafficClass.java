@@ -5,7 +5,7 @@ import java.util.List;
 /** The classes that share the link by weight. A class without demand leaves its share to the others. */
 public enum TrafficClass {
     /** Deltas of groups that are within their recovery point objective. */
-    PROTECTED(20),
+    PROTECTED(80),
 
     /** Deltas of the other groups, in strict order. */
     UNPROTECTED(19),
