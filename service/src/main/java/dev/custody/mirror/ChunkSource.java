@@ -63,7 +63,7 @@ final class ChunkSource {
                 plan.baseLayerId(),
                 plan.targetLayerId(),
                 startAddress,
-                this::encodeSlice,
+                slice -> encodeSlice(slice, layers, plan.baseLayerId()),
                 damage -> order.reserveSlot().accept(() -> {
                     close();
                     onDamage.accept(damage);
@@ -97,10 +97,15 @@ final class ChunkSource {
         }
     }
 
-    private void encodeSlice(BlockSlice slice) {
+    private void encodeSlice(BlockSlice slice, Layers layers, long baseLayerId) {
         Consumer<Runnable> slot = order.reserveSlot();
-        shard.getCompressor()
-                .encodeBlocks(slice.blocks(), backoff, payload -> slot.accept(() -> deliverChunk(slice, payload)));
+        Consumer<BlockBatch> compress = blocks -> shard.getCompressor()
+                .encodeBlocks(blocks, backoff, payload -> slot.accept(() -> deliverChunk(slice, payload)));
+        if (shard.skipsUnchangedBlocks()) {
+            UnchangedBlockFilter.filterBlocks(layers, baseLayerId, slice.blocks(), compress);
+        } else {
+            compress.accept(slice.blocks());
+        }
     }
 
     private void deliverChunk(BlockSlice slice, ChunkPayload payload) {

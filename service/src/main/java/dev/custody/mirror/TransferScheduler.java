@@ -72,6 +72,10 @@ public final class TransferScheduler {
         return flowScheduler;
     }
 
+    boolean skipsUnchangedBlocks() {
+        return options.skipsUnchangedBlocks();
+    }
+
     int getMaxChunkBlockCount() {
         return options.maxChunkBlockCount();
     }

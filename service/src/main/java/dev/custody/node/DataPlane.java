@@ -163,7 +163,7 @@ final class DataPlane implements GroupClient {
                 loop,
                 linkNetwork,
                 linkCoordinator.attachShard(shardIndex, loop, regionNetwork),
-                TransferOptions.DEFAULT);
+                TransferOptions.DEFAULT.withSkippingOfUnchangedBlocks(configuration.skipUnchangedBlocks()));
         Shard shard = new Shard(context, store, transfers);
         shard.start();
         instruments.probeLoop(loop);

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param repairDelay how long a node may be absent before this node, as the controller, replaces its replicas
  * @param scrubInterval the pause before each pass that verifies all stored blocks
  * @param linkRate the most that the whole region sends to its peer, such as {@code 10gbit}
+ * @param skipUnchangedBlocks whether this node's deltas leave out the blocks that were rewritten with equal content
  */
 public record NodeConfiguration(
         String name,
@@ -49,7 +50,8 @@ public record NodeConfiguration(
         Map<String, Driver> drivers,
         String repairDelay,
         String scrubInterval,
-        String linkRate) {
+        String linkRate,
+        boolean skipUnchangedBlocks) {
     public static final String DEFAULT_REPAIR_DELAY = "5m";
     public static final String DEFAULT_SCRUB_INTERVAL = "6h";
     public static final String DEFAULT_LINK_RATE = "10gbit";
@@ -107,7 +109,8 @@ public record NodeConfiguration(
             @JsonProperty("drivers") @Nullable Map<String, Driver> drivers,
             @JsonProperty("repair_delay") @Nullable String repairDelay,
             @JsonProperty("scrub_interval") @Nullable String scrubInterval,
-            @JsonProperty("link_rate") @Nullable String linkRate) {
+            @JsonProperty("link_rate") @Nullable String linkRate,
+            @JsonProperty("skip_unchanged_blocks") @Nullable Boolean skipUnchangedBlocks) {
         String effectiveBindHost = requireNonNullElse(bindHost, DEFAULT_BIND_HOST);
         String effectiveAdvertisedHost = requireNonNullElse(advertisedHost, effectiveBindHost);
         return new NodeConfiguration(
@@ -129,7 +132,8 @@ public record NodeConfiguration(
                 requireNonNullElse(drivers, Map.of()),
                 requireNonNullElse(repairDelay, DEFAULT_REPAIR_DELAY),
                 requireNonNullElse(scrubInterval, DEFAULT_SCRUB_INTERVAL),
-                requireNonNullElse(linkRate, DEFAULT_LINK_RATE));
+                requireNonNullElse(linkRate, DEFAULT_LINK_RATE),
+                requireNonNullElse(skipUnchangedBlocks, false));
     }
 
     String formatAdvertisedAddress(int port) {
@@ -156,6 +160,7 @@ public record NodeConfiguration(
                 drivers,
                 repairDelay,
                 scrubInterval,
-                linkRate);
+                linkRate,
+                skipUnchangedBlocks);
     }
 }

@@ -84,7 +84,14 @@ final class ChangedBlocks implements Layers {
             int blockCount,
             Consumer<byte[]> onContent,
             Consumer<CorruptDataException> onDamage) {
-        throw new UnsupportedOperationException();
+        loop.execute(() -> {
+            if (startAddress <= damagedAddress && damagedAddress < startAddress + blockCount) {
+                onDamage.accept(new CorruptDataException("address=" + damagedAddress));
+            } else {
+                int offset = (int) startAddress * BLOCK_BYTES;
+                onContent.accept(Arrays.copyOfRange(content, offset, offset + blockCount * BLOCK_BYTES));
+            }
+        });
     }
 
     @Override

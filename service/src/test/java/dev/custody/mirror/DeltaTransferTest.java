@@ -132,7 +132,7 @@ class DeltaTransferTest {
         FlowScheduler flows = new LinkCoordinator(loop, () -> 1_000_000).attachShard(0, loop, region);
         var delta = new Delta(1, 1, Snapshot.INITIAL.id(), TARGET.id());
         DeltaTransfer transfer = new TransferScheduler(
-                        loop, senderLink, flows, new TransferOptions(2, BLOCK_BYTES, BLOCK_BYTES, BLOCK_BYTES))
+                        loop, senderLink, flows, new TransferOptions(2, BLOCK_BYTES, BLOCK_BYTES, BLOCK_BYTES, false))
                 .startTransfer(
                         new DeltaTransfer.Plan(GROUP_ID, delta, 0, 1, TARGET, "south-1"),
                         stagedAddress,

@@ -1,0 +1,68 @@
+package dev.custody.lab.acceptance;
+
+import static dev.custody.lab.local.LocalCluster.NORTH;
+import static dev.custody.lab.local.LocalCluster.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.lab.harness.TestCluster;
+import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.local.LocalNode;
+import dev.custody.lab.nbd.NbdClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class UnchangedBlocksIT {
+    private static final int DATA_BYTES = 16 << 20;
+
+    /** Changes one block in about ten, at varying offsets. */
+    private static final int CHANGE_STRIDE_BYTES = 41_001;
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster();
+
+    @Test
+    void sendsOnlyBlocksWhoseContentChanged() throws IOException {
+        restartWithSkipping();
+        cluster.createGroup("orders", NORTH, "1GiB", "data");
+        byte[] data = new byte[DATA_BYTES];
+        new Random(1).nextBytes(data);
+        assertThat(mirrorData(data)).isGreaterThan(DATA_BYTES);
+
+        for (int offset = 0; offset < DATA_BYTES; offset += CHANGE_STRIDE_BYTES) {
+            data[offset]++;
+        }
+        assertThat(mirrorData(data)).isLessThan(DATA_BYTES / 5);
+
+        cluster.runCustody("takeover", "orders", "--region=south", "--force", "--yes")
+                .assertSuccess();
+        try (NbdClient disk = cluster.connectExport(SOUTH, "orders/data")) {
+            assertThat(disk.read(0, DATA_BYTES)).isEqualTo(data);
+        }
+    }
+
+    /** Returns the bytes that crossed the link. */
+    private long mirrorData(byte[] data) throws IOException {
+        long initialBytes = cluster.connectLink().getStatus().northToSouthBytes();
+        try (NbdClient disk = cluster.connectExport(NORTH, "orders/data")) {
+            disk.write(0, data);
+        }
+        cluster.runCustody("group", "wait", "orders", "--for=mirrored").assertSuccess();
+        return cluster.connectLink().getStatus().northToSouthBytes() - initialBytes;
+    }
+
+    private void restartWithSkipping() throws IOException {
+        LocalCluster localCluster = cluster.getLocalCluster();
+        localCluster.stopAllProcesses();
+        for (LocalNode node : localCluster.listNodes(NORTH)) {
+            Path file = localCluster.getLayout().getConfigurationFile(node.name());
+            Files.writeString(
+                    file,
+                    Files.readString(file).replace("skip_unchanged_blocks: false", "skip_unchanged_blocks: true"));
+        }
+        localCluster.startAllProcesses();
+    }
+}
