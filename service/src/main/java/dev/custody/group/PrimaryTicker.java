@@ -28,10 +28,6 @@ final class PrimaryTicker {
     }
 
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-
-    /** The transport and the failure detector wake the loop this often anyway. */
-    private static final Duration IDLE_TICK_INTERVAL = Duration.ofMillis(250);
-
     private static final long WAITING_INTERVAL_MILLIS = 1_000;
     private static final long IDLE_INTERVAL_MILLIS = 5_000;
 
@@ -69,7 +65,7 @@ final class PrimaryTicker {
     void start() {
         lastTickMillis = loop.getMonotonicMillis();
         resumeMillis = lastTickMillis;
-        loop.scheduleRepeatedly(() -> nonIdlePrimaries.isEmpty() ? IDLE_TICK_INTERVAL : TICK_INTERVAL, this::runTick);
+        loop.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
     }
 
     /** Returns when this process last started or resumed from a pause. Silence before that time proves nothing. */

@@ -30,12 +30,7 @@ public interface EventLoop extends Executor {
     RandomGenerator getRandom();
 
     default void scheduleRepeatedly(Duration interval, Runnable task) {
-        scheduleRepeatedly(() -> interval, task);
-    }
-
-    /** {@code interval} is called after each run, so that a task with nothing to do can wake the loop less often. */
-    default void scheduleRepeatedly(Supplier<Duration> interval, Runnable task) {
-        schedule(interval.get(), () -> {
+        schedule(interval, () -> {
             task.run();
             scheduleRepeatedly(interval, task);
         });

@@ -42,8 +42,8 @@ public final class NettyEventLoop implements EventLoop {
 
     /** Rounds each deadline to a common grid, so that the timers of an idle loop share their wake-ups. */
     @Override
-    public void scheduleRepeatedly(Supplier<Duration> interval, Runnable task) {
-        schedule(alignDelay(interval.get(), System.nanoTime()), () -> {
+    public void scheduleRepeatedly(Duration interval, Runnable task) {
+        schedule(alignDelay(interval, System.nanoTime()), () -> {
             task.run();
             scheduleRepeatedly(interval, task);
         });

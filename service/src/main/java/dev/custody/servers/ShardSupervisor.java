@@ -24,7 +24,6 @@ import java.util.function.Consumer;
  */
 public final class ShardSupervisor implements ServerSupervisor {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-    private static final Duration IDLE_TICK_INTERVAL = Duration.ofMillis(250);
 
     private final EventLoop loop;
     private final Network network;
@@ -55,9 +54,7 @@ public final class ShardSupervisor implements ServerSupervisor {
             }
         }
         network.registerHandler(ServerMessage.class, this::handleMessage);
-        loop.scheduleRepeatedly(
-                () -> hostedGroups.isEmpty() && activeExecutions.isEmpty() ? IDLE_TICK_INTERVAL : TICK_INTERVAL,
-                this::runTick);
+        loop.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
     }
 
     @Override
