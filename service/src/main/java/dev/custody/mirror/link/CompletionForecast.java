@@ -24,6 +24,9 @@ public final class CompletionForecast {
     /** Above the aging share, whose steady trickle says nothing of a transfer's limit. */
     private static final double MIN_SUSTAINED_BYTES_RATIO = 0.1;
 
+    /** Four full chunks. A waiting transfer gets a few in each bucket, and so do short ones. */
+    private static final long MIN_SUSTAINED_BUCKET_BYTES = 4 << 20;
+
     /** Below this fraction of its earlier rate the link has room, so the transfers limit themselves. */
     private static final double MAX_UNSATURATED_RATE_RATIO = 0.8;
 
@@ -86,7 +89,7 @@ public final class CompletionForecast {
                 .toArray());
         long[] buckets = transfers.stream()
                 .flatMapToLong(transfer -> streamSustainedBuckets(transfer.history(), intervalSeconds))
-                .filter(byteCount -> byteCount >= minBucketBytes)
+                .filter(byteCount -> byteCount >= Math.max(minBucketBytes, MIN_SUSTAINED_BUCKET_BYTES))
                 .toArray();
         return LongStream.of(buckets).sum() < MIN_SUSTAINED_BYTES_RATIO * total.countBytes(intervalSeconds)
                 ? Double.POSITIVE_INFINITY

@@ -67,6 +67,19 @@ class CompletionForecastTest {
     }
 
     @Test
+    void ignoresTrickleOfWaitingTransferAmongShortOnes() {
+        List<Transfer> transfers = new ArrayList<>();
+        transfers.add(new Transfer(200 * MB, new RateHistory(Collections.nCopies(4, 2 * MB))));
+        for (int index = 0; index < 4 * 8; index++) {
+            transfers.add(
+                    new Transfer(0, new RateHistory(List.of(MB)).addSilence(index % 4 * RateHistory.BUCKET_MILLIS)));
+        }
+
+        assertThat(CompletionForecast.predictSeconds(transfers, 2, 20 * MB, NODES_PER_REGION))
+                .isBetween(9.9, 10.1);
+    }
+
+    @Test
     void predictsFromSparseChunksButNotFromNone() {
         var sparse = new Transfer(10 * MB, new RateHistory(List.of(MB)).addSilence(2_000));
 
