@@ -136,6 +136,20 @@ final class LayerTree {
                 .orElseThrow();
     }
 
+    /** Returns the size of the runs whose blocks are still in bulk files. */
+    long countBulkRunBytes() {
+        return layers.values().stream()
+                .flatMap(layer -> layer.runs.stream())
+                .filter(run -> run.references() != null && run.holdsOwnData())
+                .mapToLong(Run::countBytes)
+                .sum();
+    }
+
+    /** Returns whether a layer has several children, as a backup's fork does. No layer below it can be folded. */
+    boolean hasBranchPoint() {
+        return layers.values().stream().anyMatch(layer -> layer.children.size() > 1);
+    }
+
     List<Run> listRootRuns() {
         return List.copyOf(layers.firstEntry().getValue().runs);
     }

@@ -29,6 +29,9 @@ final class Maintenance {
     /** Below 1, so that a volume that is really full ends in a refused write and not in a stall. */
     private static final double MAX_SHORTAGE_BACKLOG = 0.97;
 
+    /** Rewrites leave the disk to bulk data only up to this much of it, so that a long seeding has a bounded manifest. */
+    private static final int MAX_BULK_CHECKPOINT_COUNT = 512;
+
     private static final int BUSY_MIN_COMPACTED_RUN_COUNT = 12;
 
     /** More groups are planned while the small rewrites have less than this fraction of a checkpoint left. */
@@ -46,6 +49,7 @@ final class Maintenance {
 
     private final SequencedSet<DiskGroupStore> unplannedGroups = new LinkedHashSet<>();
     private int maxPackedRunCount;
+    private long bulkRunBytes;
 
     /** {@code groups} is a live view of the shard's groups. */
     Maintenance(StorageContext context, ShardLoad load, Collection<DiskGroupStore> groups) {
@@ -135,7 +139,9 @@ final class Maintenance {
 
     private Pace choosePace(RewriteQueue queue) {
         long remainingBytes = unplannedGroups.isEmpty() ? queue.getRemainingBytes() : Long.MAX_VALUE;
-        boolean isUrgent = load.allowsFullSpeed(remainingBytes) || load.computeHeadroom() < LOW_HEADROOM;
+        boolean isUrgent = load.allowsFullSpeed(remainingBytes)
+                || load.computeHeadroom() < LOW_HEADROOM
+                || bulkRunBytes > MAX_BULK_CHECKPOINT_COUNT * context.options().checkpointBytes();
         return isUrgent ? Pace.FULL_STEP : load.choosePace(queue, maxPackedRunCount);
     }
 
@@ -154,6 +160,9 @@ final class Maintenance {
                     .mapToInt(group -> group.getTree().countMaxPackedRuns())
                     .max()
                     .orElse(0);
+            bulkRunBytes = groups.stream()
+                    .mapToLong(group -> group.getTree().countBulkRunBytes())
+                    .sum();
         }
         if (allowsScatteredFolds()) {
             unplannedGroups.addAll(deferredGroups);

@@ -33,16 +33,19 @@ final class RewritePlanner {
     private final Set<Run> partlyFoldedRuns = new HashSet<>();
 
     private List<GroupImage.LayerImage> durableLayers;
+    private Set<Run> durableRootRuns;
     private boolean isIndexing;
 
     RewritePlanner(LayerTree tree, List<GroupImage.LayerImage> durableLayers) {
         this.tree = tree;
         this.durableLayers = durableLayers;
-        partlyFoldedRuns.addAll(getDurableRootRuns());
+        durableRootRuns = Set.copyOf(durableLayers.getFirst().runs());
+        partlyFoldedRuns.addAll(durableRootRuns);
     }
 
     void setDurableLayers(List<GroupImage.LayerImage> layers) {
         durableLayers = layers;
+        durableRootRuns = Set.copyOf(layers.getFirst().runs());
     }
 
     /** Returns the size of the runs that only a checkpoint keeps from being folded or deleted. */
@@ -52,7 +55,7 @@ final class RewritePlanner {
         durableLayers.forEach(layer -> runs.addAll(layer.runs()));
         runsByLayer.forEach(layerRuns -> layerRuns.forEach(runs::remove));
         runsByLayer.getFirst().stream()
-                .filter(run -> !getDurableRootRuns().contains(run))
+                .filter(run -> !durableRootRuns.contains(run))
                 .forEach(runs::add);
         return Run.sumBytes(runs);
     }
@@ -83,7 +86,7 @@ final class RewritePlanner {
         }
         for (List<Run> layerRuns : tree.listRunsByLayer()) {
             for (List<Run> sequence : listUnclaimedSequences(layerRuns, Run::holdsOwnData)) {
-                List<Run> runs = selectCompactedRuns(sequence, minCompactedCount);
+                List<Run> runs = selectCompactedRuns(sequence, minCompactedCount, tree.hasBranchPoint());
                 if (!runs.isEmpty()) {
                     tasks.add(claimCompaction(runs, layerRuns));
                 }
@@ -131,16 +134,10 @@ final class RewritePlanner {
         }
     }
 
-    private List<Run> getDurableRootRuns() {
-        return durableLayers.getFirst().runs();
-    }
-
     /** If a crash interrupts a fold, only runs in the durable root hide the half-written blocks again. */
     private List<Run> listFoldableRuns(Predicate<Run> isIncluded) {
         return tree.listRootRuns().stream()
-                .takeWhile(run -> isIncluded.test(run)
-                        && !claimedRuns.contains(run)
-                        && getDurableRootRuns().contains(run))
+                .takeWhile(run -> isIncluded.test(run) && !claimedRuns.contains(run) && durableRootRuns.contains(run))
                 .toList();
     }
 
@@ -163,21 +160,28 @@ final class RewritePlanner {
     /**
      * Selects the runs from the oldest one that is no larger than all newer ones together. Sizes then at least double
      * with age, which keeps the file count logarithmic and the space near twice the distinct blocks.
+     *
+     * @param mergesStandaloneRuns false if they will be folded, which would make the merge a wasted copy
      */
-    static List<Run> selectCompactedRuns(List<Run> runs, int minCount) {
+    static List<Run> selectCompactedRuns(List<Run> runs, int minCount, boolean mergesStandaloneRuns) {
         long newerBytes = Run.sumBytes(runs);
         for (int firstIndex = 0; firstIndex + minCount <= runs.size(); firstIndex++) {
             Run run = runs.get(firstIndex);
             newerBytes -= run.countBytes();
             List<Run> newerRuns = runs.subList(firstIndex + 1, runs.size());
-            boolean isStandalone = run.countBytes() >= MIN_STANDALONE_RUN_BYTES
-                    && newerRuns.stream().noneMatch(run::overlaps);
-            int sizeRatio = isStandalone ? STANDALONE_FAN_IN : 1;
-            if (newerRuns.size() >= sizeRatio && sizeRatio * run.countBytes() <= newerBytes) {
+            boolean hasFanIn = mergesStandaloneRuns
+                    && newerRuns.size() >= STANDALONE_FAN_IN
+                    && STANDALONE_FAN_IN * run.countBytes() <= newerBytes;
+            if (hasFanIn || (run.countBytes() <= newerBytes && !isStandalone(run, newerRuns))) {
                 return runs.subList(firstIndex, runs.size());
             }
         }
         return List.of();
+    }
+
+    private static boolean isStandalone(Run run, List<Run> newerRuns) {
+        return run.countBytes() >= MIN_STANDALONE_RUN_BYTES
+                && newerRuns.stream().noneMatch(run::overlaps);
     }
 
     private @Nullable RewriteTask planIndexing() {

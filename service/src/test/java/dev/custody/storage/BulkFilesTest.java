@@ -98,6 +98,26 @@ class BulkFilesTest {
         return TestBlocks.createData((long) chunkIndex * CHUNK_BLOCK_COUNT, CHUNK_BLOCK_COUNT, 1);
     }
 
+    @Test
+    void foldsDuringLongSeedingOnlyBeyondLimitOfBulkData() {
+        var options = new StorageOptions(
+                1 << 20, 32 << 10, Duration.ofSeconds(15), 256, 8 << 20, 4 << 20, 1 << 20, Duration.ofHours(1));
+        var seeded = new StoreFixture(new InMemoryVolume(), options);
+        byte[] command = LayerCommand.createWrite(ROOT).encode();
+        for (int chunkIndex = 0; chunkIndex < 40; chunkIndex++) {
+            seeded.getLog().append(new LogEntry(1, chunkIndex + 1, command, createChunk(chunkIndex), true));
+            seeded.sync();
+            seeded.applyAll();
+            seeded.scheduler.runFor(Duration.ofMillis(500));
+            if (chunkIndex == 12) {
+                assertThat(seeded.listFiles(FileKind.BASE_DATA)).isEmpty();
+            }
+        }
+
+        assertThat(seeded.listFiles(FileKind.BULK)).hasSizeLessThan(24);
+        assertThat(seeded.readVersions(ROOT)).hasSize(40 * CHUNK_BLOCK_COUNT);
+    }
+
     private void commitChunk(int chunkIndex) {
         byte[] command = LayerCommand.createWrite(STAGING).encode();
         fixture.getLog()

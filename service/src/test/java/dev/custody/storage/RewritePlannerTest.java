@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RewritePlannerTest {
@@ -17,7 +18,7 @@ class RewritePlannerTest {
         long copiedBlockCount = 0;
         for (long index = 0; index < writtenRunCount; index++) {
             runs.add(createRun(index * RUN_BLOCK_COUNT, (index + 1) * RUN_BLOCK_COUNT));
-            List<Run> inputs = RewritePlanner.selectCompactedRuns(runs, RewritePlanner.MIN_COMPACTED_RUN_COUNT);
+            List<Run> inputs = RewritePlanner.selectCompactedRuns(runs, RewritePlanner.MIN_COMPACTED_RUN_COUNT, true);
             if (!inputs.isEmpty()) {
                 Run output = createRun(
                         inputs.getFirst().startAddress(), inputs.getLast().endAddress());
@@ -29,6 +30,16 @@ class RewritePlannerTest {
         }
 
         assertThat(copiedBlockCount).isLessThanOrEqualTo(3L * writtenRunCount * RUN_BLOCK_COUNT);
+    }
+
+    @Test
+    void leavesDisjointRunsForTheFold() {
+        List<Run> runs = LongStream.range(0, 100)
+                .mapToObj(index -> createRun(index * RUN_BLOCK_COUNT, (index + 1) * RUN_BLOCK_COUNT))
+                .toList();
+
+        assertThat(RewritePlanner.selectCompactedRuns(runs, RewritePlanner.MIN_COMPACTED_RUN_COUNT, false))
+                .isEmpty();
     }
 
     private static Run createRun(long startAddress, long endAddress) {
