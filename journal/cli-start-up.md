@@ -57,6 +57,17 @@ renews it by itself, from a real command, and needs no training step. Writing it
 does so, and never a `resync`. If that first `group list` fails early, the archive holds few classes until the jars
 change. picocli's classes stay outside the AOT cache, and it takes about 0.3 s before a command starts.
 
+## Less serial work: adopted
+
+A class-loading log of `group list` with 4,000 groups, under load, gave 0.35 s to picocli's model of the nine `group` subcommands and
+0.23 s to Jackson's first use, one after the other, of 1.5 s. `Main` now registers only the named subcommand, and two threads prepare
+Jackson meanwhile. On an idle 8-vCPU machine, in two sets of 7 alternating runs:
+
+| Variant | Wall s | Wall s, second set |
+|---|---|---|
+| Before | 0.86 (0.78-1.00) | 0.91 (0.81-1.20) |
+| Both changes, not measured separately | 0.77 (0.69-0.82) | 0.78 (0.70-0.84) |
+
 ## HTTP client
 
 One GET from a fresh JVM, 5 runs each:

@@ -131,7 +131,13 @@ the command. No further change to the command was tried.
 The build before the grid gave these results with 30,000 written disks, while the machines were at their slowest: creation
 21, 24 and 26 s; `group list` 1.0, 1.0 and 1.3 s; idle 4.7 to 7.5%; restart 7.2, 8.9 and 11.5 s.
 
+"Wake an idle shard four times a second" slowed two 100 ms timers that had nothing to do. A node's shards then woke 87 times a second
+instead of 111, but the six nodes used 3.0 to 3.8% of a core against 2.8 to 3.7% without it, in one run each. It was reverted. Half of
+what remains is the shards, and a fifth is compilation.
+
 ## Found and not fixed
 
+- Heartbeats grow with the region: each shard has its own with every node, four a second for leases. Slowing or sharing them changes
+  the time to detect a failure, and was not tried.
 - Every node reads every change of a placement, so creating groups costs ZooKeeper nodes x groups reads.
 - With 40,000 groups and six nodes on 8 cores, a node can still be suspected while it is merely slow.

@@ -89,6 +89,34 @@ RPOs. This was decided on paper.
 Six split groups at 3 x a 24 Mb/s link converge slowly: those that are protected first take the 80% of the link that protected
 groups may have. In one run, stopped after 3 minutes, four were protected, one was about to be, and the last had 58 MB left.
 
+The scheduler follows its rule there, and the rule is what holds the promise. "Try half of the link for unprotected groups" was run
+once against it, at 12 Mb/s on a shared machine:
+
+| Protected groups' share | Resync of six groups | Highest age of a protected group | Samples in which one was `catching_up` again |
+|---|---|---|---|
+| 80% (kept) | 508 s | 29.5 s | 0 of 43,766 |
+| 50% | 157 s | 68.5 s | 58 of 13,629 |
+
+Half of the link is three times as fast, but takes groups past their RPO after they have been protected. A catching-up group also writes
+half of what it delivers, which doubles its bytes.
+
+## Staying protected
+
+Killing one of the survivor's nodes made 86 to 117 groups leave `protected` for a time, and 69 left it on real machines. No standby
+had lost anything.
+
+| Cause | Change |
+|---|---|
+| A new primary reported `peer_unreachable` until its first query was answered. Status queries wait for the failover, so they arrive in just that round trip | It delays the status until then. Trusting the logged peer record was rejected: after a restart of the region, the peer may have taken over |
+| While the standby changed its primary, the sender reported `peer_unreachable`, although enforcement went on | `protected` now lasts as long as enforcement, unless the link was down meanwhile |
+| After a cut of just under 60 s, groups entered enforcement with no time left for their delta | The start needs a sixth of the RPO to spare, and half until a delta has measured the link |
+
+The ages are computed as before. With a node killed 15 s into a storm after a cut of 55 s, no group left `protected`, on either side.
+
+A standby that lacked a write of 41.5 s at one storm's audit looked like a fourth fault. The last group was protected 42.4 s after the
+command, and its snapshot was taken at its stand-down, about 1 s after it. So that is the age of the first write after the
+snapshot, and the audit's cut came before the next delta. This is inferred from the times. That age is now limited to 50 s.
+
 ## Checking the bound
 
 Neither the simulator's nor the checker's random workload reaches the bound, because custody changes every few seconds. Each

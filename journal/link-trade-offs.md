@@ -35,13 +35,35 @@ includes reconnecting after the heal.
 
 ## Skipping blocks that the standby already holds
 
-The commit "Try skipping blocks that equal the delta's base" makes the sender compare each block with the fork, which both
-sides hold. The benchmark never rewrites a block with equal content, so the run shows only the cost: the surviving region
-read 249 MB instead of 194 MB, for the same 1.006 x the payload on the link. The gain would be the fraction of blocks
-rewritten unchanged, and was not measured. The extra reads are scattered, where the delta's own are sequential. Rejected.
+The commit "Try skipping blocks that equal the fork's or the loser's" holds two designs, and workloads in which about half of the
+survivor's blocks are equal.
 
-Comparing with the loser's divergent blocks as well was not built. It needs a strong hash of each block from the loser, a
-further round trip and a read of its backup, and helps only if both sides wrote the same bytes at the same address.
+- **Fork.** The sender reads each block's old content from the fork, which both sides hold, and leaves out the equal ones.
+- **Loser.** Before each chunk, the sender asks for the SHA-256 of the loser's divergent blocks in that range. The standby copies
+  the equal ones from its backup.
+
+Each cell lists seeds 1 to 3 of 200 groups at 400 Mb/s and 40 ms, with a cold cache, on an otherwise idle 8-vCPU machine. The designs
+ran alternately, and every run was verified. The reads are the bytes of the nodes' read calls.
+
+| Equal blocks | Design | Link, MB | Last group, s | Survivor's reads, MiB | Loser's reads, MiB |
+|---|---|---|---|---|---|
+| None | Send all | 502, 502, 502 | 11.4, 12.0, 11.0 | 490, 491, 491 | 220, 262, 275 |
+| | Fork | 502, 502, 502 | 11.4, 10.9, 11.6 | 696, 698, 693 | 242, 271, 257 |
+| | Loser | 503, 504, 504 | 11.6, 12.6, 11.7 | 491, 491, 491 | 423, 476, 471 |
+| Rewritten unchanged | Send all | 456, 456, 454 | 10.5, 10.8, 10.0 | 444, 440, 438 | 240, 231, 279 |
+| | Fork | 205, 206, 204 | 5.5, 6.0, 5.5 | 738, 738, 734 | 126, 73, 144 |
+| Written by both sides | Send all | 502, 502, 502 | 11.0, 11.3, 11.8 | 546, 491, 491 | 724, 411, 287 |
+| | Loser | 239, 241, 240 | 6.5, 6.1, 7.5 | 537, 492, 492 | 1,267, 1,281, 980 |
+
+Each design saves what is equal, and nothing otherwise. The first trial of the fork design, "Try skipping blocks that equal the
+delta's base", had no equal blocks, so it showed only the cost and was rejected too early.
+
+**The fork design is the switch `skip_unchanged_blocks`.** It needs no protocol, and serves every delta. It is off because it adds
+42% to the survivor's reads, scattered ones, on the disks that its servers use, for no gain with data that is new.
+
+**The loser design was reverted.** It helps only where two regions independently wrote the same bytes at the same address. Every
+other resync pays a round trip for each chunk, 0.2 to 0.7 s here, and a read of the backup. It also makes the new standby's content
+depend on a backup that an operator may delete.
 
 ## Bulk deltas through the log, or around it
 

@@ -52,8 +52,8 @@ half of its CPU time to its host. The benchmark now repeats such a request, as a
 - **The tail of a storm.** The scheduler starts a large delta early on the assumption that one transfer reaches 150 MB/s. Here one
   reached about 30 MB/s, and under 10 MB/s from the slowest machines. An estimate from the observed rates would start them sooner.
   It would not help a node whose share of the data takes longer than the link's limit.
-- **A job's estimate** was missing in 13 of 40 and 10 of 37 samples, for a reason that was not found. During the tail it said 1 to
-  2 s for half a minute.
+- **A job's estimate** was missing in 13 of 40 and 10 of 37 samples, and during the tail it said 1 to 2 s for half a minute.
+  [The forecast](job-estimate.md) that replaced it has not run on these machines.
 - **Heartbeats.** Each of four shards has its own with each of 127 nodes. An idle node sent about 8,000 packets a second, and took
   a quarter of a core, and the tunnels about one more. One failure detector per node would cut most of that.
 - **Creating 4,000 groups** took 34 and 40 s, against 5 s for 2,000 on four nodes. It was not profiled.
