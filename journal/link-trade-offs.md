@@ -67,14 +67,33 @@ depend on a backup that an operator may delete.
 
 ## Bulk deltas through the log, or around it
 
-Going around the log would save a second write of every block. That write was removed another way: the log became the data
-file, and blocks are copied out later. For a payload of 1,074 MB, whose three replicas need 3,221 MB:
+Both are built, and each delta takes one or the other by its size. Around the log, each replica appends the entry to a file of the
+group with `O_DIRECT`, syncs that, and then logs a reference with the usual acknowledgement. So a replica never counts without
+durably holding the blocks, each under its checksum, and the replication protocol is unchanged. The commit is "Store large deltas
+around the log"; raising `TransferOptions.minBypassBytes` sends everything through the log again.
 
-| Standby region, during the resync | Written to the device |
-|---|---|
-| Checkpoints copy the blocks out of the log | 4,686 and 4,807 MB |
-| Checkpoints write only an index | 3,265 to 3,398 MB in five runs |
+Three alternating runs of one build, all verified, on an otherwise idle 8-vCPU virtual machine with a 24 GB disk, at 80 ms.
+[The bulk path](bulk-path.md) has the commands. The machine's speed varied by up to a factor of 2 between runs.
 
-So at this size a separate path could save at most 5%, for a second way to make a replica durable. It was not built. The
-saving is only deferred: one group of 1,611 MB exceeded what a shard keeps in its log, and its region wrote 7,667 MB, which is
-1.6 x three replicas.
+| | Through the log | Around it |
+|---|---|---|
+| One group of 1.5 GB at 10 Gb/s: protected, s | 8.48, 8.73, 7.35 | 5.91, 6.25, 5.88 |
+| The standby region's CPU, s | 36.8, 37.8, 29.8 | 25.0, 25.0, 23.4 |
+| Its device writes, GB; three replicas are 4.5 | 7.77, 7.79, 7.71 | 4.68, 4.68, 4.67 |
+| 600 groups with 2 GB at 3.2 Gb/s: last protected, s | 20.2, 15.3, 17.4 | 12.0, 15.1, 12.2 |
+| Mean protected, s | 4.22, 2.74, 3.73 | 3.38, 4.70, 3.93 |
+| The standby region's CPU, s | 85.0, 65.9, 75.6 | 48.2, 63.3, 50.0 |
+| Its device writes, GB; three replicas are 6.0 | 12.0, 12.4, 11.6 | 6.4, 6.9, 6.7 |
+
+Around the log wins on the last group, CPU and device writes. The mean, which small deltas decide, does not improve. Small deltas
+stay in the log, where thousands of groups share one sync. So do those of protected groups, which often overwrite the previous
+delta before it has to leave the log; that case was not measured both ways.
+
+It costs one more sync for each group in a batch, before the log's own, and the blocks are not in the page cache after a takeover.
+They are still copied later, at a paced rate: into the base when no backup keeps the fork, or when twelve runs are merged.
+
+**The first verdict was wrong.** It came from byte counts alone: a 1 GB storm wrote only 1.05 times its three replicas through the
+log, because it fitted there, so a separate path seemed to save 5% at most. But the log is shorter when the disk has little free
+space, as here, a real storm is a thousand times longer than the log, and the page cache cost more CPU than all the rest.
+
+The simulator takes both paths. Without the sync of the bulk file it fails: `skipped-bulk-fsync.patch`.

@@ -49,9 +49,9 @@ half of its CPU time to its host. The benchmark now repeats such a request, as a
 
 ## What remains
 
-- **The tail of a storm.** The scheduler starts a large delta early on the assumption that one transfer reaches 150 MB/s. Here one
-  reached about 30 MB/s, and under 10 MB/s from the slowest machines. An estimate from the observed rates would start them sooner.
-  It would not help a node whose share of the data takes longer than the link's limit.
+- **The tail of a storm.** The scheduler started a large delta early on the assumption that one transfer reaches 150 MB/s. Here one
+  reached about 30 MB/s, and under 10 MB/s from the slowest machines. [It now assumes less](bulk-path.md#the-tail-on-64-nodes) in a
+  large region. That does not help a node whose share of the data takes longer than the link's limit.
 - **A job's estimate** was missing in 13 of 40 and 10 of 37 samples, and during the tail it said 1 to 2 s for half a minute.
   [The forecast](job-estimate.md) that replaced it has not run on these machines.
 - **Heartbeats.** Each of four shards has its own with each of 127 nodes. An idle node sent about 8,000 packets a second, and took
