@@ -18,6 +18,9 @@ final class RewritePlanner {
     /** Such runs are merged this many at a time, so that their count stays logarithmic in a layer that is never folded. */
     private static final int STANDALONE_FAN_IN = 12;
 
+    /** The most such runs that wait for a fold. Reads and each plan take longer with their count. */
+    private static final int MAX_UNMERGED_RUN_COUNT = 256;
+
     /** Folding this many scattered extents costs no more than creating a run. */
     private static final int FREE_EXTENT_COUNT = 16;
 
@@ -161,7 +164,7 @@ final class RewritePlanner {
      * Selects the runs from the oldest one that is no larger than all newer ones together. Sizes then at least double
      * with age, which keeps the file count logarithmic and the space near twice the distinct blocks.
      *
-     * @param mergesStandaloneRuns false if they will be folded, which would make the merge a wasted copy
+     * @param mergesStandaloneRuns false if they will be folded, so that only an excess of them is worth the copy
      */
     static List<Run> selectCompactedRuns(List<Run> runs, int minCount, boolean mergesStandaloneRuns) {
         long newerBytes = Run.sumBytes(runs);
@@ -169,7 +172,7 @@ final class RewritePlanner {
             Run run = runs.get(firstIndex);
             newerBytes -= run.countBytes();
             List<Run> newerRuns = runs.subList(firstIndex + 1, runs.size());
-            boolean hasFanIn = mergesStandaloneRuns
+            boolean hasFanIn = (mergesStandaloneRuns || newerRuns.size() >= MAX_UNMERGED_RUN_COUNT)
                     && newerRuns.size() >= STANDALONE_FAN_IN
                     && STANDALONE_FAN_IN * run.countBytes() <= newerBytes;
             if (hasFanIn || (run.countBytes() <= newerBytes && !isStandalone(run, newerRuns))) {
