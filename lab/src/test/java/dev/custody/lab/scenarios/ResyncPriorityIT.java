@@ -75,7 +75,10 @@ class ResyncPriorityIT {
         assertThat(readProgress(secondId).transferredBytes() - secondBefore.transferredBytes())
                 .isLessThan((first.transferredBytes() - firstBefore.transferredBytes()) / 4);
         assertThat(first.bytesPerSecond()).isPositive();
-        assertThat(first.remainingSeconds()).isPositive();
+        // The forecast uses a transfer's own rate of the last seconds, so only its magnitude follows from the reported
+        // one.
+        double linearSeconds = (double) (first.totalBytes() - first.transferredBytes()) / first.bytesPerSecond();
+        assertThat(first.remainingSeconds()).isBetween(linearSeconds / 10, linearSeconds * 10);
         assertThat(first.linkUtilization()).isPositive();
         waitForBytes(secondId, secondBefore.transferredBytes() + 1);
         assertThat(readProgress(firstId).completedGroupCount())
