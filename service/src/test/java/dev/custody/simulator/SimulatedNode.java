@@ -63,7 +63,8 @@ final class SimulatedNode {
         ShardContext context = region.connectNode(id, loop);
         FlowScheduler flows =
                 new LinkCoordinator(loop, () -> LINK_BYTES_PER_SECOND).attachShard(0, loop, context.regionNetwork());
-        var transfers = new TransferScheduler(loop, context.linkNetwork(), flows, TransferOptions.SMALL);
+        TransferOptions options = TransferOptions.SMALL.withSkippingOfUnchangedBlocks(id.bootId() % 4 == 0);
+        var transfers = new TransferScheduler(loop, context.linkNetwork(), flows, options);
         Shard shard = new Shard(context, DiskShardStore.open(loop, volume, StorageOptions.SMALL), transfers);
         loop.execute(shard::start);
         process = new NodeProcess(

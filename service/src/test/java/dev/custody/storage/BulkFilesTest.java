@@ -9,6 +9,8 @@ import dev.custody.model.BlockBatch;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,32 @@ class BulkFilesTest {
         fixture.finishBackgroundWork();
 
         assertThat(volume.listFiles()).containsExactly(Manifest.FILE_NAME);
+    }
+
+    @Test
+    void keepsAnAbandonedFileForASlowRead() {
+        commitChunk(0);
+        fixture.finishBackgroundWork();
+        List<BlockBatch> results = new ArrayList<>();
+        fixture.getLoop().setMaxBackgroundDelay(Duration.ofMinutes(10));
+        fixture.getLayers()
+                .readChangesInBackground(
+                        new Layers.Query(ROOT, STAGING, 0, CHUNK_BLOCK_COUNT, CHUNK_BLOCK_COUNT, CHUNK_BLOCK_COUNT),
+                        _ -> {},
+                        slice -> results.add(slice.blocks()),
+                        fixture.reportedDamage::add);
+        fixture.getLoop().setMaxBackgroundDelay(Duration.ofMillis(1));
+
+        fixture.retainLayers(ROOT);
+        fixture.finishBackgroundWork();
+        assertThat(results).as("results before the slow read has run").isEmpty();
+        fixture.scheduler.runFor(Duration.ofMinutes(21));
+
+        assertThat(fixture.reportedDamage).isEmpty();
+        assertThat(results)
+                .extracting(BlockBatch::getBytes)
+                .containsExactly(createChunk(0).getBytes());
+        assertThat(fixture.listFiles(FileKind.BULK)).isEmpty();
     }
 
     @Test
