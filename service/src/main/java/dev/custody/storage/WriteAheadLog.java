@@ -13,7 +13,7 @@ import java.util.Queue;
 final class WriteAheadLog {
     private static final int MAX_BUFFER_BYTES = 256 << 10;
 
-    /** The spare segments suffice for a whole log, because a disk takes synced overwrites twice as fast as appends. */
+    /** The spare segments suffice for a whole log, because a new file needs new blocks and new pages in the cache. */
     private static final int SPARE_CHECKPOINT_COUNT = 6;
 
     /** After a long log, the spare segments stay until the whole node has been idle for this many checkpoint intervals. */
