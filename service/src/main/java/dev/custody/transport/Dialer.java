@@ -3,6 +3,7 @@ package dev.custody.transport;
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
 import dev.custody.security.ChannelSecurity;
+import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dialer {
     private final NettyEventLoop loop;
+    private final Transport.Scope scope;
     private final ChannelSecurity security;
     private final Runnable onEstablished;
     private final Consumer<ByteBuf> onFrame;
@@ -34,8 +36,14 @@ final class Dialer {
     /** Whom to dial, and the handshake to send. */
     record Target(InetSocketAddress address, RegionIds regionIds, Handshake handshake) {}
 
-    Dialer(NettyEventLoop loop, ChannelSecurity security, Runnable onEstablished, Consumer<ByteBuf> onFrame) {
+    Dialer(
+            NettyEventLoop loop,
+            Transport.Scope scope,
+            ChannelSecurity security,
+            Runnable onEstablished,
+            Consumer<ByteBuf> onFrame) {
         this.loop = loop;
+        this.scope = scope;
         this.security = security;
         this.onEstablished = onEstablished;
         this.onFrame = onFrame;
@@ -85,7 +93,11 @@ final class Dialer {
 
     void dialTarget(Target target) {
         ticksUntilDial = Ticks.DIAL_INTERVAL;
-        ChannelFuture connecting = loop.createBootstrap()
+        Bootstrap bootstrap = loop.createBootstrap();
+        if (scope == Transport.Scope.REGION) {
+            CongestionControl.configureForRegion(bootstrap);
+        }
+        ChannelFuture connecting = bootstrap
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

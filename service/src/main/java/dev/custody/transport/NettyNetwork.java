@@ -137,7 +137,7 @@ final class NettyNetwork implements Network {
 
     private RemoteNode getRemoteNode(String nodeName) {
         return remoteNodes.computeIfAbsent(nodeName, name -> {
-            var node = new RemoteNode(loop, localNode, shardIndex, name, security);
+            var node = new RemoteNode(loop, localNode, shardIndex, name, scope, security);
             node.updateRoute(addresses.get(name), regionIds);
             return node;
         });

@@ -18,6 +18,7 @@ final class RemoteNode {
     private final NodeId localNode;
     private final int shardIndex;
     private final String name;
+    private final Transport.Scope scope;
     private final ChannelSecurity security;
     private final Dialer controlDialer;
     private final List<Dialer> bulkDialers = new ArrayList<>();
@@ -28,13 +29,20 @@ final class RemoteNode {
     private long ticksSinceStripeUse;
     private long ticksSinceReceive = Ticks.TIMEOUT;
 
-    RemoteNode(NettyEventLoop loop, NodeId localNode, int shardIndex, String name, ChannelSecurity security) {
+    RemoteNode(
+            NettyEventLoop loop,
+            NodeId localNode,
+            int shardIndex,
+            String name,
+            Transport.Scope scope,
+            ChannelSecurity security) {
         this.loop = loop;
         this.localNode = localNode;
         this.shardIndex = shardIndex;
         this.name = name;
+        this.scope = scope;
         this.security = security;
-        controlDialer = new Dialer(loop, security, this::handleControlEstablished, _ -> recordReceive());
+        controlDialer = new Dialer(loop, scope, security, this::handleControlEstablished, _ -> recordReceive());
         addBulkDialer();
     }
 
@@ -120,7 +128,7 @@ final class RemoteNode {
     }
 
     private void addBulkDialer() {
-        bulkDialers.add(new Dialer(loop, security, this::recordEstablished, _ -> recordReceive()));
+        bulkDialers.add(new Dialer(loop, scope, security, this::recordEstablished, _ -> recordReceive()));
     }
 
     private void handleAcceptedEstablished(NodeId sender) {
