@@ -1,7 +1,6 @@
 package dev.custody.storage;
 
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +19,6 @@ final class WriteAheadLog {
     /** After a long log, the spare segments stay until the whole node has been idle for this many checkpoint intervals. */
     private static final int SPARE_INTERVAL_COUNT = 4;
 
-    private static final int MIN_BUSY_RECORD_COUNT = 16;
-    private static final Duration BATCH_DELAY = Duration.ofNanos(600_000);
-
     private record SyncRequest(long endOffset, Runnable callback) {}
 
     private final StorageContext context;
@@ -39,7 +35,6 @@ final class WriteAheadLog {
     /** The length of the current segment; 0 until it has a record. */
     private int segmentLength;
 
-    private int lastBatchRecordCount;
     private long endOffset;
     private long durableOffset;
     private long checkpointedSegmentNumber;
@@ -197,14 +192,9 @@ final class WriteAheadLog {
 
     /** Starts the next batch before it runs the callbacks of the previous one, so that the two overlap. */
     private void flush() {
-        boolean isBusy = lastBatchRecordCount >= MIN_BUSY_RECORD_COUNT;
-        lastBatchRecordCount = 0;
-        if (isBusy && endOffset - durableOffset < MAX_BUFFER_BYTES) {
-            context.loop().schedule(BATCH_DELAY, this::flush);
-        } else if (pendingRecords.isEmpty()) {
+        if (pendingRecords.isEmpty()) {
             flushInProgress = false;
         } else {
-            lastBatchRecordCount = pendingRecords.size();
             writePendingRecords();
         }
         for (int count = syncRequests.size();
