@@ -209,12 +209,6 @@ final class WriteAheadLog {
         List<BulkWriter.PlacedRecord> bulkBatch = bulkFiles.takePendingRecords();
         long batchEndOffset = endOffset;
         pendingRecords = new ArrayList<>();
-        if (bulkBatch.isEmpty() && batch.size() == 1) {
-            writer.writeDurably(batch);
-            durableOffset = batchEndOffset;
-            context.loop().execute(this::flush);
-            return;
-        }
         context.loop()
                 .runInBackground(
                         () -> {
