@@ -10,9 +10,7 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -29,12 +27,6 @@ import java.util.stream.IntStream;
 public final class ShardLoops implements AutoCloseable {
     /** Netty's default allocator does not pool a buffer of over 1 MiB, such as a 1 MiB read with its header. */
     public static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
-
-    /**
-     * How long a loop runs tasks before it polls its sockets and timers. With Netty's default of 1 s, a chain of tasks
-     * such as a scan delays heartbeats until the node is suspected. Netty reads the clock after every 64 tasks.
-     */
-    private static final long TASK_QUANTUM_MILLIS = 5;
 
     // The pool has no queue, so a log sync never waits behind a fold. Callers bound the work they have in flight.
     private final ExecutorService backgroundPool =
@@ -106,13 +98,7 @@ public final class ShardLoops implements AutoCloseable {
                 new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name), Sockets.createIoHandlerFactory()) {
                     @Override
                     protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-                        return new SingleThreadIoEventLoop(
-                                this,
-                                executor,
-                                factory,
-                                Integer.MAX_VALUE,
-                                RejectedExecutionHandlers.reject(),
-                                TASK_QUANTUM_MILLIS);
+                        return new ShortTurnEventLoop(this, executor, factory);
                     }
                 };
         threadGroups.add(group);

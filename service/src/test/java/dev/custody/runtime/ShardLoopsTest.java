@@ -88,7 +88,7 @@ final class ShardLoopsTest {
             repeatSlowTask(taskCount, taskCountAtTimer);
         });
 
-        assertThat(taskCountAtTimer.join()).isLessThan(200);
+        assertThat(taskCountAtTimer.join()).isLessThan(5);
     }
 
     private void repeatSlowTask(AtomicInteger taskCount, CompletableFuture<?> stopSignal) {
