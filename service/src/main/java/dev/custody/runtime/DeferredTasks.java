@@ -19,6 +19,9 @@ public final class DeferredTasks {
     private static final int MIN_TASKS_PER_TURN = 4;
     private static final int MAX_TASKS_PER_TURN = 32;
 
+    /** Low-priority tasks get this fraction of a turn's count even while the others fill it. */
+    private static final int LOW_PRIORITY_DIVISOR = 4;
+
     /** Above this count the excess runs at once, so that a loop that is overloaded still slows its senders. */
     private static final int MAX_QUEUED_TASK_COUNT = 20_000;
 
@@ -50,7 +53,7 @@ public final class DeferredTasks {
     private void runTurn(long waitedMillis) {
         int taskCount = (int) Math.min(MIN_TASKS_PER_TURN + waitedMillis, MAX_TASKS_PER_TURN);
         int highPriorityCount = runTasks(highPriorityTasks, taskCount);
-        runTasks(lowPriorityTasks, Math.max(1, taskCount - highPriorityCount));
+        runTasks(lowPriorityTasks, Math.max(taskCount / LOW_PRIORITY_DIVISOR, taskCount - highPriorityCount));
         isScheduled = false;
         if (!highPriorityTasks.isEmpty() || !lowPriorityTasks.isEmpty()) {
             scheduleTurn();

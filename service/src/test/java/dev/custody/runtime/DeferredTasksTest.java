@@ -41,6 +41,19 @@ final class DeferredTasksTest {
     }
 
     @Test
+    void givesLowPriorityAShareOfALateTurn() {
+        loop.pause();
+        addTasks(Priority.LOW, 4);
+        addTasks(Priority.HIGH, 16);
+        scheduler.runFor(Duration.ofMillis(8));
+        loop.resume();
+
+        scheduler.runFor(Duration.ofMillis(1));
+
+        assertThat(String.join("", events)).isEqualTo("H".repeat(12) + "LLL" + "HHHHL");
+    }
+
+    @Test
     void runsATaskThatADeferredTaskAdds() {
         tasks.addTask(Priority.LOW, () -> addTasks(Priority.HIGH, 1));
 
