@@ -164,10 +164,14 @@ final class DeltaSender {
 
     /** Closes a transfer that is complete, whose custody has changed or whose layers are no longer retained. */
     void dropOutdatedTransfer() {
+        GroupState state = context.getCommitted();
+        if (state.getCustody().isSplit()) {
+            // The resync may come hours later, and then needs a new snapshot.
+            preparedSnapshotId = null;
+        }
         if (transfer == null) {
             return;
         }
-        GroupState state = context.getCommitted();
         DeltaTransfer.Plan plan = transfer.getPlan();
         Retained base = findBase();
         if (base != null && base.layerId() == plan.targetLayerId()) {
