@@ -68,6 +68,9 @@ Forgetting a request must not let it act again.
 The comparison of a backup read both sides for every extent. It now remembers where the fork has a hole, and counts zeroes
 there without a read: 3 million extents took 3.9 s, including the 2 s delay.
 
+As the survivor's delta (`--scattered-survivor`), with heaps of 512 MiB, 10 million such blocks crossed the link in 17 s and 49 million
+in 38 s, at one byte a block after compression. The peak resident memory was 756 and 790 MiB, so nothing had to change.
+
 ## Interrupted without a fault
 
 10 of 3,600 stand-downs once ended as `interrupted`, and later 25 of 6,000 takeovers in a fleet of 40,000. Any new term

@@ -29,7 +29,9 @@ the production scheduler in simulated time. Each figure is the worst error, from
 | *Model*, 75 GB at 10 Gb/s, 30 MB/s a transfer | 89% | 9% |
 | *Model*, the tail of one transfer at a third of the others' rate | 93% | 6% |
 
-These are the runs on which the thresholds were chosen.
+These are the runs on which the thresholds were chosen. Two later storms of 1.5 GB ran the final code, with a node killed after 10 s.
+The worst error was 15% for a survivor's node, and **66%** for a loser's, whose median error was 8%. Presumably its pause filled half of
+the rate's interval, which is only about 6 s that early.
 
 ## Finding one transfer's rate
 

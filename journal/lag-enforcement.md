@@ -111,7 +111,8 @@ had lost anything.
 | While the standby changed its primary, the sender reported `peer_unreachable`, although enforcement went on | `protected` now lasts as long as enforcement, unless the link was down meanwhile |
 | After a cut of just under 60 s, groups entered enforcement with no time left for their delta | The start needs a sixth of the RPO to spare, and half until a delta has measured the link |
 
-The ages are computed as before. With a node killed 15 s into a storm after a cut of 55 s, no group left `protected`, on either side.
+The ages are computed as before. In four storms after a cut of 55 s, two with a survivor's node killed and two with a loser's, no group
+left `protected`.
 
 A standby that lacked a write of 41.5 s at one storm's audit looked like a fourth fault. The last group was protected 42.4 s after the
 command, and its snapshot was taken at its stand-down, about 1 s after it. So that is the age of the first write after the
