@@ -61,6 +61,18 @@ Single runs, each on top of the previous row. CPU and device writes are the stan
 - The queue of waiting chunks first had no bound while a standby could not commit, because its sender kept starting again. A review
   found that.
 
+The first row's build against the last row's, in three alternating runs:
+
+| | Before | After |
+|---|---|---|
+| "storm": last group, s; the link's limit is 5.0 | 19.7, 19.3, 17.3 | 12.0, 12.3, 11.5 |
+| Mean group, s | 4.62, 4.57, 3.52 | 3.91, 4.10, 4.01 |
+| Standby's CPU-s | 87, 85, 72 | 48, 49, 45 |
+| "one" with `--tls`, s | 9.36, 9.06, 9.13 | 8.36, 8.79, 7.83 |
+| Standby's CPU-s | 37, 37, 37 | 33, 37, 32 |
+
+With TLS the gain is only a tenth. The standby's primary decrypts each byte once and encrypts it twice, all on one event loop.
+
 With SIGKILL of the standby's primary 3 s into "one", it took 9.0 s and sent 73 MB again. The storm at 800 Mb/s took 21.7 s, 24.0 s
 with a standby node killed, and 21.9 s with a surviving one killed. Each is one run, and was verified.
 
@@ -91,5 +103,5 @@ full link a flow shows its share, not its limit. The price is the mean when flow
   that the benchmark has just filled takes 5 to 10. With `-XX:TieredStopAtLevel=1` one run took 11.1 s, not 13.9, and its mean 3.5 s,
   not 5.7. The event loops' 30 s have no item above 2 s.
 - One transfer keeps the standby primary's loop about 65% busy, and 75% with TLS. Receiving on another thread would take
-  some of that, but the disk is the nearer limit here. It was not built.
+  some of that. Without TLS the disk is the nearer limit here; with TLS this is the next thing to try. It was not built.
 - A young generation of 128 MB, to touch fewer new pages, changed nothing: 7.6 against 7.7 s.
