@@ -99,7 +99,102 @@ differ too much for these runs to decide more. A storm of a few seconds on new n
 - **Short runs measured the compiler.** CPU per write was 330 µs in the first 6 s of load, 165 in the next 6, and 135 after 18 s.
 - **I expected Netty to read a client's whole queue before forwarding any of it.** With our own receive allocator it reads once per turn.
 
+## Second pass: the log, its syncs and the sockets
+
+These figures are from an otherwise unused 8-vCPU virtual machine with 24 GB of free disk, with the link cut and fio on eight
+64 MiB disks. The load average, all of it the benchmark's, was 4 to 26. **Its host changes speed by a factor of 2 within
+seconds, CPU time included**: one cluster did 71,600 writes a second at 62 µs and then 27,600 at 128 µs. Small effects were
+therefore measured by switching a prototype in a running cluster, in 10 to 20 alternations of 1 s, and are given as the median
+ratio of the pairs. Those runs overwrite only 256 KiB of each disk, so that rewrites copy nothing.
+
+In a fast period, after 40 s of load and without rewrites, the path reached 78,000 to 92,000 writes a second at 42 to 54 µs,
+p50 0.48 ms and p99 0.8 ms at depth 1, and 600 to 680 MiB/s on one disk. That is the best seen, not a typical figure.
+What separates the benchmark from it is mostly rewrites, new log files, the compiler and the host.
+
+### Where the time goes
+
+CPU of random writes on three nodes, from async-profiler, with reused segments and with rewrites:
+
+| Part | Share |
+|---|---|
+| Log threads: `fdatasync`; `pwrite`; checksum and copy | 15%; 6%; 3% |
+| Sockets: send; receive; `epoll` | 9%; 4%; 5% |
+| Encoding and decoding frames | 8% |
+| Applying entries, half of it in the memtable | 8% |
+| Rewrites and checkpoints | 7% |
+| Hand-offs to and from the log threads | 5% |
+| Compiler; collector | 5%; 2% |
+
+No part is large. With new segments, allocating their pages in the cache took another 17%.
+
+### Kept
+
+| Change | Before | After |
+|---|---|---|
+| Spare segments stay while the node is busy, and shrink with the space instead of vanishing. Thousand writes a second | 30.7, 31.2, 18.8 | 42.0, 39.2, 38.0 |
+| The same: µs of CPU per write | 141, 132, 189 | 107, 121, 124 |
+| A two-level B-tree instead of a `TreeMap` in the memtable: µs per insertion, in a microbenchmark on the 32-vCPU machine | 1.97, 3.35, 3.44 | 1.06, 1.40, 1.53 |
+| Reno instead of BBR inside a region: sequential rate, as a ratio in three series | 1 | 1.14, 1.13, 1.05 |
+
+- The first two rows are 12 s of writes over the whole disks, after 35 s of the same. The volume had less than three reserves
+  available, where the old code deleted its spare segments every second. With ample space the change matters only for a shard
+  that was idle for 60 s on a busy node, which was not timed.
+- The memtable saves a few µs of the 100 per write, which is below what these machines resolve.
+- BBR arms a timer for each burst. A fourth, shorter series showed no gain. Reno changed neither random writes (0.96, 1.03) nor the
+  median at depth 1 (0.92, 1.03, 1.02).
+
+All changes of this period together, those to rewrites and frames included, in three alternating runs:
+
+| Workload | Before | After |
+|---|---|---|
+| Random, thousand a second | 27.1, 28.7, 37.4 | 42.2, 28.7, 44.0 |
+| Its CPU per write, µs | 157, 152, 104 | 114, 161, 111 |
+| Depth 1 right after it: p50; p99, ms | 1.12, 0.86, 0.84; 4.2, 2.3, 2.8 | 1.02, 1.17, 0.65; 3.5, 4.5, 1.4 |
+| Sequential, MiB/s | 389, 407, 447 | 403, 440, 393 |
+
+Only the random rate moved by more than the noise.
+
+### Rejected
+
+| Prototype | Ratio to the unchanged code | Verdict |
+|---|---|---|
+| "Delay the next log batch under load", by 0.6 ms | Eight disks: rate 0.99, CPU 0.98, disk requests 0.80. One disk at depth 32: rate 0.84 | Reverted |
+| "Sync a single log record on the event loop" | Depth 1: p50 0.91, CPU 0.82 | Reverted: a slow sync would stop reads and heartbeats |
+| The log thread takes its next batch without the event loop | Rate 1.02, CPU 0.99 | No effect |
+| Send to the followers before waking the log thread | Depth 1: p50 1.04 | No effect |
+| Hold entries until they are half of those in flight | Rate 0.96, CPU 1.04 | The frames were large already |
+| `sync_file_range` after each 512 KiB; batches of at most 2 MiB | Sequential: 0.98; 0.94 | No gain |
+| `SO_RCVLOWAT` set to the rest of a frame | Sequential: 1.09 with BBR | Added nothing to Reno in a shorter series, and must allow for TLS |
+
+Four runs each showed no gain from a log thread that spins for 2 ms, which doubled the CPU at depth 1, or from shorter scheduler
+slices or a higher priority for the log threads. Five showed no difference between 32 KiB, 128 KiB and 1 MiB of padding, and eight
+none from transparent huge pages. `O_DIRECT` was compared only in fio: 1,143 MiB/s against 1,266 for 12 synced logs.
+
+**One log per node** was bounded without building it, by choosing the eight groups by their shard:
+
+| Groups on each shard | Rate | CPU per write | Disk requests per write |
+|---|---|---|---|
+| 3, 0, 3, 2 | 1 | 1 | 1 |
+| 2, 2, 2, 2 | 1.02 | 1.09 | 1.21 |
+| 4, 0, 4, 0 | 1.03 | 0.97 | 0.77 |
+| 8, 0, 0, 0 | 1.05 | 0.74 | 0.46 |
+
+The last row shares the connections and the event loop as well, so a shared log alone would gain less than 5% in rate and 26% in CPU
+here. It would tie the shards' checkpoints, recovery and damage together. An uneven spread of the groups costs nothing at this rate.
+
+### Wrong guesses in this pass
+
+- **An amplification of 5.1 to 5.8 was largely an accounting effect.** `write_bytes` in `/proc/PID/io` appears to count a whole
+  large folio each time a synced one becomes dirty again. In one run it gave 5.5 where the nodes passed 3.9 to `pwrite` and the device received
+  4.2; at depth 1, 51 against 3.1 and 6.5. Without rewrites, random writes put 3.25 on the device.
+- **Appending is not always slower than overwriting.** The first fio pair gave 457 against 1,266 MiB/s, which a commit message
+  quotes. Three later pairs, with files just deleted, gave 361, 570, 655 against 392, 521, 638, and `fallocate` gained nothing
+  consistent. The profile suggests that the cost is the first touch of memory that the virtual machine has returned to its host.
+- **Half of the disk's write requests looked like inode writes.** `/proc/diskstats` counts each sync's empty flush request as a write.
+- **Four alternations suggested that the batch delay saves 10% of the CPU.** Fifteen gave 2%.
+
 ## Not tried
 
-One log per node instead of one per shard, which the table above puts at 7 to 24% on a shared disk. Sharing one native copy of an entry between
-the two followers' frames. More shards: no loop was the limit for random writes.
+Two syncs of one log in flight. Reading an NBD payload straight into its block batch, which would save the primary one allocation and one
+copy. Reusing, after a restart, the segments of the previous process: a spare one may hold unacknowledged records with the stamps of
+the next segment, so only those that the manifest names would be safe.
