@@ -58,3 +58,10 @@ The test takes every free byte of three stopped nodes; they start, elect primari
 - A full node that restarts after missing a write stays out of the in-sync set, and writes continue on two copies.
 - A large run of new blocks that does not fit twice is never folded, and the overwrites behind it are not reclaimed.
 - An index that is damaged on every replica still prevents a rebuild.
+
+## A shortage that ends by itself
+
+`FullDiskIT` failed once at a load average of 100: with 16 MiB above the reserve, the first write already got `ENOSPC`. By reading,
+there are two causes. The estimate for the next checkpoint is four times the log that it has yet to cover, and low headroom
+starts a reclaim that copies blocks before it frees their segments. Either can take all the available space for a second, and a
+server should not see an error for that. A write now waits for up to 5 s from the start of a shortage. The test is unchanged.

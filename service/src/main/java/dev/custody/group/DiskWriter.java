@@ -17,12 +17,18 @@ import org.jspecify.annotations.Nullable;
 final class DiskWriter {
     private static final Written SUCCESS = new Written(null);
 
+    /** A checkpoint or a rewrite takes space before it frees more, so a shortage is often over within this time. */
+    private static final long SPACE_TIMEOUT_MILLIS = 5_000;
+
     private final PrimaryContext context;
     private final LagControl lag;
     private final PartialBlockPrefetcher prefetcher;
 
     /** The writes proposed and not yet applied, oldest first. */
     private final Deque<BlockBatch> uncommittedWrites = new ArrayDeque<>();
+
+    /** When a write first found no space; null once a later one has found enough. */
+    private @Nullable Long shortageStartMillis;
 
     DiskWriter(PrimaryContext context, LagControl lag) {
         this.context = context;
@@ -41,7 +47,7 @@ final class DiskWriter {
         context.publish(() -> respond.accept(reply));
     }
 
-    /** Calls {@code retryLater} instead of responding if an earlier write of the session is missing. */
+    /** Calls {@code retryLater} instead of responding if an earlier write of the session is missing, or space may be freed soon. */
     void write(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {
         // Zeroes cross the link as a range, and a smaller write as a whole block.
         long mirroredBytes = request.data() == null ? 0 : Math.max(BLOCK_BYTES, request.length());
@@ -62,7 +68,9 @@ final class DiskWriter {
         if (error == null && !isDuplicate) {
             error = proposeWrite(request);
         }
-        if (error == null) {
+        if (error == DiskError.NO_SPACE && isShortageRecent()) {
+            retryLater.run();
+        } else if (error == null) {
             context.getLog().runAfterCommit(() -> lag.acknowledgeWrite(() -> respond.accept(SUCCESS)));
         } else {
             Written failure = new Written(error);
@@ -73,6 +81,14 @@ final class DiskWriter {
     void handleWriteCommit() {
         context.getAdmission()
                 .removeUncommittedBytes(uncommittedWrites.removeFirst().getBytes().length);
+    }
+
+    private boolean isShortageRecent() {
+        long nowMillis = context.getLoop().getMonotonicMillis();
+        if (shortageStartMillis == null) {
+            shortageStartMillis = nowMillis;
+        }
+        return nowMillis - shortageStartMillis < SPACE_TIMEOUT_MILLIS;
     }
 
     private @Nullable DiskError checkWritable(Attachment attachment, long offset, long length) {
@@ -90,8 +106,11 @@ final class DiskWriter {
     }
 
     private @Nullable DiskError proposeWrite(GroupRequest.Write request) {
-        if (request.data() != null && context.getLog().getAvailableBytes() < request.length()) {
-            return DiskError.NO_SPACE;
+        if (request.data() != null) {
+            if (context.getLog().getAvailableBytes() < request.length()) {
+                return DiskError.NO_SPACE;
+            }
+            shortageStartMillis = null;
         }
         int diskNumber = request.attachment().diskNumber();
         BlockBatch blocks;
