@@ -104,3 +104,18 @@ Custody's payloads were 260,059,136, 260,100,096 and 260,448,256 bytes.
   run directly followed the deletion of a full storm's data. Whether that slowed the disk was not tested.
 - With south surviving, a standby lacked a 41.5 s old write at the audit, against 5 s in the other runs. That is within the RPO,
   and was not investigated.
+
+## Storms on a nearly full volume
+
+After the path around the log and the gradual admission had landed, the storm of database pages on 8 cores and 24 GB finished later
+than before. Each pair ran on one machine, and "before" is "Record the confirmation of the repeated write".
+
+| | Before | After |
+|---|---|---|
+| Last group, s; the link needs 19.3 | 24.4, 22.9, 21.1 | 29.2, 24.3, 23.9 |
+| Worst error of the estimate | 23%, 22%, 16% | 61%, 65%, 44% |
+| Standby's CPU-seconds | 88, 100, 71 | 61, 54, 58 |
+
+With 1 GB diverged and 150 MB of other data the new build took 10.8 and 10.4 s, against 9.7. So the tail is probably the slowing of
+writers below half of the headroom, which the six nodes reach together on this disk. That was not confirmed by a profile, and was left.
+The full scenario also needs more space than it did: over 38 GB during its verification, against about 32.
