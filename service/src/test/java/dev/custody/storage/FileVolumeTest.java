@@ -76,6 +76,18 @@ class FileVolumeTest {
         }
     }
 
+    /** Linux refuses this position with {@code EINVAL}, as it does on a file system with larger sectors. */
+    @Test
+    void usesThePageCacheIfAnUncachedWriteIsRefused() {
+        byte[] content = {1, 2, 3};
+        volume.createFile("unaligned");
+
+        volume.writeUncached(
+                "unaligned", 1, ByteBuffer.allocateDirect(content.length).put(0, content));
+
+        assertThat(volume.readFile("unaligned")).isEqualTo(ByteBuffer.wrap(new byte[] {0, 1, 2, 3}));
+    }
+
     @Test
     void sparseDiskCostsItsDataAndZeroingFreesIt() throws Exception {
         StoreFixture fixture = new StoreFixture(volume, StorageOptions.DEFAULT);
