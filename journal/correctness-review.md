@@ -59,3 +59,66 @@ its repair. The phase therefore cannot show that the scrub alone finds damage, b
   40 MiB frame, and the encoder throws on that. The request table also grows by one entry per request, for good.
 - The replica planner counts a member that must still catch up as settled. That can start a move early, but replication
   drops no copy until all the listed replicas are verified.
+
+## Review of the storm and disk speed changes
+
+A model that wrote none of them read every product change from "Share the cluster options of four benchmarks" to "Let a write
+wait out a short shortage of space". It found no way to lose an acknowledged write, to understate the age, or to report
+`protected` beyond the RPO.
+
+| Defect | Evidence before the fix | Fix |
+|---|---|---|
+| A standby's primary that cannot commit kept every chunk that waited for its staging budget. Its own queries made the sender start the delta again | 1,035 replies to a delta of 32 chunks, after 1,000 s without followers | Waiting chunks are dropped after 10 s without a commit (`StalledGroupTest`) |
+| Disjoint runs were left for a fold, which a staged delta or a long cut postpones. Planning takes quadratic time in their count, on the event loop | No merge among 320 runs | They are merged above 256 (`RewritePlannerTest`) |
+| Bulk appends postponed all rewrites, for as long as a seeding lasts | Reading | "Bound the bulk data that postpones rewrites" |
+| Saturated high-priority work left one task a turn for the other groups' reports | Reading | "Give low-priority deferred tasks a share of a late turn" |
+
+Suspicions that proved wrong: a bulk file and its directory entry are synced before the reference is written; a sender that the
+outbox forgets is closed in the same tick, and returns its read permit; and none of 2,016 truncated or altered configuration
+files makes the new reload throw anything that would halt a node.
+
+### Changed tests and oracles
+
+| Change | Verdict |
+|---|---|
+| `EnforcementPeriods.isPeerSilent` | As strict. It adds only `protected` with an unreachable peer, which was `peer_unreachable` before, so the same 15 s are excused. All three RPO bugs are still caught |
+| `ResyncCrash`, `ResyncStep`, `StepHold`, `ResyncReportsIT`: a breakpoint on every node | As strict. A follower cannot apply an entry before the held primary has, so the held node is the primary, and it is the one killed |
+| `ResyncStep`: two steps named a method that had been removed | Repaired in this review, with `offerChunk` and `createCommand`. Both still precede the chunk's log entry |
+| `ResyncPriorityIT`: the remaining time only had to be positive | Weaker. The old 1% restated a formula that the product no longer uses. It now must be within a factor of 10 of bytes over rate, which catches a wrong unit; `CompletionForecastTest` checks the accuracy. The priority assertions are unchanged |
+| `RandomWorkload`: half of the writes are bulk entries | Wider, with the same oracle and the same random draws |
+| `InMemoryVolume`: a truncation is durable at once | The worst case for a file that is truncated too early |
+| `SendWindowTest`, `RecoveryTest` | Still exact, with the new window and format version |
+| `ShardLoopsTest`: 5 tasks instead of 200 | Stricter |
+| `LargeDiskIT` | The same `rchar` counter |
+| `SimulatedNode`: a quarter of the boots skip unchanged blocks | Added in this review, because no seed ran that switch |
+| All others | Moved imports, new signatures or added cases |
+
+Seven new planted bugs and `skipped-bulk-fsync` show that the tests reach the new paths. The history checker's groups have
+6 MiB, which is enough: it catches `bulk-chunk-without-blocks` as `CRASH_CONSISTENCY`. `StoreModelTest` missed
+`file-disposed-during-read` in 60 seeds, so `BulkFilesTest` now has that case. Of the older patches,
+`retried-takeover-acts-again` applied but no longer compiled, and `automatic-takeover-undamped` was listed for `SimulationTest`,
+which has no check of the doubling; `AutomaticTakeoverTest` catches it.
+
+### Promise check
+
+Each seed was new and ran once, on an 8-core machine. None violated a promise of docs/guarantees.md.
+
+| Code | Seed | Options of `check run` | Acknowledged writes | Backups |
+|---|---|---|---|---|
+| Before the fixes | 7101 | `--groups 16` | 112,872 | 163 |
+| | 7102 | `--operations` | 79,760 | 94 |
+| | 7103 | `--audit-rpo`, 4 faults | 19,629 | 32 |
+| After the first fix | 7201 | `--groups 12`, on tmpfs | 81,563 | 150 |
+| | 7202 | `--tls`, 2 isolations, a kill and a wipe | 19,570 | 82 |
+| | 7203 | `--operations --nodes 4` | 58,328 | 71 |
+| Final | 7301 | `--groups 16` | 93,394 | 122 |
+| | 7302 | `--operations --groups 12` | 120,996 | 98 |
+| | 7303 | `--audit-rpo`, the default 5 faults | 17,982 | 40 |
+| | 7304 | `--tls --nodes 4`, 2 isolations, a kill and a wipe | 37,359 | 58 |
+
+On the final code, the simulator passed 3,000 seeds from 7,300,000 in each of its first two scenarios and 1,500 in the third, and
+`StoreModelTest` 2,000. Earlier code passed 3,500, 1,750 and 3,000. The final code's tests caught all 42 planted bugs that need
+no real processes, and the history checker the 11 of its 18 that touch a changed file.
+
+A power loss among bulk files was tested only on the in-memory volume, and a file system that refuses to open a file with
+`O_DIRECT` not at all; `FileVolumeTest` covers a refused write.
