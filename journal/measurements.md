@@ -19,6 +19,9 @@ with `fallocate`. Its fairness, skewed, unaligned and trace rows (4 s each) were
 report, so only the rates in the end of their progress output are known. Whether the time went to a stall or to waiting for the mirror
 between rows is unknown.
 
+The fairness row did not finish within its time limit in batch 5, so its three runs are of the same commit on the development machine
+while that was idle. Earlier builds had p99 ratios of 1.84 with mirroring, and 2.03 and 0.79 without; 1.69 beside a sequential writer.
+
 ## Superseded figures
 
 Each is one run.
