@@ -55,14 +55,20 @@ public final class BenchmarkCluster {
             throws IOException {
         output.printProgress("starting %d+%1$d nodes".formatted(options.nodeCount()));
         try (ScopedCluster scope = ScopedCluster.start(directory, options.withNodeJvmOptions(nodeJvmOptions))) {
-            T result = null;
-            try {
-                result = scenario.runScenario(scope.getCluster());
-                return result;
-            } finally {
-                if (result == null || !isVerified.test(result)) {
-                    output.printProgress("the cluster's logs are in " + scope.keepLogs());
-                }
+            return runKeepingLogs(scope, output, scenario, isVerified);
+        }
+    }
+
+    /** Runs {@code scenario} on a started cluster, whose logs are kept if it throws or {@code isVerified} rejects its result. */
+    public static <T> T runKeepingLogs(
+            ScopedCluster scope, Output output, Scenario<T> scenario, Predicate<T> isVerified) throws IOException {
+        T result = null;
+        try {
+            result = scenario.runScenario(scope.getCluster());
+            return result;
+        } finally {
+            if (result == null || !isVerified.test(result)) {
+                output.printProgress("the cluster's logs are in " + scope.keepLogs());
             }
         }
     }

@@ -54,7 +54,6 @@ final class ScatterRun {
     private final LocalCluster cluster;
     private final GroupOperations operations;
     private final ScatteredDisk disk;
-    private double workloadSeconds;
 
     ScatterRun(LocalCluster cluster, GroupOperations operations, int blockCount) {
         this.cluster = cluster;
@@ -67,8 +66,7 @@ final class ScatterRun {
         createGroups();
         cluster.connectLink().cutLink();
         operations.runJob(JobAction.TAKEOVER, SOUTH, GroupSelection.ALL, true);
-        LoadMonitor.Peaks whileWriting = runMonitored(() -> disk.zeroBlocks(NORTH));
-        double writeSeconds = workloadSeconds;
+        var writing = MonitoredWorkload.measureWorkload(cluster, () -> disk.zeroBlocks(NORTH));
         cluster.connectLink().healLink();
         operations.awaitGroups(GroupSelection.ALL, GroupCondition.SPLIT);
         double statusSeconds =
@@ -76,21 +74,16 @@ final class ScatterRun {
         var _ = standDown(WARM_UP_GROUP);
         double emptySeconds = standDown(EMPTY_GROUP);
         double scatteredSeconds = standDown(ScatteredDisk.GROUP_NAME);
-        LoadMonitor.Peaks whileComparing = runMonitored(this::awaitComparison);
+        var comparison = MonitoredWorkload.measureWorkload(cluster, this::awaitComparison);
         return new Result(
                 disk.blockCount(),
-                writeSeconds,
+                writing.seconds(),
                 statusSeconds,
                 emptySeconds,
                 scatteredSeconds,
-                workloadSeconds,
-                whileWriting,
-                whileComparing);
-    }
-
-    private LoadMonitor.Peaks runMonitored(Stopwatch.Operation workload) throws IOException {
-        return LoadMonitor.monitorWorkload(
-                cluster, GroupSelection.ALL, () -> workloadSeconds = Stopwatch.measureSeconds(workload));
+                comparison.seconds(),
+                writing.peaks(),
+                comparison.peaks());
     }
 
     private void createGroups() throws IOException {

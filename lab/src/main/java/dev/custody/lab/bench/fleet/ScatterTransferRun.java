@@ -45,7 +45,6 @@ final class ScatterTransferRun {
     private final LocalCluster cluster;
     private final GroupOperations operations;
     private final ScatteredDisk disk;
-    private double resyncSeconds;
 
     ScatterTransferRun(LocalCluster cluster, GroupOperations operations, int blockCount) {
         this.cluster = cluster;
@@ -60,12 +59,11 @@ final class ScatterTransferRun {
         double writeSeconds = Stopwatch.measureSeconds(() -> disk.zeroBlocks(SOUTH));
         long initialLinkBytes = cluster.connectLink().healLink().southToNorthBytes();
         operations.awaitGroups(GroupSelection.ALL, GroupCondition.SPLIT);
-        LoadMonitor.Peaks whileResyncing = LoadMonitor.monitorWorkload(
-                cluster, GroupSelection.ALL, () -> resyncSeconds = Stopwatch.measureSeconds(this::resyncGroup));
+        var resync = MonitoredWorkload.measureWorkload(cluster, this::resyncGroup);
         long linkBytes = cluster.connectLink().getStatus().southToNorthBytes() - initialLinkBytes;
         takeOverDuringCut(NORTH);
         verifySamples();
-        return new Result(disk.blockCount(), writeSeconds, resyncSeconds, linkBytes, whileResyncing);
+        return new Result(disk.blockCount(), writeSeconds, resync.seconds(), linkBytes, resync.peaks());
     }
 
     private void createGroup() throws IOException {

@@ -3,6 +3,7 @@ package dev.custody.lab.bench.storm;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
 import dev.custody.cli.client.Deadline;
+import dev.custody.lab.bench.BenchmarkCluster;
 import dev.custody.lab.bench.storm.workload.Partition;
 import dev.custody.lab.bench.storm.workload.Side;
 import dev.custody.lab.bench.storm.workload.StormParameters;
@@ -79,18 +80,14 @@ final class LocalStorm {
         output.printProgress("starting %d+%1$d nodes".formatted(parameters.nodeCount()));
         try (ScopedCluster scope =
                 ScopedCluster.start(directory, clusterDirectory -> createCluster(clusterDirectory, clusterOptions))) {
-            StormReport report = null;
-            try {
-                PhaseTimer timer = new PhaseTimer(output::printProgress);
-                report = StormReport.evaluateStorm(
-                        generator, recordStorm(scope.getCluster(), timer), timer.getPhaseSeconds());
-                return report.printReport(output);
-            } finally {
-                if (report == null || !report.verified()) {
-                    output.printProgress("the cluster's logs are in " + scope.keepLogs());
-                }
-            }
+            return BenchmarkCluster.runKeepingLogs(scope, output, this::measureStorm, StormReport::verified)
+                    .printReport(output);
         }
+    }
+
+    private StormReport measureStorm(LocalCluster cluster) throws IOException {
+        PhaseTimer timer = new PhaseTimer(output::printProgress);
+        return StormReport.evaluateStorm(generator, recordStorm(cluster, timer), timer.getPhaseSeconds());
     }
 
     private StormRecord recordStorm(LocalCluster localCluster, PhaseTimer timer) throws IOException {
