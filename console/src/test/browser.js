@@ -18,7 +18,7 @@ export function launchBrowser() {
  * @param {Browser} browser @param {string} url
  */
 export async function openConsole(browser, url) {
-  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+  const page = await browser.newPage({ viewport: { width: 1280, height: 720 } });
   page.setDefaultTimeout(ACTION_TIMEOUT_MILLIS);
   /** @type {string[]} */
   const requestUrls = [];

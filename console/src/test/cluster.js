@@ -5,7 +5,7 @@ import { join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 
-const CUSTODY_COMMAND = fileURLToPath(new URL('../../../custody', import.meta.url));
+const CUSTODY_COMMAND = process.env.CUSTODY_COMMAND ?? fileURLToPath(new URL('../../../custody', import.meta.url));
 const MAX_OUTPUT_BYTES = 64 << 20;
 
 const runProgram = promisify(execFile);
@@ -55,13 +55,16 @@ export class Cluster {
     return this.runCommand('local', ...commandArguments, '--dir', this.directory);
   }
 
-  /** Creates groups that are active in north, each with the disk `data`. @param {{name: string, labels: object}[]} groups */
+  /**
+   * Creates groups that, by default, are active in north and have the disk `data`.
+   * @param {({name: string} & Partial<Schema<'GroupFile.Group'>>)[]} groups
+   */
   async createGroups(groups) {
     const servers = [{ name: 'db', disks: [{ name: 'data', size: '1GiB' }] }];
     const file = join(this.directory, 'groups.json');
     await writeFile(
       file,
-      JSON.stringify({ groups: groups.map((group) => ({ ...group, active_region: 'north', servers })) }),
+      JSON.stringify({ groups: groups.map((group) => ({ active_region: 'north', servers, ...group })) }),
     );
     await this.runCommand('group', 'apply', '-f', file, '--yes');
     await this.runCommand('group', 'wait', '--all', '--for', 'protected');

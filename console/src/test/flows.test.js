@@ -1,10 +1,9 @@
 // One incident on one cluster. Each test continues from the state that the previous one left.
 import assert from 'node:assert/strict';
-import { after, before, test } from 'node:test';
+import { test } from 'node:test';
 import {
   findButton,
   findRow,
-  launchBrowser,
   openConsole,
   openSection,
   saveScreenshots,
@@ -12,36 +11,21 @@ import {
   tabTo,
   waitForText,
 } from './browser.js';
-import { Cluster } from './cluster.js';
+import { startSuite } from './suite.js';
 
 const MARKUP_LABEL = '<img src=x onerror="document.title=1"></bdi><script>document.title=1</script>&amp;';
 const WEB_GROUPS = ['web-1', 'web-2', 'web-3'];
 const SPLIT_GROUPS = ['orders', 'billing', 'mail', 'search', ...WEB_GROUPS];
 const MIB = 1 << 20;
 
-const cluster = await Cluster.create();
-const browser = await launchBrowser();
-/** @type {Awaited<ReturnType<typeof openConsole>>} */
-let operator;
-/** @type {import('playwright-core').Page} */
-let page;
+const { cluster, browser } = await startSuite([
+  ...['orders', 'billing'].map((name) => ({ name, labels: { tier: 'gold' } })),
+  ...[...WEB_GROUPS, 'search', 'wiki'].map((name) => ({ name, labels: { tier: 'golden' } })),
+  { name: 'mail', labels: { note: MARKUP_LABEL } },
+]);
+const operator = await openConsole(browser, cluster.listNodes('north')[0].api_url);
+const { page } = operator;
 let hasFailed = false;
-
-before(async () => {
-  await cluster.startNodes();
-  await cluster.createGroups([
-    ...['orders', 'billing'].map((name) => ({ name, labels: { tier: 'gold' } })),
-    ...[...WEB_GROUPS, 'search', 'wiki'].map((name) => ({ name, labels: { tier: 'golden' } })),
-    { name: 'mail', labels: { note: MARKUP_LABEL } },
-  ]);
-  operator = await openConsole(browser, cluster.listNodes('north')[0].api_url);
-  page = operator.page;
-});
-
-after(async () => {
-  await browser.close();
-  await cluster.removeCluster();
-});
 
 /** Defines a test that is skipped once an earlier one has failed. @param {string} name @param {() => unknown} runStep */
 function testStep(name, runStep) {
