@@ -7,16 +7,25 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The name of an export: {@code GROUP/DISK}, {@code GROUP/DISK@EPOCH} or {@code backup:ID/DISK}. */
+/**
+ * The name of an export: {@code GROUP/DISK}, {@code GROUP/DISK@EPOCH}, {@code backup:ID/DISK} or, for a managed server,
+ * {@code GROUP/DISK@EPOCH/INSTANCE_ID}.
+ */
 public record ExportName(
         String groupName,
         String diskName,
         @Nullable Long epoch,
-        @Nullable String backupId) {
+        @Nullable String backupId,
+        @Nullable UUID instanceId) {
     public static final String SYNTAX = "GROUP/DISK, GROUP/DISK@EPOCH or backup:ID/DISK";
 
-    private static final Pattern LIVE_DISK = Pattern.compile("([^/]+)/([^@]+)(?:@([0-9]{1,18}))?");
+    private static final Pattern LIVE_DISK =
+            Pattern.compile("([^/]+)/([^@]+)(?:@([0-9]{1,18})(?:/([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}))?)?");
     private static final Pattern BACKUP_DISK = Pattern.compile("backup:([A-Za-z0-9._-]{1,128})/(.+)");
+
+    public ExportName(String groupName, String diskName, @Nullable Long epoch, @Nullable String backupId) {
+        this(groupName, diskName, epoch, backupId, null);
+    }
 
     /** Returns null if {@code text} is malformed. */
     public static @Nullable ExportName parseName(String text) {
@@ -32,7 +41,8 @@ public record ExportName(
             return null;
         }
         Long epoch = live.group(3) == null ? null : Long.valueOf(live.group(3));
-        return new ExportName(live.group(1), live.group(2), epoch, null);
+        UUID instanceId = live.group(4) == null ? null : UUID.fromString(live.group(4));
+        return new ExportName(live.group(1), live.group(2), epoch, null, instanceId);
     }
 
     public UUID getGroupId() {
@@ -48,6 +58,7 @@ public record ExportName(
         if (backupId != null) {
             return "backup:" + backupId + "/" + diskName;
         }
-        return groupName + "/" + diskName + (epoch == null ? "" : "@" + epoch);
+        return groupName + "/" + diskName + (epoch == null ? "" : "@" + epoch)
+                + (instanceId == null ? "" : "/" + instanceId);
     }
 }

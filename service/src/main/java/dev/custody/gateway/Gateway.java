@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's access to the disks of its groups, from any node of the region. All calls and callbacks, including those
@@ -29,8 +30,12 @@ public final class Gateway {
     private final PauseDetector pauses;
     private final Map<WriterKey, DiskWriter> writers = new HashMap<>();
 
-    /** With the epoch in the key, a handle from an earlier custody cannot fail the writes of a current one. */
-    private record WriterKey(UUID groupId, int diskNumber, long activeSinceEpoch) {}
+    /** A handle from an earlier custody or of a fenced instance must not fail the writes of a current one. */
+    private record WriterKey(
+            UUID groupId,
+            int diskNumber,
+            long activeSinceEpoch,
+            @Nullable UUID instanceId) {}
 
     public Gateway(EventLoop loop, GroupClient client, Catalog catalog) {
         this.loop = loop;
@@ -70,7 +75,7 @@ public final class Gateway {
     private void sendAttach(ExportName export, long suspectSessionId, Consumer<AttachResult> callback) {
         var group = new GroupCaller(loop, client, export.getGroupId());
         group.callWithTimeout(
-                new GroupRequest.Attach(export.diskName(), export.epoch(), export.backupId()),
+                new GroupRequest.Attach(export.diskName(), export.epoch(), export.backupId(), export.instanceId()),
                 ATTACH_TIMEOUT,
                 reply -> finishAttach(export, group, reply, suspectSessionId, callback),
                 () -> callback.accept(new AttachResult.Refused("group \"%s\" did not answer within %d s"
@@ -92,7 +97,8 @@ public final class Gateway {
             callback.accept(new AttachResult.Attached(new DiskHandle(group, attachment, null)));
             return;
         }
-        var key = new WriterKey(group.groupId(), attachment.diskNumber(), attachment.activeSinceEpoch());
+        var key = new WriterKey(
+                group.groupId(), attachment.diskNumber(), attachment.activeSinceEpoch(), export.instanceId());
         DiskWriter existing = writers.get(key);
         if (existing != null && existing.isContradictedBy(reply.writerSessionId())) {
             // The reply may predate the session. Only an attach sent after it opened proves that it was replaced.

@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,9 +8,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param activeSinceEpoch for a live disk, the handle is valid while the region stays active from this epoch on
  * @param backupId the backup that holds the disk, which is then read-only; null for a live disk
+ * @param server null for a tool, whose export name has no epoch
  */
 public record Attachment(
         int diskNumber,
         long sizeBytes,
         long activeSinceEpoch,
-        @Nullable String backupId) {}
+        @Nullable String backupId,
+        @Nullable ServerIdentity server) {
+    /** {@code instanceId} is null if the export name has none. */
+    public record ServerIdentity(@Nullable UUID instanceId) {}
+
+    public Attachment(int diskNumber, long sizeBytes, long activeSinceEpoch, @Nullable String backupId) {
+        this(diskNumber, sizeBytes, activeSinceEpoch, backupId, null);
+    }
+}

@@ -39,6 +39,7 @@ record AuditedChange(String action, long timeMillis, String actor, String reques
             case GroupCommand.Create _, GroupCommand.SetResyncPriority _, GroupCommand.ChangeSpec _ -> null;
             case GroupCommand.WriteBlocks _,
                     GroupCommand.ReplaceWriter _,
+                    GroupCommand.AssignDisks _,
                     GroupCommand.CloseAttempt _,
                     GroupCommand.SetEnforcement _,
                     GroupCommand.ArmTakeover _,

@@ -8,7 +8,7 @@ public enum DiskError {
     UNKNOWN_SNAPSHOT,
     /** The region is not active, or has not been continuously active since the attachment's epoch. */
     NOT_ACTIVE,
-    /** Another writer session has replaced this one. */
+    /** Another writer session has replaced this one, or another server owns the disk. */
     WRITER_FENCED,
     READ_ONLY,
     OUT_OF_RANGE,

@@ -88,8 +88,18 @@ final class DiskReader {
                     "group %s has no disk %s".formatted(context.getGroupName(), request.diskName()));
         }
         int diskNumber = layout.diskNames().indexOf(disk.name());
-        Attachment attachment =
-                new Attachment(diskNumber, disk.sizeBytes(), custody.activeSinceEpoch(), request.backupId());
+        Attachment attachment = new Attachment(
+                diskNumber,
+                disk.sizeBytes(),
+                custody.activeSinceEpoch(),
+                request.backupId(),
+                request.epoch() == null ? null : new Attachment.ServerIdentity(request.instanceId()));
+        if (request.instanceId() != null && state.getOwners().isFenced(attachment)) {
+            return refuseAttach(
+                    DiskError.WRITER_FENCED,
+                    "server instance %s does not own disk %s of group %s"
+                            .formatted(request.instanceId(), disk.name(), context.getGroupName()));
+        }
         return new Attached(null, "", attachment, state.getWriter(diskNumber).sessionId());
     }
 

@@ -92,9 +92,12 @@ final class DiskWriter {
     }
 
     private @Nullable DiskError checkWritable(Attachment attachment, long offset, long length) {
-        return attachment.backupId() != null
-                ? DiskError.READ_ONLY
-                : DiskReader.checkAccess(context.getProposed(), attachment, offset, length);
+        if (attachment.backupId() != null) {
+            return DiskError.READ_ONLY;
+        }
+        GroupState state = context.getProposed();
+        DiskError error = DiskReader.checkAccess(state, attachment, offset, length);
+        return error == null && state.getOwners().isFenced(attachment) ? DiskError.WRITER_FENCED : error;
     }
 
     private @Nullable DiskError checkWrite(GroupRequest.Write request, boolean isCurrentSession) {

@@ -8,6 +8,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.mirror.Snapshot;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ sealed interface GroupCommand {
     record WriteBlocks(int diskNumber, long sequence, long timeMillis) implements GroupCommand {}
 
     record ReplaceWriter(int diskNumber, long sessionId) implements GroupCommand {}
+
+    /** Fences the disks' earlier owners. A null {@code owner} leaves the disks to externally managed servers. */
+    record AssignDisks(List<Integer> diskNumbers, DiskOwners.@Nullable Owner owner) implements GroupCommand {}
 
     /** Also creates a deleted group again. */
     record Create(GroupSpec spec, long epoch, UUID takeoverId, long timeMillis) implements GroupCommand {}

@@ -118,10 +118,16 @@ public sealed interface GroupRequest<R extends GroupReply> {
         public static final long MAX_INTERVAL_MILLIS = 30_000;
     }
 
-    /** Attaches to a live disk or, with {@code backupId}, a backup's. {@code epoch} is that of GROUP/DISK@EPOCH. */
+    /** Attaches to a live disk or, with {@code backupId}, a backup's. The components are the export name's. */
     record Attach(
-            String diskName, @Nullable Long epoch, @Nullable String backupId)
-            implements GroupRequest<GroupReply.Attached> {}
+            String diskName,
+            @Nullable Long epoch,
+            @Nullable String backupId,
+            @Nullable UUID instanceId) implements GroupRequest<GroupReply.Attached> {
+        public Attach(String diskName, @Nullable Long epoch, @Nullable String backupId) {
+            this(diskName, epoch, backupId, null);
+        }
+    }
 
     /**
      * Makes {@code sessionId}, which is random, the disk's only writer if {@code expectedSessionId} is the current one.

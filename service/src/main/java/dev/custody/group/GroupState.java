@@ -57,6 +57,7 @@ final class GroupState {
     private final ResyncState resync = new ResyncState();
     private final RequestTable requests = new RequestTable();
     private final Map<Integer, Writer> writers = new TreeMap<>();
+    private final DiskOwners owners = new DiskOwners();
     private final BackupTable backups = new BackupTable();
     private final BackupCopies copies = new BackupCopies();
     private final Map<UUID, Retained> pinnedSnapshots = new LinkedHashMap<>();
@@ -136,6 +137,10 @@ final class GroupState {
         return writers.getOrDefault(diskNumber, Writer.NONE);
     }
 
+    DiskOwners getOwners() {
+        return owners;
+    }
+
     BackupCopies getCopies() {
         return copies;
     }
@@ -212,7 +217,11 @@ final class GroupState {
 
     void apply(long index, GroupCommand command, LayerEditor editor) {
         CustodyRecord before = custody.current();
+        long previousActiveSinceEpoch = custody.activeSinceEpoch();
         applyCommand(index, command, editor);
+        if (custody.activeSinceEpoch() != previousActiveSinceEpoch) {
+            owners.removeOwners();
+        }
         AuditedChange change = AuditedChange.describeCommand(command, before, custody.current());
         if (change != null) {
             unconfirmedChanges.put(index, change);
@@ -229,6 +238,7 @@ final class GroupState {
             }
             case GroupCommand.ReplaceWriter(int diskNumber, long sessionId) ->
                 writers.put(diskNumber, new Writer(sessionId, 0));
+            case GroupCommand.AssignDisks assignment -> owners.apply(index, assignment);
             case GroupCommand.Create create -> {
                 creations.add(new HistoryEvent("create", create.epoch(), create.timeMillis(), "", ""));
                 applyCreation(

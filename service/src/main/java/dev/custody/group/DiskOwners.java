@@ -1,0 +1,50 @@
+package dev.custody.group;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The instance of a managed server that owns each disk, which fences every other server from it. The table is emptied
+ * whenever the region becomes active anew, because the epoch then fences all earlier instances.
+ */
+public final class DiskOwners {
+    /** One start of a managed server, on the node {@code host}. */
+    public record Owner(UUID instanceId, String host) {}
+
+    private final Map<Integer, Owner> owners = new TreeMap<>();
+    private long logIndex;
+
+    /** Returns the index of the last entry that assigned a disk. */
+    long getLogIndex() {
+        return logIndex;
+    }
+
+    @Nullable
+    Owner findOwner(int diskNumber) {
+        return owners.get(diskNumber);
+    }
+
+    /** A server without an instance ID may write only a disk without an owner. A tool is never fenced. */
+    boolean isFenced(Attachment attachment) {
+        Attachment.ServerIdentity server = attachment.server();
+        if (server == null) {
+            return false;
+        }
+        Owner owner = findOwner(attachment.diskNumber());
+        return !Objects.equals(server.instanceId(), owner == null ? null : owner.instanceId());
+    }
+
+    void apply(long index, GroupCommand.AssignDisks command) {
+        logIndex = index;
+        List<Integer> diskNumbers = command.diskNumbers();
+        diskNumbers.forEach(diskNumber -> owners.compute(diskNumber, (_, _) -> command.owner()));
+    }
+
+    void removeOwners() {
+        owners.clear();
+    }
+}
