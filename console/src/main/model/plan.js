@@ -57,14 +57,14 @@ export function sumCosts(decisions, polls) {
     if (kept.length === 0) {
       return [];
     }
-    const transferBytes = sumBy(kept, ({ survivor }) => survivor.diverged_bytes);
+    const transferBytes = sumBy(kept, ({ survivor }) => survivor.diverged_data_bytes);
     return {
       survivingRegion: region,
       losingRegion: findLosingRegion(kept[0].row),
       groupCount: kept.length,
       takeoverCount: kept.filter(({ row }) => needsTakeover(row)).length,
       stoppedServerCount: sumBy(kept, ({ loser }) => loser.running_servers.length),
-      backupBytes: sumBy(kept, ({ loser }) => loser.diverged_bytes),
+      backupBytes: sumBy(kept, ({ loser }) => loser.diverged_data_bytes),
       transferBytes,
       transferSeconds: data?.link_bytes_per_second ? transferBytes / data.link_bytes_per_second : null,
     };

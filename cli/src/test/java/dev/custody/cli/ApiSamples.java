@@ -7,6 +7,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.WriteRestriction;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -28,6 +29,8 @@ public final class ApiSamples {
                 protection,
                 lagSeconds,
                 lagSeconds,
+                WriteRestriction.NONE,
+                4096,
                 4096,
                 0,
                 new UUID(0, 7),

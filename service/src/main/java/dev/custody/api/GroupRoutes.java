@@ -137,7 +137,9 @@ final class GroupRoutes {
                 status.protection(),
                 status.lagSeconds(),
                 status.ageSeconds(),
+                status.writeRestriction(),
                 status.divergedBytes(),
+                status.divergedDataBytes(),
                 status.remainingBytes(),
                 status.forkSnapshot(),
                 peer == null

@@ -308,7 +308,7 @@ final class DeltaSender {
 
     /** A group that only reports its lag is never in enforcement, so its age decides. */
     private boolean isProtected(PeerReport report) {
-        if (getSpec().rpoPolicy() == GroupSpec.RpoPolicy.ENFORCE) {
+        if (getSpec().rpoPolicy() != GroupSpec.RpoPolicy.REPORT) {
             return context.getProposed().isEnforcing();
         }
         return ageMillis.getAsLong() <= getSpec().rpoMillis()

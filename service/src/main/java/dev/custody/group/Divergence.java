@@ -1,15 +1,11 @@
 package dev.custody.group;
 
-import static dev.custody.model.Blocks.BLOCK_BYTES;
-
+import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.Backup;
-import dev.custody.model.Blocks;
-import dev.custody.model.Extent;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
-import dev.custody.storage.Layers.ExtentSlice;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures how the live disks and the backups differ from their fork, reading only the ranges written since. */
 final class Divergence {
-    /** Status counts exactly up to this many ranges, and gives the storage's upper bound beyond it. */
-    private static final int MAX_COUNTED_EXTENTS = 20_000;
-
     private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
     /** Lets the other stand-downs of a storm, and its small deltas, go first. */
@@ -33,10 +26,10 @@ final class Divergence {
     private boolean isComparingBackup;
     private long comparisonStartMillis = NOT_SCHEDULED;
 
-    /** The layers between which {@link #divergedBytes} was counted; null after a write. */
+    /** The layers between which {@link #countedSize} was counted; null after a write. */
     private @Nullable LayerPair countedLayers;
 
-    private long divergedBytes;
+    private ChangeSize countedSize = new ChangeSize(0, 0);
 
     Divergence(PrimaryContext context) {
         this.context = context;
@@ -46,28 +39,28 @@ final class Divergence {
         countedLayers = null;
     }
 
-    long countDivergedBytes() {
+    ChangeSize countDivergence() {
         LayerPair layers = getDivergedLayers();
         if (!layers.equals(countedLayers)) {
             countedLayers = layers;
-            divergedBytes = countChangedBytes(layers.forkLayerId(), layers.headLayerId());
+            countedSize = countChanges(layers.forkLayerId(), layers.headLayerId());
         }
-        return divergedBytes;
+        return countedSize;
     }
 
-    /** Returns an upper bound, in time independent of the divergence. */
-    long estimateDivergedBytes() {
+    /** Returns upper bounds, in time independent of the divergence. */
+    ChangeSize estimateDivergence() {
         LayerPair layers = getDivergedLayers();
-        return context.getLayers()
-                        .estimateChanges(layers.forkLayerId(), layers.headLayerId())
-                        .blockCount()
-                * BLOCK_BYTES;
+        return ChangeSize.estimateChanges(context.getLayers(), layers.forkLayerId(), layers.headLayerId());
     }
 
     Backup describeBackup(StoredBackup backup) {
         return backup.label().differingBytes() != null
                 ? backup.label()
-                : backup.withSizes(countChangedBytes(backup.forkLayerId(), backup.layerId()), null)
+                : backup.withSizes(
+                                countChanges(backup.forkLayerId(), backup.layerId())
+                                        .changedBytes(),
+                                null)
                         .label();
     }
 
@@ -160,25 +153,7 @@ final class Divergence {
         return false;
     }
 
-    private long countChangedBytes(long baseLayerId, long layerId) {
-        Layers layers = context.getLayers();
-        Layers.ChangeEstimate estimate = layers.estimateChanges(baseLayerId, layerId);
-        if (estimate.extentCount() == 0 || estimate.extentCount() > MAX_COUNTED_EXTENTS) {
-            return estimate.blockCount() * BLOCK_BYTES;
-        }
-        try {
-            long blockCount = 0;
-            for (long address = 0; address < Blocks.END_ADDRESS; ) {
-                ExtentSlice slice =
-                        layers.listChanges(baseLayerId, layerId, address, Blocks.END_ADDRESS, MAX_COUNTED_EXTENTS);
-                blockCount +=
-                        slice.extents().stream().mapToLong(Extent::countBlocks).sum();
-                address = slice.endAddress();
-            }
-            return blockCount * BLOCK_BYTES;
-        } catch (CorruptDataException exception) {
-            context.reportCorruption(exception);
-            return estimate.blockCount() * BLOCK_BYTES;
-        }
+    private ChangeSize countChanges(long baseLayerId, long layerId) {
+        return ChangeSize.countChanges(context.getLayers(), baseLayerId, layerId, context::reportCorruption);
     }
 }

@@ -1,6 +1,7 @@
 package dev.custody.group;
 
 import dev.custody.custody.RegionCustody;
+import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Backup;
@@ -12,11 +13,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a group's committed state, in replies whose size does not depend on its number of backups. */
-record GroupDescriber(PrimaryContext context, GroupMirror mirror, Divergence divergence) {
+record GroupDescriber(PrimaryContext context, GroupMirror mirror, LagControl lag, Divergence divergence) {
     /** A label holds a whole spec, of up to 2 MB, and a message between nodes is limited to 40 MiB. */
     private static final int MAX_BACKUP_PAGE_BYTES = 4 << 20;
 
-    GroupReply.Status buildStatus(long divergedBytes) {
+    GroupReply.Status buildStatus(ChangeSize divergedSize) {
         GroupState state = context.getCommitted();
         RegionCustody custody = state.getCustody();
         GroupSpec spec = findSpec();
@@ -33,7 +34,9 @@ record GroupDescriber(PrimaryContext context, GroupMirror mirror, Divergence div
                 mirror.computeProtection(),
                 mirror.computeLagSeconds(),
                 mirror.computeAgeSeconds(),
-                divergedBytes,
+                lag.computeRestriction(),
+                divergedSize.changedBytes(),
+                divergedSize.dataBytes(),
                 fork == null ? null : fork.snapshot().id(),
                 mirror.describePeer(),
                 mirror.getSender().getRemainingBytes(),
@@ -56,7 +59,7 @@ record GroupDescriber(PrimaryContext context, GroupMirror mirror, Divergence div
             pageBytes += GroupState.CODEC.encode(page.getLast()).length;
         }
         return new GroupReply.Detail(
-                buildStatus(divergence.countDivergedBytes()),
+                buildStatus(divergence.countDivergence()),
                 findSpec(),
                 context.getCommitted().listHistory(),
                 page,

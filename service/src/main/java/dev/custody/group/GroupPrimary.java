@@ -51,7 +51,7 @@ final class GroupPrimary {
         this.divergence = new Divergence(context);
         this.digests = new SnapshotDigests(context);
         this.audit = new AuditExport(context);
-        this.describer = new GroupDescriber(context, mirror, divergence);
+        this.describer = new GroupDescriber(context, mirror, lag, divergence);
         CloneBlocks cloneBlocks = new CloneBlocks(context);
         this.cloneSource = new CloneSource(context);
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest);
@@ -104,9 +104,9 @@ final class GroupPrimary {
                 log.runUnderLease(() -> reader.listBackupChanges(list, respond));
             case GroupRequest.ReadAllocated read -> log.runUnderLease(() -> reader.readAllocated(read, respond));
             case GroupRequest.GetStatus _ ->
-                sendDescription(respond, () -> describer.buildStatus(divergence.countDivergedBytes()));
+                sendDescription(respond, () -> describer.buildStatus(divergence.countDivergence()));
             case GroupRequest.GetQuickStatus _ ->
-                sendDescription(respond, () -> describer.buildStatus(divergence.estimateDivergedBytes()));
+                sendDescription(respond, () -> describer.buildStatus(divergence.estimateDivergence()));
             case GroupRequest.GetDetail detail ->
                 sendDescription(respond, () -> describer.buildDetail(detail.afterBackupId()));
             case GroupRequest.ApplySpec apply -> specs.applySpec(apply, respond);

@@ -8,6 +8,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Protection;
+import dev.custody.model.WriteRestriction;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -27,6 +28,7 @@ public sealed interface GroupReply {
      *     and while the standby holds no snapshot that this region retains
      * @param divergedBytes the blocks written since the fork or, outside a split, since the standby's snapshot; all
      *     stored blocks if there is no such snapshot; an upper bound once there are tens of thousands of separate ranges
+     * @param divergedDataBytes {@code divergedBytes} without the zeroed and trimmed ranges
      * @param peer the last record seen from the peer region
      * @param remainingBytes the data of the current delta that the standby has not confirmed
      * @param runningServers the managed servers last reported as running
@@ -46,7 +48,9 @@ public sealed interface GroupReply {
             Protection protection,
             @Nullable Double lagSeconds,
             @Nullable Double ageSeconds,
+            WriteRestriction writeRestriction,
             long divergedBytes,
+            long divergedDataBytes,
             @Nullable UUID forkSnapshot,
             @Nullable PeerStatus peer,
             long remainingBytes,

@@ -4,6 +4,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.mirror.WriteThrottle;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Protection;
+import dev.custody.model.WriteRestriction;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -54,12 +55,20 @@ final class LagControl {
         releaseAcknowledgements();
     }
 
+    WriteRestriction computeRestriction() {
+        if (!isWithinObjective()) {
+            return WriteRestriction.HELD;
+        }
+        return throttle.isPacing() ? WriteRestriction.PACED : WriteRestriction.NONE;
+    }
+
     void advance(long nowMillis) {
         startMillis = Math.max(startMillis, context.getShard().ticker().computeResumeMillis(nowMillis));
         GroupSpec spec = findEnforcedSpec(context.getProposed());
         boolean isEnforcing = context.getProposed().isEnforcing();
         updateThrottle(nowMillis, spec, isEnforcing);
-        boolean shouldEnforce = spec != null && (isEnforcing ? mayKeepEnforcing(nowMillis) : mayStartEnforcing(spec));
+        boolean shouldEnforce =
+                spec != null && (isEnforcing ? mayKeepEnforcing(nowMillis, spec) : mayStartEnforcing(spec));
         if (shouldEnforce != isEnforcing) {
             context.propose(new GroupCommand.SetEnforcement(shouldEnforce));
         }
@@ -89,12 +98,12 @@ final class LagControl {
         return Math.round(linkBytesPerSecond * QUEUED_LINK_SHARE / ageInRpos);
     }
 
-    /** Returns the spec if the region is active and the group's policy is to enforce. */
+    /** Returns the spec if the region is active and the group's policy is enforce or strict. */
     static @Nullable GroupSpec findEnforcedSpec(GroupState state) {
         Layout layout = state.getChain().getLayout();
         return layout != null
                         && state.getCustody().current().isActive()
-                        && layout.spec().rpoPolicy() == GroupSpec.RpoPolicy.ENFORCE
+                        && layout.spec().rpoPolicy() != GroupSpec.RpoPolicy.REPORT
                 ? layout.spec()
                 : null;
     }
@@ -110,7 +119,11 @@ final class LagControl {
                 && mirror.measureAgeMillis() + throttle.getBacklogMillis() + marginMillis <= spec.rpoMillis();
     }
 
-    private boolean mayKeepEnforcing(long nowMillis) {
+    /** Under the strict policy only an operator's command ends enforcement, in {@link GroupState}. */
+    private boolean mayKeepEnforcing(long nowMillis, GroupSpec spec) {
+        if (spec.rpoPolicy() == GroupSpec.RpoPolicy.STRICT) {
+            return !context.getCommitted().isMirrorSuspended();
+        }
         return switch (mirror.computeMirrorState()) {
             case PROTECTED, CATCHING_UP -> mirror.canSendDeltas();
             case PEER_UNREACHABLE ->

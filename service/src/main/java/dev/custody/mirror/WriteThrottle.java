@@ -55,6 +55,7 @@ public final class WriteThrottle {
     private long sampleMillis;
     private long backlogMillis;
     private boolean isLimiting;
+    private boolean hasDelayedWrite;
     private double allowedBytesPerMillisecond;
 
     /** Negative after a write larger than the balance. */
@@ -72,6 +73,11 @@ public final class WriteThrottle {
         }
         waitingWrites.add(new WaitingWrite(byteCount, write));
         runAllowedWrites();
+    }
+
+    /** Returns whether a write has had to wait since the limit began. */
+    public boolean isPacing() {
+        return hasDelayedWrite;
     }
 
     /** Returns the time that the link needs for the backlog of the last sample, or 0 if it is not congested. */
@@ -137,5 +143,6 @@ public final class WriteThrottle {
             balanceBytes -= next.byteCount();
             next.write().run();
         }
+        hasDelayedWrite = isLimiting && (hasDelayedWrite || !waitingWrites.isEmpty());
     }
 }

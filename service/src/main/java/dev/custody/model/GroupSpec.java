@@ -29,8 +29,11 @@ public record GroupSpec(
     }
     /** Whether writers are slowed to hold the recovery point objective. */
     public enum RpoPolicy {
+        /** While the standby can take deltas. */
         ENFORCE,
-        REPORT
+        REPORT,
+        /** Also during a cut, a split or an outage of the standby. */
+        STRICT
     }
 
     /** The result never takes over automatically, because it is a clone or a deleted group. */

@@ -536,7 +536,11 @@ components:
       enum: [created, updated, unchanged, skipped, refused, failed]
     GroupSpec.RpoPolicy:
       type: string
-      enum: [enforce, report]
+      enum: [enforce, report, strict]
+    WriteRestriction:
+      description: Whether a group's writes are slowed (paced) or not acknowledged (held) in order to hold its RPO
+      type: string
+      enum: [none, paced, held]
     CustodyState:
       type: string
       enum: [active, standby, released]
@@ -767,7 +771,12 @@ components:
         age_seconds:
           description: Null on a standby
           type: [number, 'null']
+        write_restriction: {$ref: '#/components/schemas/WriteRestriction'}
         diverged_bytes: {type: integer, format: int64}
+        diverged_data_bytes:
+          description: The part of diverged_bytes that is not zeroed or trimmed, and so needs space and link time
+          type: integer
+          format: int64
         remaining_bytes: {type: integer, format: int64}
         fork_snapshot: {type: [string, 'null'], format: uuid}
         peer: {oneOf: [{$ref: '#/components/schemas/GroupView.Peer'}, {type: 'null'}]}

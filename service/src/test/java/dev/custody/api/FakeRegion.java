@@ -22,6 +22,7 @@ import dev.custody.model.Placement;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
+import dev.custody.model.WriteRestriction;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -81,6 +82,8 @@ final class FakeRegion implements Region, GroupClient {
                 group.split ? Protection.SPLIT : Protection.PROTECTED,
                 0.0,
                 0.0,
+                WriteRestriction.NONE,
+                0,
                 0,
                 null,
                 null,

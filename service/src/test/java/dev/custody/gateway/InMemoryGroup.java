@@ -13,6 +13,7 @@ import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.model.Protection;
 import dev.custody.model.ServerSpec;
+import dev.custody.model.WriteRestriction;
 import dev.custody.replication.Catalog;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -197,6 +198,8 @@ public final class InMemoryGroup {
                 Protection.PROTECTED,
                 0.0,
                 0.0,
+                WriteRestriction.NONE,
+                0,
                 0,
                 null,
                 null,

@@ -3,6 +3,8 @@ package dev.custody.cli.client;
 import dev.custody.api.model.GroupView;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
+import dev.custody.model.WriteRestriction;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +27,7 @@ public record MergedGroup(
         Protection protection,
         @Nullable Double lagSeconds,
         @Nullable Double ageSeconds,
+        WriteRestriction writeRestriction,
         long remainingBytes,
         Map<String, @Nullable Side> regions) {
     /** The group in one region. */
@@ -33,6 +36,7 @@ public record MergedGroup(
             long epoch,
             boolean splitBrainRisk,
             long divergedBytes,
+            long divergedDataBytes,
             @Nullable UUID forkSnapshot,
             @Nullable String primary,
             List<String> replicas,
@@ -58,7 +62,13 @@ public record MergedGroup(
             boolean peerUnreachable =
                     statuses.stream().map(GroupView.Status::peer).anyMatch(peer -> peer != null && !peer.reachable());
             return new MergedGroup(
-                    name, peerUnreachable ? Protection.PEER_UNREACHABLE : Protection.UNKNOWN, null, null, 0, sides);
+                    name,
+                    peerUnreachable ? Protection.PEER_UNREACHABLE : Protection.UNKNOWN,
+                    null,
+                    null,
+                    WriteRestriction.NONE,
+                    0,
+                    sides);
         }
         if (senders.size() > 1 && senders.stream().anyMatch(GroupView.Status::splitBrainRisk)) {
             return new MergedGroup(
@@ -66,13 +76,22 @@ public record MergedGroup(
                     Protection.SPLIT,
                     findLargestPositive(senders, GroupView.Status::lagSeconds),
                     findLargestPositive(senders, GroupView.Status::ageSeconds),
+                    Collections.max(senders.stream()
+                            .map(GroupView.Status::writeRestriction)
+                            .toList()),
                     0,
                     sides);
         }
         // Two senders without a flag are a handover from a release, in which the higher epoch holds custody.
         GroupView.Status sender = senders.getLast();
         return new MergedGroup(
-                name, sender.protection(), sender.lagSeconds(), sender.ageSeconds(), sender.remainingBytes(), sides);
+                name,
+                sender.protection(),
+                sender.lagSeconds(),
+                sender.ageSeconds(),
+                sender.writeRestriction(),
+                sender.remainingBytes(),
+                sides);
     }
 
     /** Also true if the region did not answer for this group. */
@@ -101,6 +120,7 @@ public record MergedGroup(
                 status.epoch(),
                 status.splitBrainRisk(),
                 status.divergedBytes(),
+                status.divergedDataBytes(),
                 status.forkSnapshot(),
                 view.primary(),
                 view.replicas(),

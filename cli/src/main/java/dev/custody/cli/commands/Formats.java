@@ -17,6 +17,14 @@ final class Formats {
 
     private Formats() {}
 
+    /** Returns text such as {@code 1.0 MiB + 16.0 TiB zeroed}. */
+    static String formatDivergence(long divergedBytes, long dataBytes) {
+        return dataBytes >= divergedBytes
+                ? Units.formatBytes(divergedBytes)
+                : "%s + %s zeroed"
+                        .formatted(Units.formatBytes(dataBytes), Units.formatBytes(divergedBytes - dataBytes));
+    }
+
     /** Returns the same word as the JSON output. */
     static String formatEnum(@Nullable Enum<?> value) {
         return value == null ? MISSING : value.name().toLowerCase(Locale.ROOT);

@@ -102,7 +102,11 @@ final class GroupShowCommand extends ClusterCommand {
         addStatusRow(table, "State", details, status -> formatEnum(status.state()));
         addStatusRow(table, "Epoch", details, GroupView.Status::epoch);
         addStatusRow(table, "Split-brain risk", details, status -> status.splitBrainRisk() ? "yes" : "no");
-        addStatusRow(table, "Diverged", details, status -> formatBytes(status.divergedBytes()));
+        addStatusRow(
+                table,
+                "Diverged",
+                details,
+                status -> Formats.formatDivergence(status.divergedBytes(), status.divergedDataBytes()));
         addStatusRow(table, "Fork snapshot", details, GroupView.Status::forkSnapshot);
         addStatusRow(table, "Running servers", details, status -> formatList(status.runningServers()));
         addRow(table, "Primary", details, detail -> detail.group().primary());

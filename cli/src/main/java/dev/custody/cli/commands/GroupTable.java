@@ -79,7 +79,10 @@ final class GroupTable {
 
     private static String formatSide(MergedGroup.@Nullable Side side) {
         return side != null && side.splitBrainRisk()
-                ? "%s, split_brain_risk, %s diverged".formatted(formatCustody(side), formatBytes(side.divergedBytes()))
+                ? "%s, split_brain_risk, %s diverged"
+                        .formatted(
+                                formatCustody(side),
+                                Formats.formatDivergence(side.divergedBytes(), side.divergedDataBytes()))
                 : formatCustody(side);
     }
 }

@@ -90,7 +90,7 @@ record PlanReport(PlanEstimate estimate, List<Choice> choices) {
         }
         Table table = new Table(headers.toArray(String[]::new));
         choices.stream()
-                .sorted(Comparator.comparingLong(choice -> -sumDivergedBytes(choice.group())))
+                .sorted(Comparator.comparingLong(choice -> -sumDataBytes(choice.group())))
                 .forEach(choice -> table.addRow(formatCells(choice).toArray()));
         return table.formatFirstRows();
     }
@@ -102,7 +102,7 @@ record PlanReport(PlanEstimate estimate, List<Choice> choices) {
         for (GroupView.Status status : group.regions().values()) {
             cells.addAll(List.of(
                     Formats.formatEnum(status.state()) + ", epoch " + status.epoch(),
-                    formatBytes(status.divergedBytes()),
+                    Formats.formatDivergence(status.divergedBytes(), status.divergedDataBytes()),
                     formatTime(status.lastWriteTimeMillis()),
                     Integer.toString(status.runningServers().size())));
         }
@@ -121,9 +121,9 @@ record PlanReport(PlanEstimate estimate, List<Choice> choices) {
         return timeMillis == null ? "" : Formats.formatTime(timeMillis);
     }
 
-    private static long sumDivergedBytes(SplitGroup group) {
+    private static long sumDataBytes(SplitGroup group) {
         return group.regions().values().stream()
-                .mapToLong(GroupView.Status::divergedBytes)
+                .mapToLong(GroupView.Status::divergedDataBytes)
                 .sum();
     }
 }

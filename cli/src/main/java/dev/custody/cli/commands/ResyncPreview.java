@@ -32,7 +32,7 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
 
     String formatText() {
         List<MergedGroup> largestFirst = groups.stream()
-                .sorted(Comparator.comparingLong((MergedGroup group) -> -getDivergedBytes(group, losingRegion)))
+                .sorted(Comparator.comparingLong((MergedGroup group) -> -getDataBytes(group, losingRegion)))
                 .toList();
         Table table = new Table(
                 "GROUP", "STAND DOWN " + losingRegion, "TO BACKUP", "KEEP " + survivingRegion, "TO SEND", "FORK");
@@ -41,9 +41,9 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
             table.addRow(
                     group.name(),
                     GroupTable.formatCustody(loser),
-                    formatBytes(getDivergedBytes(group, losingRegion)),
+                    formatBytes(getDataBytes(group, losingRegion)),
                     GroupTable.formatCustody(group.regions().get(survivingRegion)),
-                    formatBytes(getDivergedBytes(group, survivingRegion)),
+                    formatBytes(getDataBytes(group, survivingRegion)),
                     loser == null ? null : loser.forkSnapshot());
         }
         return table.formatFirstRows()
@@ -51,9 +51,9 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
                         .formatted(
                                 losingRegion,
                                 formatCount(groups.size(), "group"),
-                                formatBytes(sumDivergedBytes(losingRegion)),
+                                formatBytes(sumDataBytes(losingRegion)),
                                 survivingRegion,
-                                formatBytes(sumDivergedBytes(survivingRegion)));
+                                formatBytes(sumDataBytes(survivingRegion)));
     }
 
     String formatReseedText() {
@@ -75,14 +75,14 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
                 .toList();
     }
 
-    private long sumDivergedBytes(String regionName) {
+    private long sumDataBytes(String regionName) {
         return groups.stream()
-                .mapToLong(group -> getDivergedBytes(group, regionName))
+                .mapToLong(group -> getDataBytes(group, regionName))
                 .sum();
     }
 
-    private static long getDivergedBytes(MergedGroup group, String regionName) {
+    private static long getDataBytes(MergedGroup group, String regionName) {
         MergedGroup.Side side = group.regions().get(regionName);
-        return side == null || side.state() == CustodyState.STANDBY ? 0 : side.divergedBytes();
+        return side == null || side.state() == CustodyState.STANDBY ? 0 : side.divergedDataBytes();
     }
 }

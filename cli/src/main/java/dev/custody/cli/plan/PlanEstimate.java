@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Estimates what a choice of survivors costs, from the groups' divergence and each region's link rate. */
 public record PlanEstimate(Map<String, Long> linkBytesPerSecondByRegion) {
     /**
-     * The cost of the groups that keep one region.
+     * The cost of the groups that keep one region. Zeroed and trimmed ranges cost nothing.
      *
      * @param backupBytes what the other region has written since the fork, which becomes its backups
      * @param requiredBytes what crosses the link before compression, and is stored on each replica in the other region
@@ -53,12 +53,12 @@ public record PlanEstimate(Map<String, Long> linkBytesPerSecondByRegion) {
     public Cost estimateCost(SplitGroup group, String survivor) {
         PlanRow row = group.chooseSurvivor(survivor);
         GroupView.Status loser = group.findStatus(row.findLosingRegion());
-        long requiredBytes = group.findStatus(survivor).divergedBytes();
+        long requiredBytes = group.findStatus(survivor).divergedDataBytes();
         return new Cost(
                 1,
                 row.needsTakeover() ? 1 : 0,
                 loser.runningServers().size(),
-                loser.divergedBytes(),
+                loser.divergedDataBytes(),
                 requiredBytes,
                 (double) requiredBytes / requireNonNull(linkBytesPerSecondByRegion.get(survivor)));
     }

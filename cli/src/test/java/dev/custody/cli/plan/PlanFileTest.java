@@ -14,6 +14,7 @@ import dev.custody.cli.plan.PlanEstimate.Choice;
 import dev.custody.config.InvalidFileException;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
+import dev.custody.model.WriteRestriction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -162,6 +163,8 @@ final class PlanFileTest {
                 Protection.SPLIT,
                 null,
                 null,
+                WriteRestriction.NONE,
+                divergedBytes,
                 divergedBytes,
                 0,
                 new UUID(0, 7),

@@ -2,6 +2,7 @@ package dev.custody.api.model;
 
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
+import dev.custody.model.WriteRestriction;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -25,6 +26,7 @@ public record GroupView(
      * @param protection {@code unknown} on a standby; the active region's value is the authoritative one
      * @param lagSeconds like {@code ageSeconds}, null on a standby
      * @param remainingBytes the data of the current delta that the standby has not confirmed
+     * @param divergedDataBytes {@code divergedBytes} without the zeroed and trimmed ranges
      * @param peer the last record seen from the peer region
      * @param priority null, and {@code labels} empty, until the group's definition has reached this region
      * @param lastWriteTimeMillis null if there has been no write since the region was last standby
@@ -36,7 +38,9 @@ public record GroupView(
             Protection protection,
             @Nullable Double lagSeconds,
             @Nullable Double ageSeconds,
+            WriteRestriction writeRestriction,
             long divergedBytes,
+            long divergedDataBytes,
             long remainingBytes,
             @Nullable UUID forkSnapshot,
             @Nullable Peer peer,

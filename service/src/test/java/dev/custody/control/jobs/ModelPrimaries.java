@@ -11,6 +11,7 @@ import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.WriteRestriction;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,6 +118,8 @@ final class ModelPrimaries implements GroupClient {
                         Protection.SPLIT,
                         null,
                         null,
+                        WriteRestriction.NONE,
+                        0,
                         0,
                         null,
                         null,

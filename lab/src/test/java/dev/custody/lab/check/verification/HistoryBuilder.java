@@ -26,6 +26,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
+import dev.custody.model.WriteRestriction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -112,6 +113,8 @@ final class HistoryBuilder {
                 protection,
                 lagSeconds,
                 lagSeconds,
+                WriteRestriction.NONE,
+                0,
                 0,
                 0,
                 null,

@@ -1,0 +1,60 @@
+package dev.custody.mirror;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import dev.custody.model.Blocks;
+import dev.custody.model.Extent;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
+import dev.custody.storage.Layers.ChangeEstimate;
+import dev.custody.storage.Layers.ExtentSlice;
+import java.util.function.Consumer;
+
+/**
+ * The size of the changes between two layers.
+ *
+ * @param changedBytes all the changed ranges
+ * @param dataBytes those that are not zeroed or trimmed, and so need space and link time
+ */
+public record ChangeSize(long changedBytes, long dataBytes) {
+    private static final int MAX_COUNTED_EXTENTS = 20_000;
+
+    /** Returns upper bounds, without reading an index. */
+    public static ChangeSize estimateChanges(Layers layers, long baseLayerId, long layerId) {
+        return convertEstimate(layers.estimateChanges(baseLayerId, layerId));
+    }
+
+    /** Counts exactly up to {@link #MAX_COUNTED_EXTENTS} ranges. Beyond that, or after damage, returns upper bounds. */
+    public static ChangeSize countChanges(
+            Layers layers, long baseLayerId, long layerId, Consumer<CorruptDataException> onDamage) {
+        ChangeEstimate estimate = layers.estimateChanges(baseLayerId, layerId);
+        if (estimate.extentCount() == 0 || estimate.extentCount() > MAX_COUNTED_EXTENTS) {
+            return convertEstimate(estimate);
+        }
+        try {
+            return sumExtents(layers, baseLayerId, layerId);
+        } catch (CorruptDataException exception) {
+            onDamage.accept(exception);
+            return convertEstimate(estimate);
+        }
+    }
+
+    private static ChangeSize sumExtents(Layers layers, long baseLayerId, long layerId) {
+        long blockCount = 0;
+        long dataBlockCount = 0;
+        for (long address = 0; address < Blocks.END_ADDRESS; ) {
+            ExtentSlice slice =
+                    layers.listChanges(baseLayerId, layerId, address, Blocks.END_ADDRESS, MAX_COUNTED_EXTENTS);
+            for (Extent extent : slice.extents()) {
+                blockCount += extent.countBlocks();
+                dataBlockCount += extent.zero() ? 0 : extent.countBlocks();
+            }
+            address = slice.endAddress();
+        }
+        return new ChangeSize(blockCount * BLOCK_BYTES, dataBlockCount * BLOCK_BYTES);
+    }
+
+    private static ChangeSize convertEstimate(ChangeEstimate estimate) {
+        return new ChangeSize(estimate.blockCount() * BLOCK_BYTES, estimate.dataBlockCount() * BLOCK_BYTES);
+    }
+}
