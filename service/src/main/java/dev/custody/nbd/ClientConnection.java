@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +29,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     Channel getChannel() {
         return channel;
+    }
+
+    /** Counts the bytes that have reached this node and are not parsed. The channel must be open. */
+    long countUnparsedBytes() {
+        return (long) input.readableBytes() + ReceiveQueue.countUnreadBytes(channel);
+    }
+
+    boolean hasFinalRequest() {
+        return phase != null && phase.hasFinalRequest(input);
     }
 
     /** Input that the previous phase left unread goes to {@code nextPhase}. */
@@ -69,9 +79,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof ChannelInputShutdownEvent) {
+        if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
             inputEnded = true;
-            if (phase == null || !phase.outlivesInput(input)) {
+            if (!hasFinalRequest()) {
                 channel.close();
             }
         }

@@ -69,7 +69,7 @@ final class Negotiation implements Phase {
     }
 
     @Override
-    public boolean outlivesInput(ByteBuf input) {
+    public boolean hasFinalRequest(ByteBuf input) {
         return false;
     }
 
@@ -139,6 +139,7 @@ final class Negotiation implements Phase {
         } else {
             sendAnswer(OptionReplies.encodeAck(option));
             security.secureAcceptedChannel(channel);
+            channel.pipeline().addFirst(new CloseNotifyGate(connection::hasFinalRequest));
             tlsStarted = true;
         }
     }

@@ -15,8 +15,8 @@ interface Phase {
     /** Consumes at most one element of the protocol from {@code input}. */
     Step parseNext(ByteBuf input);
 
-    /** Returns whether the connection has work to finish, given that the client will send nothing after {@code input}. */
-    boolean outlivesInput(ByteBuf input);
+    /** Returns whether no request can follow {@code input}, so that the connection finishes its work without more bytes. */
+    boolean hasFinalRequest(ByteBuf input);
 
     void handleClose();
 }

@@ -3,5 +3,6 @@ package dev.custody.nbd;
 import dev.custody.gateway.Gateway;
 import dev.custody.runtime.NettyEventLoop;
 
-/** What a connection uses of its group's shard. {@code gateway} and {@code budget} are confined to {@code loop}. */
-record ShardEndpoint(NettyEventLoop loop, Gateway gateway, MemoryBudget budget) {}
+/** What a connection uses of its group's shard. All its parts are confined to {@code loop}. */
+record ShardEndpoint(
+        NettyEventLoop loop, Gateway gateway, MemoryBudget budget, WritableConnections writableConnections) {}

@@ -28,6 +28,8 @@ final class Transmission implements Phase, MemoryBudget.Client {
     private final CommandExecutor executor;
     private final CoalescedTask flushTask;
     private final CoalescedTask retryTask;
+    private final WritableConnections writableConnections;
+    private final WriteBarrier barrier;
 
     /** The write whose payload is arriving. */
     private @Nullable Request incompleteWrite;
@@ -37,7 +39,13 @@ final class Transmission implements Phase, MemoryBudget.Client {
     private int activeRequestCount;
     private int unsentReplyCount;
     private boolean waitingForMemory;
-    private boolean madeProgress;
+    private boolean isBarrierPollScheduled;
+    private long parsedBytes;
+
+    /** Rises whenever input is parsed or a reply advances. */
+    private long progressCount;
+
+    private long progressCountAtStallCheck;
 
     /** No more requests are read, and the connection closes once those in progress have been answered. */
     private boolean draining;
@@ -51,6 +59,8 @@ final class Transmission implements Phase, MemoryBudget.Client {
         executor = new CommandExecutor(disk, features, channel.alloc());
         flushTask = new CoalescedTask(loop, channel::flush);
         retryTask = new CoalescedTask(loop, connection::processInput);
+        writableConnections = shard.writableConnections();
+        barrier = writableConnections.addConnection(disk, this);
     }
 
     void startPhase() {
@@ -68,7 +78,10 @@ final class Transmission implements Phase, MemoryBudget.Client {
         if (draining) {
             return Step.PAUSE;
         }
-        return incompleteWrite == null ? parseHeader(input) : parsePayload(incompleteWrite, input);
+        int startIndex = input.readerIndex();
+        Step step = incompleteWrite == null ? parseHeader(input) : parsePayload(incompleteWrite, input);
+        parsedBytes += input.readerIndex() - startIndex;
+        return step;
     }
 
     /**
@@ -76,7 +89,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
      * still waiting in {@code input} must never run.
      */
     @Override
-    public boolean outlivesInput(ByteBuf input) {
+    public boolean hasFinalRequest(ByteBuf input) {
         Request last = input.readableBytes() < Request.HEADER_BYTES
                 ? null
                 : Request.decodeHeader(input, input.writerIndex() - Request.HEADER_BYTES);
@@ -85,6 +98,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
 
     @Override
     public void handleClose() {
+        writableConnections.removeConnection(disk, this);
         startDraining();
     }
 
@@ -100,11 +114,37 @@ final class Transmission implements Phase, MemoryBudget.Client {
 
     @Override
     public void closeIfStalled() {
-        if (!madeProgress && (incompleteWrite != null || unsentReplyCount > 0)) {
-            LOG.warn("closing the stalled NBD connection from {}: others need its memory", channel.remoteAddress());
-            channel.close();
+        if (progressCount == progressCountAtStallCheck && (incompleteWrite != null || unsentReplyCount > 0)) {
+            closeAsStalled("others need its memory");
         }
-        madeProgress = false;
+        progressCountAtStallCheck = progressCount;
+    }
+
+    void closeAsStalled(String reason) {
+        LOG.warn("closing the stalled NBD connection from {}: {}", channel.remoteAddress(), reason);
+        channel.close();
+    }
+
+    /** Returns whether this node holds any part of a request that may still be passed to the disk. */
+    boolean hasUnsubmittedInput() {
+        return channel.isOpen() && !draining && (incompleteWrite != null || countUnparsedBytes() > 0);
+    }
+
+    long countUnparsedBytes() {
+        return connection.countUnparsedBytes();
+    }
+
+    long getParsedBytes() {
+        return parsedBytes;
+    }
+
+    long getProgressCount() {
+        return progressCount;
+    }
+
+    /** Returns whether the parser needs more input, or a reply is waiting for the client to read. */
+    boolean isWaitingForClient() {
+        return channel.config().isAutoRead() || unsentReplyCount > 0;
     }
 
     private Step parseHeader(ByteBuf input) {
@@ -116,13 +156,17 @@ final class Transmission implements Phase, MemoryBudget.Client {
             startDraining();
             return Step.PAUSE;
         }
+        if (request.changesDisk() && !barrier.allowsWrites()) {
+            scheduleBarrierPoll();
+            return Step.PAUSE;
+        }
         waitingForMemory = !budget.tryReserve(this, request.getMemoryBytes());
         if (waitingForMemory) {
             return Step.PAUSE;
         }
         input.skipBytes(Request.HEADER_BYTES);
         activeRequestCount++;
-        madeProgress = true;
+        progressCount++;
         if (request.getPayloadBytes() == 0) {
             executeRequest(request, NO_PAYLOAD);
         } else if (request.getPayloadBytes() > MAX_SKIPPED_BYTES) {
@@ -136,6 +180,18 @@ final class Transmission implements Phase, MemoryBudget.Client {
         return Step.CONTINUE;
     }
 
+    private void scheduleBarrierPoll() {
+        if (isBarrierPollScheduled) {
+            return;
+        }
+        isBarrierPollScheduled = true;
+        loop.schedule(WriteBarrier.POLL_INTERVAL, () -> {
+            isBarrierPollScheduled = false;
+            barrier.closeStalledConnection();
+            connection.processInput();
+        });
+    }
+
     private Step parsePayload(Request request, ByteBuf input) {
         int byteCount = Math.min(input.readableBytes(), (int) request.length() - receivedPayloadBytes);
         if (byteCount == 0) {
@@ -147,7 +203,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
             input.readBytes(payload, receivedPayloadBytes, byteCount);
         }
         receivedPayloadBytes += byteCount;
-        madeProgress = true;
+        progressCount++;
         if (receivedPayloadBytes == request.length()) {
             executeRequest(request, payload);
             clearIncompleteWrite();
@@ -160,11 +216,11 @@ final class Transmission implements Phase, MemoryBudget.Client {
     }
 
     private void sendReply(Request request, ByteBuf reply) {
-        madeProgress |= unsentReplyCount == 0;
+        progressCount += unsentReplyCount == 0 ? 1 : 0;
         unsentReplyCount++;
         channel.write(reply).addListener(_ -> {
             unsentReplyCount--;
-            madeProgress = true;
+            progressCount++;
             finishRequest(request);
         });
         flushTask.scheduleRun();

@@ -4,9 +4,12 @@ import static dev.custody.gateway.InMemoryGroup.EXPORT_NAME;
 import static dev.custody.nbd.RawClient.encodeGo;
 import static dev.custody.nbd.RawClient.encodeInt;
 import static dev.custody.nbd.RawClient.encodeOption;
+import static dev.custody.nbd.RawClient.encodeRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.custody.model.Blocks;
 import dev.custody.security.CredentialDirectory;
 import dev.custody.security.CredentialRequest;
 import dev.custody.security.FileReloader;
@@ -18,14 +21,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The rules of the protocol's FORCEDTLS mode. */
 final class StartTlsTest {
     private static final byte[] START_TLS = encodeOption(Protocol.OPT_STARTTLS);
+    private static final byte[] DISCONNECT = encodeRequest(Protocol.CMD_DISC, 0, 0, 0);
 
     private CredentialDirectory credentials;
 
@@ -62,6 +69,48 @@ final class StartTlsTest {
         new Random(1).nextBytes(data);
         assertThat(secured.writeData(3, data)).isZero();
         assertThat(secured.readData(3, data.length)).isEqualTo(data);
+    }
+
+    /** A read of the maximum length takes the connection's memory, so DISC is unparsed when close_notify arrives. */
+    @ParameterizedTest
+    @CsvSource({"TLSv1.3, 1", "TLSv1.3, 33554432", "TLSv1.2, 1", "TLSv1.2, 33554432"})
+    void answersOutstandingRequestsAfterDisconnect(String protocol, int readBytes) throws IOException {
+        RawClient client = attachWithTls(protocol);
+        server.setStalled(true);
+
+        client.sendBytes(encodeRequest(Protocol.CMD_READ, 0, 0, readBytes));
+        for (int offset = 0; offset < 64; offset++) {
+            client.sendBytes(encodeRequest(Protocol.CMD_WRITE, 0, offset, 1), new byte[] {5});
+        }
+        client.sendBytes(DISCONNECT);
+        client.socket.shutdownOutput();
+        await().during(Duration.ofMillis(200)).until(() -> server.countStalledCalls() > 0);
+        server.setStalled(false);
+
+        assertThat(client.readSimpleReply()).isZero();
+        client.input.skipNBytes(readBytes);
+        for (int offset = 0; offset < 64; offset++) {
+            assertThat(client.readSimpleReply()).isZero();
+        }
+        assertThat(client.isClosedByServer()).isTrue();
+        assertThat(server.group.readContent(0, 64)).containsOnly(5);
+    }
+
+    @Test
+    void continuesAfterAPayloadThatEndsWithTheBytesOfDisconnect() throws IOException {
+        RawClient client = attachWithTls("TLSv1.3");
+
+        client.sendBytes(
+                encodeRequest(Protocol.CMD_READ, 0, 0, Blocks.MAX_REQUEST_BYTES),
+                encodeRequest(Protocol.CMD_WRITE, 0, 0, DISCONNECT.length),
+                DISCONNECT);
+        client.sendBytes(encodeRequest(Protocol.CMD_WRITE, 0, 100, 1), new byte[] {5});
+
+        assertThat(client.readSimpleReply()).isZero();
+        client.input.skipNBytes(Blocks.MAX_REQUEST_BYTES);
+        assertThat(client.readSimpleReply()).isZero();
+        assertThat(client.readSimpleReply()).isZero();
+        assertThat(client.readData(0, DISCONNECT.length)).isEqualTo(DISCONNECT);
     }
 
     @Test
@@ -102,6 +151,13 @@ final class StartTlsTest {
         client.sendBytes(encodeInt(0), START_TLS);
 
         assertThat(client.isClosedByServer()).isTrue();
+    }
+
+    private RawClient attachWithTls(String protocol) throws IOException {
+        RawClient client = startTls(startNegotiation(), "allowed");
+        ((SSLSocket) client.socket).setEnabledProtocols(new String[] {protocol});
+        assertThat(client.exchangeOptionForType(encodeGo(EXPORT_NAME))).isEqualTo(Protocol.REP_ACK);
+        return client;
     }
 
     private RawClient startNegotiation() throws IOException {

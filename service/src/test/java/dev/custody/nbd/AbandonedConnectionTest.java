@@ -1,0 +1,71 @@
+package dev.custody.nbd;
+
+import static dev.custody.gateway.InMemoryGroup.EXPORT_NAME;
+import static dev.custody.nbd.RawClient.encodeRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.model.Blocks;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client leaves a write unanswered on one connection, and writes newer data on another. */
+final class AbandonedConnectionTest {
+    private static final byte[] OLD_DATA = {1, 1};
+    private static final byte[] NEW_DATA = {2, 2};
+    private static final byte[] WRITE_HEADER = encodeRequest(Protocol.CMD_WRITE, 0, 0, 2);
+
+    @AutoClose
+    private final TestServer server = new TestServer(Duration.ofMinutes(5));
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ordersANewConnectionAfterAWriteThatWaitsForMemory(boolean sendsDisconnect) throws IOException {
+        RawClient abandoned = server.attachClient(EXPORT_NAME, false);
+        // The unread reply holds the connection's memory, so the write stays unparsed.
+        abandoned.sendBytes(encodeRequest(Protocol.CMD_READ, 0, 0, Blocks.MAX_REQUEST_BYTES), WRITE_HEADER, OLD_DATA);
+        if (sendsDisconnect) {
+            abandoned.sendBytes(encodeRequest(Protocol.CMD_DISC, 0, 0, 0));
+            abandoned.socket.shutdownOutput();
+        }
+        assertThat(abandoned.readSimpleReply()).isZero();
+
+        RawClient current = server.attachClient(EXPORT_NAME, false);
+        // One segment holds both requests, so the reply to FLUSH shows that the server has the write.
+        current.sendBytes(encodeRequest(Protocol.CMD_FLUSH, 0, 0, 0), WRITE_HEADER, NEW_DATA);
+        assertThat(current.readSimpleReply()).isZero();
+        abandoned.input.skipNBytes(Blocks.MAX_REQUEST_BYTES);
+
+        assertThat(abandoned.readSimpleReply()).isZero();
+        assertThat(current.readSimpleReply()).isZero();
+        assertThat(current.readData(0, 2)).isEqualTo(NEW_DATA);
+    }
+
+    @Test
+    void closesAConnectionWhoseIncompleteWriteBlocksANewOne() throws IOException {
+        RawClient abandoned = server.attachClient(EXPORT_NAME, false);
+        abandoned.sendBytes(WRITE_HEADER, new byte[] {1});
+
+        RawClient current = server.attachClient(EXPORT_NAME, false);
+        assertThat(current.writeData(0, NEW_DATA)).isZero();
+        abandoned.sendBytes(new byte[] {1});
+
+        assertThat(abandoned.isClosedByServer()).isTrue();
+        assertThat(current.readData(0, 2)).isEqualTo(NEW_DATA);
+    }
+
+    @Test
+    void keepsAllConnectionsOfAMultiConnectionClientWritable() throws IOException {
+        RawClient first = server.attachClient(EXPORT_NAME, false);
+        assertThat(first.writeData(0, OLD_DATA)).isZero();
+        RawClient second = server.attachClient(EXPORT_NAME, false);
+
+        assertThat(second.writeData(0, OLD_DATA)).isZero();
+        assertThat(first.writeData(0, NEW_DATA)).isZero();
+
+        assertThat(second.readData(0, 2)).isEqualTo(NEW_DATA);
+    }
+}
