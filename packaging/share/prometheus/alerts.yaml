@@ -54,6 +54,34 @@ groups:
         annotations:
           summary: "No primary reports on {{ $value }} groups in {{ $labels.region }}"
 
+      - alert: CustodyCommitsStalled
+        expr: sum by (region) (custody_stalled_groups{kind="commit"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups in {{ $labels.region }} cannot commit writes"
+
+      - alert: CustodyTransfersStalled
+        expr: sum by (region) (custody_stalled_groups{kind="transfer"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby confirms no data for {{ $value }} groups in {{ $labels.region }}"
+
+      - alert: CustodyZooKeeperMemberDown
+        expr: min by (region) (sum without (state) (custody_region_zookeeper_members{state!="serving"})) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ZooKeeper members in {{ $labels.region }} are not in the quorum"
+
+      - alert: CustodyZooKeeperQuorumLost
+        expr: max by (region) (custody_region_zookeeper_members{state="serving"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} has no ZooKeeper quorum"
+
       - alert: CustodySpaceLow
         expr: custody_storage_available_bytes / custody_storage_capacity_bytes < 0.2
         for: 10m

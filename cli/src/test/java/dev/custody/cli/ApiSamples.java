@@ -27,6 +27,7 @@ public final class ApiSamples {
                 epoch,
                 protection == Protection.SPLIT,
                 protection,
+                null,
                 lagSeconds,
                 lagSeconds,
                 WriteRestriction.NONE,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.CallerView;
+import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.Json;
 import dev.custody.control.AuditTrail;
 import dev.custody.control.Maintenance;
@@ -64,7 +65,8 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new MonitoringRoutes(monitor).listRoutes());
         routes.add(Route.createRawGet("/v1/openapi.yaml", Role.VIEWER, ApiServer::serveOpenApi));
         routes.add(Route.createGet("/v1/caller", ApiServer::describeCaller).allowWhileStarting());
-        routes.addAll(new RegionRoutes(settings.nodeName(), settings.tls() != null, region, finder).listRoutes());
+        routes.addAll(
+                new RegionRoutes(settings.nodeName(), settings.tls() != null, region, finder, monitor).listRoutes());
         routes.addAll(new GroupRoutes(region, finder, calls).listRoutes());
         routes.addAll(new VerifyRoutes(finder, calls).listRoutes());
         routes.addAll(new JobRoutes(region, finder, calls, jobStore).listRoutes());
@@ -128,6 +130,10 @@ public final class ApiServer implements AutoCloseable {
         }
         if (!route.servedWhileStarting()) {
             checkStarted();
+            Double cacheAgeSeconds = monitor.findCacheAgeSeconds();
+            if (cacheAgeSeconds != null) {
+                context.header(EnsembleHealth.CACHE_AGE_HEADER, Long.toString((long) Math.ceil(cacheAgeSeconds)));
+            }
         }
         route.checkQuery(context);
         String auditAction = route.auditAction();

@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import dev.custody.api.model.EnsembleHealth;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
@@ -18,7 +19,10 @@ final class CrossOriginAccess {
     private CrossOriginAccess() {}
 
     static void addHandlers(RoutesConfig routes) {
-        routes.before(API_PATHS, context -> context.header(Header.ACCESS_CONTROL_ALLOW_ORIGIN, "*"));
+        routes.before(
+                API_PATHS,
+                context -> context.header(Header.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                        .header(Header.ACCESS_CONTROL_EXPOSE_HEADERS, EnsembleHealth.CACHE_AGE_HEADER));
         routes.options(API_PATHS, CrossOriginAccess::servePreflight);
     }
 

@@ -135,6 +135,7 @@ final class GroupRoutes {
                 status.epoch(),
                 status.splitBrainRisk(),
                 status.protection(),
+                status.stall(),
                 status.lagSeconds(),
                 status.ageSeconds(),
                 status.writeRestriction(),

@@ -1,6 +1,8 @@
 package dev.custody.api;
 
+import dev.custody.api.model.EnsembleHealth;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The state of the node that serves the API. Every method may be called from any thread, also while the node starts. */
 public interface NodeMonitor {
@@ -12,6 +14,13 @@ public interface NodeMonitor {
 
     /** Returns whether the node has started, reaches a ZooKeeper quorum, and is not shutting down. */
     boolean isReady();
+
+    /** Returns the age of the region's caches while the node reaches no ZooKeeper quorum, and otherwise null. */
+    @Nullable
+    Double findCacheAgeSeconds();
+
+    /** Asks every ZooKeeper member for its state. It may block. */
+    EnsembleHealth probeEnsemble();
 
     /** Returns the reasons why a planned restart of this or a next node should wait. It may block. */
     List<String> listRestartBlockers();

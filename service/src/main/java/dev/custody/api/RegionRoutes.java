@@ -3,7 +3,9 @@ package dev.custody.api;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.api.model.Counts;
+import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.NodeList;
+import dev.custody.api.model.NodeState;
 import dev.custody.api.model.PairRequest;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.api.model.RegionView;
@@ -12,8 +14,11 @@ import dev.custody.control.Region;
 import dev.custody.control.RegionIdentity;
 import dev.custody.group.GroupReply;
 import dev.custody.model.Addresses;
+import dev.custody.model.CustodyState;
 import dev.custody.model.Names;
+import dev.custody.model.Protection;
 import dev.custody.model.RegionPair;
+import dev.custody.model.Stall;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +31,14 @@ final class RegionRoutes {
     private final boolean encrypted;
     private final Region region;
     private final GroupFinder finder;
+    private final NodeMonitor monitor;
 
-    RegionRoutes(String nodeName, boolean encrypted, Region region, GroupFinder finder) {
+    RegionRoutes(String nodeName, boolean encrypted, Region region, GroupFinder finder, NodeMonitor monitor) {
         this.nodeName = nodeName;
         this.encrypted = encrypted;
         this.region = region;
         this.finder = finder;
+        this.monitor = monitor;
     }
 
     List<Route> listRoutes() {
@@ -96,40 +103,74 @@ final class RegionRoutes {
                 .map(GroupFinder.FoundGroup::status)
                 .filter(Objects::nonNull)
                 .toList();
-        List<NodeStatus> nodes = region.listNodes();
+        NodeList nodeList = listNodes();
         RegionPair pair = region.findRegionPair();
         return new RegionStatus(
                 region.getName(),
                 nodeName,
                 pair == null ? null : pair.peerRegion(),
-                region.findControllerName(),
-                nodes.size(),
-                (int) nodes.stream().filter(NodeStatus::live).count(),
+                findControllerName(nodeList.ensemble()),
+                nodeList.ensemble(),
+                nodeList.nodes().size(),
+                (int) nodeList.nodes().stream().filter(NodeList.NodeView::live).count(),
                 groups.size(),
                 groups.size() - statuses.size(),
                 (int) statuses.stream()
                         .filter(GroupReply.Status::splitBrainRisk)
                         .count(),
+                Counts.countByName(statuses.stream()
+                        .map(GroupReply.Status::stall)
+                        .filter(Objects::nonNull)
+                        .map(Stall::kind)),
+                estimateSeeding(statuses),
                 Counts.countByName(statuses.stream().map(GroupReply.Status::state)),
                 Counts.countByName(statuses.stream().map(GroupReply.Status::protection)));
     }
 
+    private static RegionStatus.@Nullable Seeding estimateSeeding(List<GroupReply.Status> statuses) {
+        List<GroupReply.Status> seeding = statuses.stream()
+                .filter(status -> status.state() != CustodyState.STANDBY && status.protection() == Protection.SEEDING)
+                .toList();
+        if (seeding.isEmpty()) {
+            return null;
+        }
+        // remainingBytes is 0 until a group's transfer has started.
+        long remainingBytes = seeding.stream()
+                .mapToLong(status -> status.remainingBytes() > 0 ? status.remainingBytes() : status.divergedDataBytes())
+                .sum();
+        return new RegionStatus.Seeding(
+                seeding.size(),
+                remainingBytes,
+                (double) remainingBytes / seeding.getFirst().linkBytesPerSecond());
+    }
+
     private NodeList listNodes() {
-        String controllerName = region.findControllerName();
+        EnsembleHealth ensemble = monitor.probeEnsemble();
         return new NodeList(
                 region.getName(),
+                ensemble,
                 region.listNodes().stream()
-                        .map(node -> new NodeList.NodeView(
-                                node.name(),
-                                node.rack(),
-                                node.live(),
-                                node.storage(),
-                                node.draining(),
-                                node.name().equals(controllerName),
-                                (encrypted ? "https://" : "http://") + node.apiAddress(),
-                                (encrypted ? "nbds://" : "nbd://") + node.nbdAddress(),
-                                node.replicaCount(),
-                                node.primaryCount()))
+                        .map(node -> describeNode(node, ensemble))
                         .toList());
+    }
+
+    private NodeList.NodeView describeNode(NodeStatus node, EnsembleHealth ensemble) {
+        NodeState state = ensemble.resolveNodeState(node.name(), node.live(), nodeName);
+        return new NodeList.NodeView(
+                node.name(),
+                node.rack(),
+                state,
+                state == NodeState.UP,
+                node.storage(),
+                node.draining(),
+                node.name().equals(findControllerName(ensemble)),
+                (encrypted ? "https://" : "http://") + node.apiAddress(),
+                (encrypted ? "nbds://" : "nbd://") + node.nbdAddress(),
+                node.replicaCount(),
+                node.primaryCount());
+    }
+
+    private @Nullable String findControllerName(EnsembleHealth ensemble) {
+        return ensemble.hasQuorum() ? region.findControllerName() : null;
     }
 }

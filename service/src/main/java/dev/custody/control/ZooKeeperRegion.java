@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class ZooKeeperRegion implements Region, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperRegion.class);
     private static final Duration PUBLISH_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration SYNCHRONIZATION_INTERVAL = Duration.ofSeconds(1);
 
     private final String name;
     private final CuratorFramework curator;
@@ -38,6 +39,9 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     private final Worker sessionWorker;
     private final Worker placementWorker;
     private final Worker electionWorker;
+
+    /** The caches hold everything that was committed before this time. */
+    private volatile long synchronizedNanos = System.nanoTime();
 
     public ZooKeeperRegion(
             String name,
@@ -69,6 +73,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
             reloadCaches();
             caches.synchronizeAll();
         });
+        sessionWorker.scheduleRepeatedly(SYNCHRONIZATION_INTERVAL, this::recordSynchronization);
     }
 
     /** Publishes this node as registered and live, replacing what an earlier boot left, and keeps it so. */
@@ -118,6 +123,11 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     /** Returns false while this node is cut off from a ZooKeeper quorum, and its caches may be outdated. */
     public boolean isConnected() {
         return StoreClient.findConnectedHandle(curator) != null;
+    }
+
+    /** Returns the time since the ZooKeeper leader last confirmed that the caches were current. */
+    public Duration getCacheAge() {
+        return Duration.ofNanos(System.nanoTime() - synchronizedNanos);
     }
 
     public Collection<NodeRegistration> listRegistrations() {
@@ -219,6 +229,12 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         if (state.isConnected()) {
             reloadCaches();
         }
+    }
+
+    /** A session's callbacks run in order, so the cache that is loaded last stands for all. */
+    private void recordSynchronization() {
+        long startNanos = System.nanoTime();
+        var _ = caches.placements().synchronizeValues().thenRun(() -> synchronizedNanos = startNanos);
     }
 
     private void reloadCaches() {

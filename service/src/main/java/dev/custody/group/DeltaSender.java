@@ -72,6 +72,15 @@ final class DeltaSender {
         return transfer == null ? 0 : transfer.getRemainingBytes();
     }
 
+    /** Returns the data of all this primary's deltas that the standby has confirmed. */
+    long getConfirmedBytes() {
+        return transfer == null ? completedBytes : completedBytes + transferBytes - getRemainingBytes();
+    }
+
+    boolean isWaitingForLinkCredit() {
+        return transfer != null && transfer.getInFlightBytes() == 0 && transfer.getSendableBytes() > 0;
+    }
+
     /** Returns whether the current delta or the next is no smaller than the one before it. */
     boolean isFallingBehind() {
         if (transfer == null) {
@@ -104,7 +113,7 @@ final class DeltaSender {
         return new WriteThrottle.Sample(
                 rpoMillis,
                 getRemainingBytes() + estimateUnsentBytes(),
-                completedBytes + transferBytes - getRemainingBytes(),
+                getConfirmedBytes(),
                 Math.max(previousTransferMillis, nowMillis - transferStartMillis + 1));
     }
 

@@ -13,7 +13,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a group's committed state, in replies whose size does not depend on its number of backups. */
-record GroupDescriber(PrimaryContext context, GroupMirror mirror, LagControl lag, Divergence divergence) {
+record GroupDescriber(
+        PrimaryContext context,
+        GroupMirror mirror,
+        LagControl lag,
+        Divergence divergence,
+        StallDetector stallDetector) {
     /** A label holds a whole spec, of up to 2 MB, and a message between nodes is limited to 40 MiB. */
     private static final int MAX_BACKUP_PAGE_BYTES = 4 << 20;
 
@@ -32,6 +37,7 @@ record GroupDescriber(PrimaryContext context, GroupMirror mirror, LagControl lag
                 custody.current().epoch(),
                 custody.splitBrainRisk(),
                 mirror.computeProtection(),
+                stallDetector.findStall(),
                 mirror.computeLagSeconds(),
                 mirror.computeAgeSeconds(),
                 lag.computeRestriction(),

@@ -33,6 +33,7 @@ final class GroupPrimary {
     private final GroupChanges changes;
     private final AutomaticTakeover automaticTakeover;
 
+    private final StallDetector stallDetector;
     private final GroupDescriber describer;
     private final RunningCalls runningCalls = new RunningCalls();
 
@@ -51,7 +52,8 @@ final class GroupPrimary {
         this.divergence = new Divergence(context);
         this.digests = new SnapshotDigests(context);
         this.audit = new AuditExport(context);
-        this.describer = new GroupDescriber(context, mirror, lag, divergence);
+        this.stallDetector = new StallDetector(context, mirror.getSender());
+        this.describer = new GroupDescriber(context, mirror, lag, divergence, stallDetector);
         CloneBlocks cloneBlocks = new CloneBlocks(context);
         this.cloneSource = new CloneSource(context);
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest);
@@ -158,6 +160,7 @@ final class GroupPrimary {
             mirror.advance(nowMillis);
         }
         lag.advance(nowMillis);
+        stallDetector.sampleProgress(nowMillis);
         servers.advance(nowMillis, mirror.isPeerReachable());
         failoverSource.advance();
         failoverTarget.advance();

@@ -8,6 +8,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Protection;
+import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,7 @@ public sealed interface GroupReply {
             long epoch,
             boolean splitBrainRisk,
             Protection protection,
+            @Nullable Stall stall,
             @Nullable Double lagSeconds,
             @Nullable Double ageSeconds,
             WriteRestriction writeRestriction,

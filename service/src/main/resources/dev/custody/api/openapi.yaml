@@ -6,7 +6,8 @@ info:
     Every node serves this API for its own region. A request body is at most 32 MiB. Unknown keys and query parameters
     are refused. Only a request that failed with status 500 or 503 may have taken effect, and it is safe to send again.
     Changes and reads of disk content need an operator's token. A change without a request_id can carry one in the
-    header X-Request-Id, for the audit trail.
+    header X-Request-Id, for the audit trail. A node without a ZooKeeper quorum answers from its cache of nodes and
+    placements, and gives that cache's age in the response header X-Cache-Age-Seconds.
 security:
   - token: []
 
@@ -765,6 +766,7 @@ components:
         epoch: {type: integer, format: int64}
         split_brain_risk: {type: boolean}
         protection: {$ref: '#/components/schemas/Protection'}
+        stall: {oneOf: [{$ref: '#/components/schemas/Stall'}, {type: 'null'}]}
         lag_seconds:
           description: Null on a standby
           type: [number, 'null']
@@ -945,17 +947,52 @@ components:
         draining: {type: boolean}
         replica_count: {type: integer}
         message: {type: string}
+    Stall:
+      description: Commits or a transfer without progress for at least 10 s. Waiting for link credit does not count.
+      type: object
+      properties:
+        kind: {$ref: '#/components/schemas/Stall.Kind'}
+        seconds: {type: number}
+    Stall.Kind:
+      type: string
+      enum: [commit, transfer]
+    EnsembleHealth:
+      type: object
+      properties:
+        cache_age_seconds:
+          description: Null while the answering node reaches a ZooKeeper quorum; otherwise the age of its nodes and placements
+          type: [number, 'null']
+        members: {type: array, items: {$ref: '#/components/schemas/EnsembleHealth.Member'}}
+    EnsembleHealth.Member:
+      type: object
+      properties:
+        name: {type: string}
+        state: {$ref: '#/components/schemas/EnsembleHealth.MemberState'}
+    EnsembleHealth.MemberState:
+      type: string
+      enum: [serving, electing, unreachable]
+    NodeState:
+      type: string
+      enum: [up, down, unknown]
+    RegionStatus.Seeding:
+      type: object
+      properties:
+        group_count: {type: integer}
+        remaining_bytes: {type: integer, format: int64}
+        remaining_seconds: {type: number, description: 'At the whole link_rate, uncompressed'}
     NodeList:
       type: object
       properties:
         region: {type: string}
+        ensemble: {$ref: '#/components/schemas/EnsembleHealth'}
         nodes: {type: array, items: {$ref: '#/components/schemas/NodeList.NodeView'}}
     NodeList.NodeView:
       type: object
       properties:
         name: {type: string}
         rack: {type: [string, 'null']}
-        live: {type: boolean}
+        state: {$ref: '#/components/schemas/NodeState'}
+        live: {type: boolean, description: Whether the state is up}
         storage: {type: boolean}
         draining: {type: boolean}
         controller: {type: boolean}
@@ -1034,11 +1071,14 @@ components:
         node: {type: string}
         peer_region: {type: [string, 'null']}
         controller: {type: [string, 'null']}
+        ensemble: {$ref: '#/components/schemas/EnsembleHealth'}
         node_count: {type: integer}
         live_node_count: {type: integer}
         group_count: {type: integer}
         unavailable_group_count: {type: integer}
         split_group_count: {type: integer}
+        group_count_by_stall: {type: object, additionalProperties: {type: integer}}
+        seeding: {oneOf: [{$ref: '#/components/schemas/RegionStatus.Seeding'}, {type: 'null'}]}
         group_count_by_state: {type: object, additionalProperties: {type: integer}}
         group_count_by_protection: {type: object, additionalProperties: {type: integer}}
     RegionView:

@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import dev.custody.api.model.EnsembleHealth;
 import java.util.List;
 
 /** A monitor whose answers a test sets. */
@@ -10,6 +11,18 @@ final class FakeMonitor implements NodeMonitor {
     volatile boolean healthy = true;
     volatile boolean ready = true;
     volatile List<String> restartBlockers = List.of();
+    volatile EnsembleHealth ensemble =
+            new EnsembleHealth(null, List.of(new EnsembleHealth.Member("north-1", EnsembleHealth.MemberState.SERVING)));
+
+    @Override
+    public Double findCacheAgeSeconds() {
+        return ensemble.cacheAgeSeconds();
+    }
+
+    @Override
+    public EnsembleHealth probeEnsemble() {
+        return ensemble;
+    }
 
     @Override
     public boolean hasStarted() {

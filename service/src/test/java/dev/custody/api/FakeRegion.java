@@ -22,6 +22,7 @@ import dev.custody.model.Placement;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
+import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
 import java.time.Duration;
 import java.util.Collection;
@@ -42,6 +43,9 @@ final class FakeRegion implements Region, GroupClient {
         volatile GroupSpec spec;
         volatile CustodyState state = CustodyState.STANDBY;
         volatile boolean split;
+        volatile Protection protection = Protection.PROTECTED;
+        volatile Stall stall;
+        volatile long divergedBytes;
         volatile boolean available = true;
         volatile List<Backup> backups = List.of();
         volatile Function<Long, GroupReply.AllocatedData> readAllocated;
@@ -79,12 +83,13 @@ final class FakeRegion implements Region, GroupClient {
                 group.state,
                 1,
                 group.split,
-                group.split ? Protection.SPLIT : Protection.PROTECTED,
+                group.split ? Protection.SPLIT : group.protection,
+                group.stall,
                 0.0,
                 0.0,
                 WriteRestriction.NONE,
-                0,
-                0,
+                group.divergedBytes,
+                group.divergedBytes,
                 null,
                 null,
                 0,

@@ -125,11 +125,14 @@ class GroupRoutesTest {
                         "north-1",
                         "south",
                         "north-1",
+                        api.monitor.ensemble,
                         1,
                         1,
                         3,
                         1,
                         1,
+                        Map.of(),
+                        null,
                         Map.of("active", 2),
                         Map.of("protected", 1, "split", 1)));
     }

@@ -196,6 +196,7 @@ public final class InMemoryGroup {
                 activeSinceEpoch,
                 false,
                 Protection.PROTECTED,
+                null,
                 0.0,
                 0.0,
                 WriteRestriction.NONE,

@@ -65,6 +65,11 @@ public final class ApiClient {
         return regionName;
     }
 
+    /** Returns null unless the latest answer came from a node without a ZooKeeper quorum. */
+    public @Nullable String findStaleCacheWarning() {
+        return endpoints.findStaleCacheWarning();
+    }
+
     /** Returns a client that asks only the node at {@code endpointUrl}. */
     public ApiClient restrictToEndpoint(URI endpointUrl) {
         return new ApiClient(regionName, List.of(endpointUrl), access);

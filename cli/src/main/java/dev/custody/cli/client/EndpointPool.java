@@ -106,6 +106,17 @@ final class EndpointPool {
         return selectEndpoint(endpoints) != null;
     }
 
+    /** Returns null unless the latest answer came from a node without a ZooKeeper quorum. */
+    @Nullable
+    String findStaleCacheWarning() {
+        NodeEndpoint endpoint = currentEndpoint;
+        String ageSeconds = endpoint == null ? null : endpoint.findCacheAgeSeconds();
+        return ageSeconds == null
+                ? null
+                : "region %s answered without a ZooKeeper quorum, from a list of nodes and groups that is %ss old"
+                        .formatted(regionName, ageSeconds);
+    }
+
     /** Makes the next request probe the nodes again. */
     void deselectEndpoint() {
         currentEndpoint = null;

@@ -3,6 +3,7 @@ package dev.custody.cli.client;
 import dev.custody.api.model.GroupView;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
+import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,6 +36,7 @@ public record MergedGroup(
             CustodyState state,
             long epoch,
             boolean splitBrainRisk,
+            @Nullable Stall stall,
             long divergedBytes,
             long divergedDataBytes,
             @Nullable UUID forkSnapshot,
@@ -119,6 +121,7 @@ public record MergedGroup(
                 status.state(),
                 status.epoch(),
                 status.splitBrainRisk(),
+                status.stall(),
                 status.divergedBytes(),
                 status.divergedDataBytes(),
                 status.forkSnapshot(),

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.Json;
 import dev.custody.model.Units;
 import java.io.IOException;
@@ -29,6 +30,7 @@ final class NodeEndpoint {
         DOWN
     }
 
+    private static final String READY_PATH = "/v1/ready";
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
 
     /** A newer node may add fields. */
@@ -38,6 +40,7 @@ final class NodeEndpoint {
     private final URI url;
     private final RegionAccess access;
     private volatile @Nullable String certificateProblem;
+    private volatile @Nullable String cacheAgeSeconds;
 
     NodeEndpoint(URI url, RegionAccess access) {
         this.url = url;
@@ -50,10 +53,16 @@ final class NodeEndpoint {
         return certificateProblem;
     }
 
+    /** Returns null unless the last request other than a probe was answered without a ZooKeeper quorum. */
+    @Nullable
+    String findCacheAgeSeconds() {
+        return cacheAgeSeconds;
+    }
+
     Health probeHealth() {
         certificateProblem = null;
         try {
-            openResponse("/v1/ready", null, PROBE_TIMEOUT).close();
+            openResponse(READY_PATH, null, PROBE_TIMEOUT).close();
             return Health.READY;
         } catch (ApiException exception) {
             return Health.NOT_READY;
@@ -96,7 +105,11 @@ final class NodeEndpoint {
                 request.write(bodyBytes);
             }
         }
-        if (connection.getResponseCode() / 100 != 2) {
+        int statusCode = connection.getResponseCode();
+        if (!path.equals(READY_PATH)) {
+            cacheAgeSeconds = connection.getHeaderField(EnsembleHealth.CACHE_AGE_HEADER);
+        }
+        if (statusCode / 100 != 2) {
             throw readError(connection);
         }
         return connection.getInputStream();

@@ -8,6 +8,7 @@ import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.RegionResponses;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -41,7 +42,15 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
                     ExitCode.USAGE,
                     "no client configuration: pass --config FILE or set CUSTODY_CONFIG (custody local up writes DIR/client.yaml)");
         }
-        return runCommand(ClusterClient.createFromFile(configurationFile, findChangeRequestId()));
+        ClusterClient cluster = ClusterClient.createFromFile(configurationFile, findChangeRequestId());
+        try {
+            return runCommand(cluster);
+        } finally {
+            cluster.listRegionNames().stream()
+                    .map(regionName -> cluster.getRegion(regionName).findStaleCacheWarning())
+                    .filter(Objects::nonNull)
+                    .forEach(output::printWarning);
+        }
     }
 
     /** Only the last command runs, so the first option in {@code resync --dry-run apply FILE} would be ignored. */

@@ -14,6 +14,7 @@ import dev.custody.cli.Table;
 import dev.custody.cli.client.MergedGroup;
 import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.NameLists;
+import dev.custody.model.Stall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -78,11 +79,16 @@ final class GroupTable {
     }
 
     private static String formatSide(MergedGroup.@Nullable Side side) {
-        return side != null && side.splitBrainRisk()
+        String custody = side != null && side.splitBrainRisk()
                 ? "%s, split_brain_risk, %s diverged"
                         .formatted(
                                 formatCustody(side),
                                 Formats.formatDivergence(side.divergedBytes(), side.divergedDataBytes()))
                 : formatCustody(side);
+        Stall stall = side == null ? null : side.stall();
+        return stall == null
+                ? custody
+                : "%s, %s stalled for %s"
+                        .formatted(custody, formatEnum(stall.kind()), Formats.formatDuration(stall.seconds()));
     }
 }

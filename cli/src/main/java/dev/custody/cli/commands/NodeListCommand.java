@@ -1,21 +1,26 @@
 package dev.custody.cli.commands;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.NodeList;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.RegionResponses;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "list", description = "List the nodes of both regions.")
 final class NodeListCommand extends ClusterCommand {
     record Entry(String region, @JsonUnwrapped NodeList.NodeView node) {}
+
+    record Document(List<Entry> nodes, Map<String, EnsembleHealth> ensembles) {}
 
     @Mixin
     private RegionFilter regionFilter;
@@ -27,7 +32,14 @@ final class NodeListCommand extends ClusterCommand {
         List<Entry> entries = lists.responses().values().stream()
                 .flatMap(list -> list.nodes().stream().map(node -> new Entry(list.region(), node)))
                 .toList();
-        output.printResult(Map.of("nodes", entries), () -> formatRows(entries));
+        Map<String, EnsembleHealth> ensembles = new LinkedHashMap<>();
+        lists.responses().forEach((regionName, list) -> ensembles.put(regionName, list.ensemble()));
+        output.printResult(
+                new Document(entries, ensembles),
+                () -> formatRows(entries)
+                        + ensembles.entrySet().stream()
+                                .map(entry -> RegionHealthReport.formatEnsemble(entry.getKey(), entry.getValue()))
+                                .collect(Collectors.joining()));
         return ExitCode.DONE;
     }
 
@@ -39,7 +51,7 @@ final class NodeListCommand extends ClusterCommand {
                     node.name(),
                     entry.region(),
                     Objects.requireNonNullElse(node.rack(), "-"),
-                    (node.live() ? "up" : "down") + (node.draining() ? ", draining" : ""),
+                    Formats.formatEnum(node.state()) + (node.draining() ? ", draining" : ""),
                     (node.storage() ? "storage" : "gateway") + (node.controller() ? ", controller" : ""),
                     node.replicaCount(),
                     node.primaryCount(),

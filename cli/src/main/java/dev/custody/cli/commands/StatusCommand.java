@@ -14,6 +14,7 @@ import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.Protection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
@@ -43,7 +44,8 @@ final class StatusCommand extends ClusterCommand {
     }
 
     private static String formatRegions(RegionResponses<RegionStatus> statuses) {
-        Table table = new Table("REGION", "NODES UP", "CONTROLLER", "PEER", "GROUPS", "FLAGGED", "UNAVAILABLE");
+        Table table =
+                new Table("REGION", "NODES UP", "ZOOKEEPER", "CONTROLLER", "PEER", "GROUPS", "FLAGGED", "UNAVAILABLE");
         statuses.mapAllRegions().forEach((regionName, status) -> {
             if (status == null) {
                 table.addRow(regionName, "no answer");
@@ -51,6 +53,7 @@ final class StatusCommand extends ClusterCommand {
                 table.addRow(
                         regionName,
                         status.liveNodeCount() + "/" + status.nodeCount(),
+                        RegionHealthReport.formatServingCount(status.ensemble()),
                         status.controller(),
                         status.peerRegion(),
                         formatCounts(status.groupCountByState()),
@@ -58,7 +61,10 @@ final class StatusCommand extends ClusterCommand {
                         status.unavailableGroupCount());
             }
         });
-        return table.formatRows();
+        return table.formatRows()
+                + statuses.responses().values().stream()
+                        .map(RegionHealthReport::formatRegion)
+                        .collect(Collectors.joining());
     }
 
     private static String suggestNextStep(RegionResponses<RegionStatus> statuses, List<MergedGroup> groups) {

@@ -163,6 +163,7 @@ final class PlanFileTest {
                 Protection.SPLIT,
                 null,
                 null,
+                null,
                 WriteRestriction.NONE,
                 divergedBytes,
                 divergedBytes,

@@ -106,6 +106,50 @@ tests:
           - exp_labels: {severity: critical, region: north}
             exp_annotations: {summary: "No primary reports on 3 groups in north"}
 
+  - name: stalled commits and transfers
+    interval: 1m
+    input_series:
+      - series: 'custody_stalled_groups{region="north", node="north-1", kind="commit"}'
+        values: 0 1 0 2x3
+      - series: 'custody_stalled_groups{region="north", node="north-1", kind="transfer"}'
+        values: 0 1 0 3x3
+    alert_rule_test:
+      - {alertname: CustodyCommitsStalled, eval_time: 1m, exp_alerts: []}
+      - {alertname: CustodyTransfersStalled, eval_time: 1m, exp_alerts: []}
+      - alertname: CustodyCommitsStalled
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations: {summary: "2 groups in north cannot commit writes"}
+      - alertname: CustodyTransfersStalled
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, region: north}
+            exp_annotations: {summary: "The standby confirms no data for 3 groups in north"}
+
+  - name: the ensemble loses one member and then its quorum
+    interval: 1m
+    input_series:
+      - series: 'custody_region_zookeeper_members{region="north", node="north-1", state="serving"}'
+        values: 3x9 2x9 0x5
+      - series: 'custody_region_zookeeper_members{region="north", node="north-1", state="electing"}'
+        values: 0x9 0x9 1x5
+      - series: 'custody_region_zookeeper_members{region="north", node="north-1", state="unreachable"}'
+        values: 0x9 1x9 2x5
+    alert_rule_test:
+      - {alertname: CustodyZooKeeperMemberDown, eval_time: 12m, exp_alerts: []}
+      - alertname: CustodyZooKeeperMemberDown
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {severity: warning, region: north}
+            exp_annotations: {summary: "1 ZooKeeper members in north are not in the quorum"}
+      - {alertname: CustodyZooKeeperQuorumLost, eval_time: 18m, exp_alerts: []}
+      - alertname: CustodyZooKeeperQuorumLost
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations: {summary: "north has no ZooKeeper quorum"}
+
   - name: a volume fills up
     interval: 1m
     input_series:

@@ -2,6 +2,7 @@ package dev.custody.api.model;
 
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
+import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ public record GroupView(
             long epoch,
             boolean splitBrainRisk,
             Protection protection,
+            @Nullable Stall stall,
             @Nullable Double lagSeconds,
             @Nullable Double ageSeconds,
             WriteRestriction writeRestriction,

@@ -4,10 +4,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The response of {@code GET /v1/nodes}: every node that has joined the region, sorted by name. */
-public record NodeList(String region, List<NodeView> nodes) {
+public record NodeList(String region, EnsembleHealth ensemble, List<NodeView> nodes) {
+    /** {@code live} is true only in the state {@code up}. */
     public record NodeView(
             String name,
             @Nullable String rack,
+            NodeState state,
             boolean live,
             boolean storage,
             boolean draining,

@@ -14,10 +14,21 @@ public record RegionStatus(
         String node,
         @Nullable String peerRegion,
         @Nullable String controller,
+        EnsembleHealth ensemble,
         int nodeCount,
         int liveNodeCount,
         int groupCount,
         int unavailableGroupCount,
         int splitGroupCount,
+        Map<String, Integer> groupCountByStall,
+        @Nullable Seeding seeding,
         Map<String, Integer> groupCountByState,
-        Map<String, Integer> groupCountByProtection) {}
+        Map<String, Integer> groupCountByProtection) {
+    /**
+     * The groups whose first snapshot this region has yet to send.
+     *
+     * @param remainingBytes an upper bound of their data that the standby has not confirmed
+     * @param remainingSeconds the time that {@code remainingBytes} take at the whole {@code link_rate}, uncompressed
+     */
+    public record Seeding(int groupCount, long remainingBytes, double remainingSeconds) {}
+}

@@ -4,9 +4,9 @@ import dev.custody.control.ensemble.MemberReport.Phase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,16 +43,13 @@ public record EnsembleAccess(Ensemble ensemble, @Nullable EmbeddedMember localMe
         return RecoveryPlan.planRecovery(ensemble, RecoveryPort.fetchReports(ensemble));
     }
 
-    /** Asks all members, and returns the names of those that do not answer or do not serve. */
-    public List<String> listMembersOutsideQuorum() {
-        List<String> names = new ArrayList<>(ensemble.listNames());
-        RecoveryPort.fetchReports(ensemble).stream()
-                .filter(report -> report.phase() == Phase.SERVING)
-                .forEach(report -> names.remove(report.name()));
-        return names;
+    /** Asks all members, and returns the phases of those that answer, by name. */
+    public Map<String, Phase> fetchPhases() {
+        return RecoveryPort.fetchReports(ensemble).stream()
+                .collect(Collectors.toMap(MemberReport::name, MemberReport::phase));
     }
 
     private boolean hasServingMember() {
-        return listMembersOutsideQuorum().size() < ensemble.listNames().size();
+        return fetchPhases().containsValue(Phase.SERVING);
     }
 }

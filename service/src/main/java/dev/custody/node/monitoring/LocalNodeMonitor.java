@@ -1,6 +1,7 @@
 package dev.custody.node.monitoring;
 
 import dev.custody.api.NodeMonitor;
+import dev.custody.api.model.EnsembleHealth;
 import dev.custody.model.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ public final class LocalNodeMonitor implements NodeMonitor {
     private static final Duration MAX_LOOP_DELAY = Duration.ofSeconds(60);
 
     private final MonitoredNode node;
+    private final EnsembleProbe ensembleProbe;
     private volatile boolean started;
     private volatile boolean stopping;
 
@@ -21,6 +23,7 @@ public final class LocalNodeMonitor implements NodeMonitor {
 
     public LocalNodeMonitor(MonitoredNode node) {
         this.node = node;
+        ensembleProbe = new EnsembleProbe(node.ensembleAccess());
     }
 
     public void markStarted() {
@@ -47,6 +50,17 @@ public final class LocalNodeMonitor implements NodeMonitor {
     }
 
     @Override
+    public @Nullable Double findCacheAgeSeconds() {
+        return node.region().isConnected() ? null : node.region().getCacheAge().toMillis() / 1000.0;
+    }
+
+    @Override
+    public EnsembleHealth probeEnsemble() {
+        List<EnsembleHealth.Member> members = ensembleProbe.probeMembers();
+        return new EnsembleHealth(findCacheAgeSeconds(), members);
+    }
+
+    @Override
     public List<String> listRestartBlockers() {
         if (!isReady()) {
             return List.of("node %s is not ready".formatted(node.id().name()));
@@ -62,9 +76,10 @@ public final class LocalNodeMonitor implements NodeMonitor {
                     .formatted(degraded.size(), degraded.getFirst().groupName()));
         }
         if (node.ensembleAccess().localMember() != null) {
-            node.ensembleAccess()
-                    .listMembersOutsideQuorum()
-                    .forEach(name -> blockers.add("ZooKeeper member %s is not in the quorum".formatted(name)));
+            ensembleProbe.probeMembers().stream()
+                    .filter(member -> member.state() != EnsembleHealth.MemberState.SERVING)
+                    .forEach(member ->
+                            blockers.add("ZooKeeper member %s is not in the quorum".formatted(member.name())));
         }
         return blockers;
     }
@@ -75,9 +90,10 @@ public final class LocalNodeMonitor implements NodeMonitor {
         if (metrics == null) {
             metrics = new NodeMetrics(node, this::isReady);
         }
+        EnsembleHealth ensemble = probeEnsemble();
         return metrics.formatMetrics(
                 started
-                        ? NodeSample.collectSample(node.id(), node.region(), node.groupClient())
-                        : NodeSample.createEmpty(node.id()));
+                        ? NodeSample.collectSample(node.id(), ensemble, node.region(), node.groupClient())
+                        : NodeSample.createEmpty(node.id(), ensemble));
     }
 }

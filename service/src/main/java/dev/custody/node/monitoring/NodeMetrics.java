@@ -1,5 +1,6 @@
 package dev.custody.node.monitoring;
 
+import dev.custody.api.model.EnsembleHealth;
 import dev.custody.config.ProductVersion;
 import dev.custody.security.NodeTls;
 import io.micrometer.core.instrument.Gauge;
@@ -10,6 +11,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -19,7 +21,7 @@ final class NodeMetrics {
     private NodeSample sample;
 
     NodeMetrics(MonitoredNode node, BooleanSupplier readiness) {
-        sample = NodeSample.createEmpty(node.id());
+        sample = NodeSample.createEmpty(node.id(), new EnsembleHealth(null, List.of()));
         registry.config()
                 .commonTags("region", node.region().getName(), "node", node.id().name());
         var sampleGauges = new SampleGauges(registry, () -> sample);

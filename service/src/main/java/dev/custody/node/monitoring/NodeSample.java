@@ -1,19 +1,25 @@
 package dev.custody.node.monitoring;
 
+import dev.custody.api.model.EnsembleHealth;
+import dev.custody.api.model.NodeState;
 import dev.custody.control.NodeStatus;
 import dev.custody.control.Racks;
 import dev.custody.control.Region;
 import dev.custody.group.GroupClient;
 import dev.custody.group.GroupReply.Status;
 import dev.custody.group.GroupRequest;
+import dev.custody.model.CustodyState;
+import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * What one scrape reports.
@@ -21,15 +27,20 @@ import java.util.function.ToDoubleFunction;
  * @param placements those of all the region's groups
  * @param statuses those of the groups that this node leads, and that answered
  */
-record NodeSample(NodeId localNode, List<NodeStatus> nodes, List<Placement> placements, List<Status> statuses) {
+record NodeSample(
+        NodeId localNode,
+        EnsembleHealth ensemble,
+        List<NodeStatus> nodes,
+        List<Placement> placements,
+        List<Status> statuses) {
     /** Well below Prometheus's default scrape timeout of 10 s. */
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
 
-    static NodeSample createEmpty(NodeId localNode) {
-        return new NodeSample(localNode, List.of(), List.of(), List.of());
+    static NodeSample createEmpty(NodeId localNode, EnsembleHealth ensemble) {
+        return new NodeSample(localNode, ensemble, List.of(), List.of(), List.of());
     }
 
-    static NodeSample collectSample(NodeId localNode, Region region, GroupClient groupClient) {
+    static NodeSample collectSample(NodeId localNode, EnsembleHealth ensemble, Region region, GroupClient groupClient) {
         List<Placement> placements = region.listPlacements();
         List<CompletableFuture<Status>> calls = placements.stream()
                 .filter(placement -> localNode.equals(placement.primary()))
@@ -40,23 +51,50 @@ record NodeSample(NodeId localNode, List<NodeStatus> nodes, List<Placement> plac
                 .map(call -> call.exceptionally(_ -> null).join())
                 .filter(Objects::nonNull)
                 .toList();
-        return new NodeSample(localNode, region.listNodes(), placements, statuses);
+        return new NodeSample(localNode, ensemble, region.listNodes(), placements, statuses);
+    }
+
+    /** Omits drills, which are never mirrored, and deleted groups, as {@code group list} does. */
+    private Stream<Status> streamMirroredGroups() {
+        return statuses.stream().filter(status -> !Names.isDrillName(status.name()) && !isDeleted(status));
+    }
+
+    /** Every placement has exactly one label, so the counts add up to the region's groups whose primary answers. */
+    long countGroupsByStateLabel(String stateLabel) {
+        return statuses.stream()
+                .map(NodeSample::getStateLabel)
+                .filter(stateLabel::equals)
+                .count();
+    }
+
+    private static String getStateLabel(Status status) {
+        if (Names.isDrillName(status.name())) {
+            return status.state() == CustodyState.ACTIVE && !status.deleted() ? "drill" : "deleted";
+        }
+        return isDeleted(status) ? "deleted" : status.state().name().toLowerCase(Locale.ROOT);
+    }
+
+    /** A deleted group counts while it is flagged, because its split has yet to be resolved. */
+    private static boolean isDeleted(Status status) {
+        return status.deleted() && !status.splitBrainRisk();
     }
 
     long countGroups(Predicate<Status> condition) {
-        return statuses.stream().filter(condition).count();
+        return streamMirroredGroups().filter(condition).count();
     }
 
     double sumOverGroups(ToDoubleFunction<Status> value) {
-        return statuses.stream().mapToDouble(value).sum();
+        return streamMirroredGroups().mapToDouble(value).sum();
     }
 
     double findMaxOverGroups(ToDoubleFunction<Status> value) {
-        return statuses.stream().mapToDouble(value).max().orElse(0);
+        return streamMirroredGroups().mapToDouble(value).max().orElse(0);
     }
 
-    long countNodes(boolean live) {
-        return nodes.stream().filter(node -> node.live() == live).count();
+    long countNodes(NodeState state) {
+        return nodes.stream()
+                .filter(node -> ensemble.resolveNodeState(node.name(), node.live(), localNode.name()) == state)
+                .count();
     }
 
     long countGroupsMissingReplica() {

@@ -2,11 +2,15 @@ package dev.custody.node.monitoring;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.custody.api.model.EnsembleHealth;
+import dev.custody.api.model.NodeState;
 import dev.custody.group.GroupReply.Status;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
+import dev.custody.model.Stall;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -17,13 +21,22 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
 
     /** Each group is reported by its primary alone, so sum these over a region. */
     void registerGroupGauges() {
-        for (CustodyState state : CustodyState.values()) {
+        for (String state : List.of("active", "standby", "released", "drill", "deleted")) {
             registerGauge(
                     "groups",
-                    "Groups that this node leads, by custody state",
-                    sample -> sample.countGroups(group -> group.state() == state),
+                    "Groups that this node leads, by custody state unless they are drills or deleted",
+                    sample -> sample.countGroupsByStateLabel(state),
                     "state",
-                    formatLabel(state));
+                    state);
+        }
+        for (Stall.Kind kind : Stall.Kind.values()) {
+            registerGauge(
+                    "stalled.groups",
+                    "Groups that this node leads whose commits or transfer make no progress",
+                    sample -> sample.countGroups(
+                            group -> group.stall() != null && group.stall().kind() == kind),
+                    "kind",
+                    formatLabel(kind));
         }
         for (Protection protection : Protection.values()) {
             registerGauge(
@@ -62,14 +75,15 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
         registerGauge(
                 "backups",
                 "Backups of the groups that this node leads",
-                sample -> sample.sumOverGroups(Status::backupCount));
+                sample ->
+                        sample.statuses().stream().mapToInt(Status::backupCount).sum());
     }
 
     /** Every ready node reports these for the whole region, so take their maximum. */
     void registerRegionGauges() {
         registerGauge(
                 "region.groups",
-                "Groups in the region",
+                "Groups in the region, including drills and deleted groups",
                 sample -> sample.placements().size());
         registerGauge(
                 "region.missing.replica.groups",
@@ -79,8 +93,26 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
                 "region.shared.rack.groups",
                 "Groups in the region with two replicas in one rack",
                 NodeSample::countGroupsSharingRack);
-        registerGauge("region.nodes", "Nodes in the region", sample -> sample.countNodes(true), "state", "up");
-        registerGauge("region.nodes", "Nodes in the region", sample -> sample.countNodes(false), "state", "down");
+        for (NodeState state : NodeState.values()) {
+            registerGauge(
+                    "region.nodes",
+                    "Nodes in the region",
+                    sample -> sample.countNodes(state),
+                    "state",
+                    formatLabel(state));
+        }
+        for (EnsembleHealth.MemberState state : EnsembleHealth.MemberState.values()) {
+            registerGauge(
+                    "region.zookeeper.members",
+                    "The region's ZooKeeper members",
+                    sample -> sample.ensemble().countMembers(state),
+                    "state",
+                    formatLabel(state));
+        }
+        registerGauge(
+                "region.cache.age.seconds",
+                "The age of this node's copy of the nodes and placements; 0 while it reaches a ZooKeeper quorum",
+                sample -> requireNonNullElse(sample.ensemble().cacheAgeSeconds(), 0.0));
     }
 
     private void registerGauge(String name, String description, ToDoubleFunction<NodeSample> value, String... tags) {

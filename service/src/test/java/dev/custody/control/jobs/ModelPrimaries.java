@@ -118,6 +118,7 @@ final class ModelPrimaries implements GroupClient {
                         Protection.SPLIT,
                         null,
                         null,
+                        null,
                         WriteRestriction.NONE,
                         0,
                         0,

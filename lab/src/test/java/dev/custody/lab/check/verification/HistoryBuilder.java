@@ -111,6 +111,7 @@ final class HistoryBuilder {
                 epoch,
                 false,
                 protection,
+                null,
                 lagSeconds,
                 lagSeconds,
                 WriteRestriction.NONE,

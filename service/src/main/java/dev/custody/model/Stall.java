@@ -1,0 +1,12 @@
+package dev.custody.model;
+
+/** Work of a group that has made no progress for {@code seconds}. */
+public record Stall(Kind kind, double seconds) {
+    /** The work that has stalled. */
+    public enum Kind {
+        /** Log entries are not becoming durable on the in-sync replicas, so writes wait. */
+        COMMIT,
+        /** The standby confirms nothing of a delta that is not queued for the link. */
+        TRANSFER
+    }
+}

@@ -1,0 +1,72 @@
+package dev.custody.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.api.model.EnsembleHealth;
+import dev.custody.api.model.EnsembleHealth.Member;
+import dev.custody.api.model.EnsembleHealth.MemberState;
+import dev.custody.api.model.NodeList;
+import dev.custody.api.model.NodeState;
+import dev.custody.api.model.RegionStatus;
+import dev.custody.model.Protection;
+import dev.custody.model.Stall;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RegionRoutesTest {
+    @AutoClose
+    private final ApiFixture api = new ApiFixture();
+
+    @Test
+    void marksAnswersWithoutQuorumWithCacheAge() {
+        assertThat(api.sendRequest("GET", "/v1/groups", "").headers().firstValue("X-Cache-Age-Seconds"))
+                .isEmpty();
+
+        api.monitor.ensemble = new EnsembleHealth(41.5, List.of(new Member("north-1", MemberState.ELECTING)));
+
+        assertThat(api.sendRequest("GET", "/v1/groups", "").headers().firstValue("X-Cache-Age-Seconds"))
+                .contains("42");
+        assertThat(api.get("/v1/nodes", NodeList.class).ensemble().cacheAgeSeconds())
+                .isEqualTo(41.5);
+        assertThat(api.get("/v1/status", RegionStatus.class).controller()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # cacheAgeSeconds, nodeName, hasSession, expectedState
+             , north-4, true,  UP
+             , north-4, false, DOWN
+            9, north-1, false, UP
+            9, north-2, true,  DOWN
+            9, north-4, true,  UNKNOWN
+            9, north-5, false, UP
+            """)
+    void trustsSessionsOnlyWithQuorum(
+            Double cacheAgeSeconds, String nodeName, boolean hasSession, NodeState expectedState) {
+        var ensemble = new EnsembleHealth(
+                cacheAgeSeconds,
+                List.of(new Member("north-1", MemberState.ELECTING), new Member("north-2", MemberState.UNREACHABLE)));
+
+        assertThat(ensemble.resolveNodeState(nodeName, hasSession, "north-5")).isEqualTo(expectedState);
+    }
+
+    @Test
+    void countsStalledGroupsAndEstimatesSeeding() {
+        api.createGroups("stalled", "small", "large");
+        api.region.getGroup("stalled").stall = new Stall(Stall.Kind.COMMIT, 12);
+        api.region.getGroup("stalled").divergedBytes = 7;
+        Map.of("small", 100, "large", 900).forEach((name, byteCount) -> {
+            api.region.getGroup(name).protection = Protection.SEEDING;
+            api.region.getGroup(name).divergedBytes = byteCount;
+        });
+
+        RegionStatus status = api.get("/v1/status", RegionStatus.class);
+
+        assertThat(status.groupCountByStall()).isEqualTo(Map.of("commit", 1));
+        assertThat(status.seeding()).isEqualTo(new RegionStatus.Seeding(2, 1000, 1000));
+    }
+}
