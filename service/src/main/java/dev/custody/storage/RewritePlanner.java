@@ -95,6 +95,7 @@ final class RewritePlanner {
                 }
             }
         }
+        tree.listRunsByLayer().stream().skip(1).forEach(layerRuns -> tasks.addAll(planErasedRuns(layerRuns)));
         Stream.ofNullable(planIndexing()).forEach(tasks::add);
         return tasks;
     }
@@ -185,6 +186,26 @@ final class RewritePlanner {
     private static boolean isStandalone(Run run, List<Run> newerRuns) {
         return run.countBytes() >= MIN_STANDALONE_RUN_BYTES
                 && newerRuns.stream().noneMatch(run::overlaps);
+    }
+
+    /**
+     * Plans the runs that newer zeroes have erased, in a layer that no fold reaches. Zeroes take no space, so {@link
+     * #selectCompactedRuns} never counts them. Each compaction copies only what its masks leave.
+     */
+    private List<RewriteTask> planErasedRuns(List<Run> layerRuns) {
+        List<RewriteTask> tasks = new ArrayList<>();
+        List<Run> newerRunsWithZeroes = new ArrayList<>();
+        for (Run run : layerRuns.reversed()) {
+            if (run.holdsOwnData()
+                    && !claimedRuns.contains(run)
+                    && newerRunsWithZeroes.stream().anyMatch(run::isMostlyOverwrittenBy)) {
+                tasks.add(claimCompaction(List.of(run), layerRuns));
+            }
+            if (run.changes().blockCount() > run.changes().dataBlockCount()) {
+                newerRunsWithZeroes.add(run);
+            }
+        }
+        return tasks;
     }
 
     private @Nullable RewriteTask planIndexing() {

@@ -81,6 +81,14 @@ record Run(
         return references != null && references.endSegmentNumber() <= segmentNumber && !holdsOwnData();
     }
 
+    /** Returns whether {@code newer} has so few gaps that it is certain to overwrite over half of this run's data. */
+    boolean isMostlyOverwrittenBy(Run newer) {
+        long gapBlockCount = newer.endAddress - newer.startAddress - newer.changes.blockCount();
+        return newer.startAddress <= startAddress
+                && endAddress <= newer.endAddress
+                && changes.dataBlockCount() > 2 * gapBlockCount;
+    }
+
     boolean overlaps(Run other) {
         return startAddress < other.endAddress && other.startAddress < endAddress;
     }
