@@ -2,6 +2,7 @@ package dev.custody.custody;
 
 import static dev.custody.model.RefusalReason.ALREADY_STANDBY;
 import static dev.custody.model.RefusalReason.EPOCH_CHANGED;
+import static dev.custody.model.RefusalReason.FINAL_SNAPSHOT_MISSING;
 import static dev.custody.model.RefusalReason.INSUFFICIENT_SPACE;
 import static dev.custody.model.RefusalReason.NOT_ACTIVE;
 import static dev.custody.model.RefusalReason.NO_COMMON_SNAPSHOT;
@@ -23,13 +24,12 @@ public record CustodyRules(String groupName, RegionPair regions) {
     /**
      * Checks a takeover. A region that already holds custody may always raise its epoch.
      *
-     * @param hasCompleteSnapshot whether a standby has received at least one snapshot
      * @param reachablePeer the record that the peer gave just now, or null if it did not answer
      */
     public @Nullable Refusal checkTakeover(
             RegionCustody local,
             long expectedEpoch,
-            boolean hasCompleteSnapshot,
+            RecoverySource source,
             @Nullable PeerRecord reachablePeer,
             boolean force) {
         if (local.demotion() != null) {
@@ -38,18 +38,26 @@ public record CustodyRules(String groupName, RegionPair regions) {
         if (!local.current().isStandby()) {
             return checkEpoch(local, expectedEpoch);
         }
-        if (!hasCompleteSnapshot) {
+        boolean isSenderReachable =
+                reachablePeer != null && !reachablePeer.custody().isStandby();
+        if (source == RecoverySource.NONE || (source == RecoverySource.BACKUP && isSenderReachable)) {
             return refuse(
                     NO_COMPLETE_SNAPSHOT,
                     "{local} has not received a complete snapshot. Next: custody group wait {group} --for protected");
         }
-        if (!force && local.atFork()) {
+        Refusal refusal = force ? null : checkUnforcedTakeover(local, source, reachablePeer);
+        return refusal != null ? refusal : checkEpoch(local, expectedEpoch);
+    }
+
+    private @Nullable Refusal checkUnforcedTakeover(
+            RegionCustody local, RecoverySource source, @Nullable PeerRecord reachablePeer) {
+        if (local.atFork()) {
             return refuse(
                     RESYNC_INCOMPLETE,
                     "{local} has stood down and is still at the fork, without the writes of {peer}. Next: custody group"
                             + " wait {group} --for protected, or custody takeover {group} --region {local} --force");
         }
-        if (!force && reachablePeer != null && reachablePeer.custody().isActive()) {
+        if (reachablePeer != null && reachablePeer.custody().isActive()) {
             return refuse(
                     PEER_ACTIVE,
                     "{peer} is reachable and active at epoch "
@@ -57,7 +65,13 @@ public record CustodyRules(String groupName, RegionPair regions) {
                             + ", so a takeover would split the group. Next: custody release {group} --region {peer},"
                             + " or custody takeover {group} --region {local} --force");
         }
-        return checkEpoch(local, expectedEpoch);
+        if (reachablePeer != null && reachablePeer.custody().isReleased() && source != RecoverySource.FINAL_SNAPSHOT) {
+            return refuse(
+                    FINAL_SNAPSHOT_MISSING,
+                    "{peer} is reachable and has released {group}, but its final snapshot has not arrived. Next: custody"
+                            + " group wait {group} --for mirrored, or custody takeover {group} --region {local} --force");
+        }
+        return null;
     }
 
     public @Nullable Refusal checkRelease(RegionCustody local, long expectedEpoch) {
@@ -141,7 +155,7 @@ public record CustodyRules(String groupName, RegionPair regions) {
                         + " custody group show {group}, then run a new resync");
     }
 
-    private @Nullable Refusal checkEpoch(RegionCustody local, long expectedEpoch) {
+    public @Nullable Refusal checkEpoch(RegionCustody local, long expectedEpoch) {
         return local.current().epoch() == expectedEpoch
                 ? null
                 : refuseChangedCustody(
@@ -158,16 +172,19 @@ public record CustodyRules(String groupName, RegionPair regions) {
     private Refusal refuseDuringStandDown() {
         return refuse(
                 STAND_DOWN_IN_PROGRESS,
-                "{local} is past the point of no return of a resync. Next: custody group wait {group} --for protected");
+                "{local} is past the point of no return of a resync. Next: custody group wait {group} --for protected"
+                        + " or, if {peer} is lost, custody takeover {group} --region {local} --force");
+    }
+
+    public Refusal refuse(RefusalReason reason, String template) {
+        return new Refusal(reason, formatMessage(template));
     }
 
     /** Fills in the placeholders <code>{group}</code>, <code>{local}</code> and <code>{peer}</code>. */
-    public Refusal refuse(RefusalReason reason, String template) {
-        return new Refusal(
-                reason,
-                template.replace("{group}", groupName)
-                        .replace("{local}", regions.localRegion())
-                        .replace("{peer}", regions.peerRegion()));
+    public String formatMessage(String template) {
+        return template.replace("{group}", groupName)
+                .replace("{local}", regions.localRegion())
+                .replace("{peer}", regions.peerRegion());
     }
 
     private static String describe(CustodyRecord custody) {

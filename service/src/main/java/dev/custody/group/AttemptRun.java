@@ -5,7 +5,7 @@ import dev.custody.group.GroupRequest.Attempt;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
-import dev.custody.model.RefusalReason;
+import dev.custody.model.Outcome;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,16 +28,11 @@ record AttemptRun(
      * abort or a copy of the attempt may have been logged meanwhile.
      */
     boolean answerIfClosed() {
-        if (attempt.dryRun()) {
-            return false;
-        }
         RequestTable.Entry entry = context.getProposed().getRequests().findEntry(attempt.requestId());
-        if (entry != null && entry.action() != null && entry.action() != action) {
-            Refusal conflict = new Refusal(
-                    RefusalReason.REQUEST_ID_CONFLICT,
-                    "request ID %s was used for another command. Next: repeat this one with a new ID"
-                            .formatted(attempt.requestId()));
-            publishResult(CommandResults.createRefused(conflict, getEpoch(), null));
+        if (entry != null && entry.conflictsWith(action)) {
+            publishResult(CommandResults.createConflict(attempt.requestId(), getEpoch()));
+        } else if (attempt.dryRun()) {
+            return false;
         } else if (entry != null && entry.answersAttempt(attempt.number())) {
             answerFromTable.run();
         } else if (context.getProposed().getRequests().hasExpired(attempt.requestId(), attempt.requestRecordCount())) {
@@ -68,7 +63,10 @@ record AttemptRun(
             Function<RequestTable.Entry, GroupCommand> createCommand,
             @Nullable BlockBatch blocks) {
         if (attempt.dryRun()) {
-            publishResult(result);
+            publishResult(
+                    result.outcome() == Outcome.RUNNING
+                            ? CommandResults.createDone(result.message(), result.epoch())
+                            : result);
             return;
         }
         long timeMillis = context.getLoop().getWallClockMillis();

@@ -43,6 +43,7 @@ record AuditedChange(String action, long timeMillis, String actor, String reques
                     GroupCommand.CloseAttempt _,
                     GroupCommand.SetEnforcement _,
                     GroupCommand.ArmTakeover _,
+                    GroupCommand.RecordCompleteness _,
                     GroupCommand.TakeSnapshot _,
                     GroupCommand.StageChunk _,
                     GroupCommand.PinSnapshot _,

@@ -16,7 +16,10 @@ record ChangeRules(PrimaryContext context) {
     Refusal checkCreation() {
         GroupState state = context.getProposed();
         RegionCustody custody = state.getCustody();
-        boolean isNew = custody.current().epoch() == 0 && custody.getPeerEpoch() == 0;
+        // A region that a reseed has emptied counts as new once its peer has been replaced, unless it can take over.
+        boolean isNew = state.getChain().getLayout() == null
+                && state.findRecoveryBackup() == null
+                && custody.getPeerEpoch() == 0;
         // A peer that holds custody may have created the name again, unless it has released the deletion itself.
         boolean isFreeInPeer = custody.peer() == null
                 || custody.peer().custody().isStandby()

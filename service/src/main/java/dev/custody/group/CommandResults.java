@@ -3,6 +3,7 @@ package dev.custody.group;
 import dev.custody.custody.Refusal;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,12 @@ final class CommandResults {
 
     static CommandResult createRefused(Refusal refusal, long epoch, @Nullable UUID peerTakeoverId) {
         return new CommandResult(Outcome.REFUSED, refusal.reason(), refusal.message(), epoch, peerTakeoverId, null);
+    }
+
+    static CommandResult createConflict(String requestId, long epoch) {
+        String message =
+                "request ID %s was used for another command. Next: repeat this one with a new ID".formatted(requestId);
+        return createRefused(new Refusal(RefusalReason.REQUEST_ID_CONFLICT, message), epoch, null);
     }
 
     static CommandResult createExpired(String requestId, long epoch) {

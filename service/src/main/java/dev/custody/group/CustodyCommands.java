@@ -6,7 +6,6 @@ import dev.custody.custody.CustodyRules;
 import dev.custody.custody.Demotion;
 import dev.custody.custody.PeerRecord;
 import dev.custody.custody.PlanRules;
-import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.GroupRequest.Attempt;
 import dev.custody.mirror.PeerReport;
@@ -16,53 +15,36 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out takeovers, releases and stand-downs. {@link CustodyRules} decides whether they are allowed. */
 final class CustodyCommands {
-    /** A takeover only needs to know whether a peer that seemed reachable still is. */
-    private static final Duration TAKEOVER_PROBE_TIMEOUT = Duration.ofSeconds(2);
-
-    /** Long enough for connections to be re-established just after the link heals. */
-    private static final Duration STAND_DOWN_CHECK_TIMEOUT = Duration.ofSeconds(4);
-
     private record WaitingCaller(String requestId, Consumer<GroupReply> respond) {}
 
     private final PrimaryContext context;
     private final GroupMirror mirror;
     private final ServerControl servers;
+    private final ReleaseCompletion releases;
     private final List<WaitingCaller> waitingCallers = new ArrayList<>();
     private boolean isStoppingForSeal;
     private boolean hasReservation;
+
+    /** Set from the end of a stand-down's stop phase until its seal. */
+    private @Nullable List<String> unstoppedServersAtSeal;
 
     CustodyCommands(PrimaryContext context, GroupMirror mirror, ServerControl servers) {
         this.context = context;
         this.mirror = mirror;
         this.servers = servers;
+        this.releases = new ReleaseCompletion(context, mirror);
     }
 
     void takeOver(GroupRequest.TakeOver request, Consumer<GroupReply> respond) {
-        AttemptRun run = createRun(request.attempt(), JobAction.TAKEOVER, respond);
-        if (run.answerIfClosed() || run.refuseIfPresent(new ChangeRules(context).checkNotDrill(), null)) {
-            return;
-        }
-        if (request.planned() != null) {
-            takeOverAsPlanned(run, new PlanRules(context.getRules(), request.planned()));
-        } else if (getCustody().current().isStandby() && !request.force() && mirror.isLinkUp()) {
-            mirror.readFreshReport(TAKEOVER_PROBE_TIMEOUT, report -> {
-                if (!run.answerIfClosed()) {
-                    decideTakeover(run, report == null ? null : report.record(), false);
-                }
-            });
-        } else {
-            decideTakeover(run, null, request.force());
-        }
+        new TakeoverCommand(context, mirror, this).takeOver(request, respond);
     }
 
     void release(GroupRequest.Release request, Consumer<GroupReply> respond) {
@@ -74,7 +56,7 @@ final class CustodyCommands {
             if (isReleaseAllowed(run)) {
                 long epoch = getCustody().current().epoch();
                 run.finish(
-                        CommandResults.createDone(
+                        CommandResults.createRunning(
                                 "released at epoch " + epoch + CommandResults.describeUnstopped(unstoppedServers),
                                 epoch),
                         entry -> new GroupCommand.Release(entry, context.generateId()));
@@ -92,7 +74,7 @@ final class CustodyCommands {
         if (!isStandDownAllowedLocally(run, request)) {
             return;
         }
-        mirror.readFreshReport(STAND_DOWN_CHECK_TIMEOUT, report -> {
+        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
             if (!isStandDownAllowedLocally(run, request)) {
                 return;
             }
@@ -107,6 +89,12 @@ final class CustodyCommands {
     void abortAttempt(GroupRequest.AbortAttempt request, Consumer<GroupReply> respond) {
         RequestTable requests = context.getProposed().getRequests();
         RequestTable.Entry entry = requests.findEntry(request.requestId());
+        if (entry != null && entry.conflictsWith(request.action())) {
+            CommandResult conflict = CommandResults.createConflict(
+                    request.requestId(), getCustody().current().epoch());
+            context.publish(() -> respond.accept(new GroupReply.Command(conflict)));
+            return;
+        }
         if (entry == null
                 ? !requests.hasExpired(request.requestId(), request.requestRecordCount())
                 : !entry.answersAttempt(request.attemptNumber())) {
@@ -128,47 +116,19 @@ final class CustodyCommands {
                 && getCustody().demotion() != null
                 && !isStoppingForSeal) {
             isStoppingForSeal = true;
-            servers.stopServers(this::sealWhenPeerKnows);
+            servers.stopServers(unstoppedServers -> {
+                unstoppedServersAtSeal = unstoppedServers;
+                sealWhenPeerKnows();
+            });
         }
         if (hasReservation && getCustody().demotion() == null && !getCustody().atFork()) {
             hasReservation = false;
             context.getShard().reservations().releaseSpace(context.getGroupId());
         }
+        releases.advance();
         if (!waitingCallers.isEmpty()) {
             waitingCallers.removeIf(this::answerIfFinished);
         }
-    }
-
-    private void takeOverAsPlanned(AttemptRun run, PlanRules plan) {
-        mirror.readFreshReport(STAND_DOWN_CHECK_TIMEOUT, report -> {
-            if (!run.answerIfClosed()
-                    && !run.refuseIfPresent(plan.checkLocal(getCustody().current()), null)
-                    && !run.refuseIfPresent(plan.checkPeer(report == null ? null : report.record()), null)) {
-                decideTakeover(run, null, false);
-            }
-        });
-    }
-
-    private void decideTakeover(AttemptRun run, @Nullable PeerRecord reachablePeer, boolean force) {
-        RegionCustody custody = getCustody();
-        Snapshot newest = context.getProposed().getChain().getNewest().snapshot();
-        Refusal refusal = context.getRules()
-                .checkTakeover(custody, run.attempt().expectedEpoch(), !newest.isInitial(), reachablePeer, force);
-        if (run.refuseIfPresent(refusal, null)) {
-            return;
-        }
-        long epoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
-        String message = "active at epoch " + epoch;
-        if (custody.holdsFinalSnapshot(newest.id())) {
-            message += ", recovered from the final snapshot of the release, which holds every write";
-        } else if (custody.current().isStandby()) {
-            long ageMillis = Math.max(0, context.getLoop().getWallClockMillis() - newest.timeMillis());
-            message +=
-                    String.format(Locale.ROOT, ", recovered from a snapshot taken %.1f s earlier", ageMillis / 1000.0);
-        }
-        run.finish(
-                CommandResults.createDone(message, epoch),
-                entry -> new GroupCommand.TakeOver(entry, context.generateId()));
     }
 
     private boolean isReleaseAllowed(AttemptRun run) {
@@ -244,21 +204,32 @@ final class CustodyCommands {
      * A reseed erases what the peer counts as mirrored. The peer must log that first, or it would understate its lag
      * for as long as a link cut lasted. It answers a query only after logging the report that the query carries.
      */
-    private void sealWhenPeerKnows(List<String> unstoppedServers) {
-        if (!requireNonNull(getCustody().demotion()).reseed()) {
-            seal(unstoppedServers);
+    private void sealWhenPeerKnows() {
+        Demotion demotion = requireNonNull(getCustody().demotion());
+        if (!demotion.reseed()) {
+            sealStandDown();
             return;
         }
-        mirror.readFreshReport(STAND_DOWN_CHECK_TIMEOUT, report -> {
+        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
+            if (!demotion.equals(getCustody().demotion())) {
+                return;
+            }
             if (report == null) {
-                sealWhenPeerKnows(unstoppedServers);
+                sealWhenPeerKnows();
             } else {
-                seal(unstoppedServers);
+                sealStandDown();
             }
         });
     }
 
-    private void seal(List<String> unstoppedServers) {
+    /** A forced takeover may end this wait, because it recovers everything that the seal erases from the backup. */
+    boolean isSealAwaitingPeer() {
+        return unstoppedServersAtSeal != null;
+    }
+
+    void sealStandDown() {
+        List<String> unstoppedServers = requireNonNull(unstoppedServersAtSeal);
+        unstoppedServersAtSeal = null;
         isStoppingForSeal = false;
         Demotion demotion = requireNonNull(getCustody().demotion());
         RequestTable.Entry begun =
@@ -307,10 +278,7 @@ final class CustodyCommands {
                             caller.requestId(), state.getCustody().current().epoch())));
             return true;
         }
-        // A release waits for its final snapshot to be mirrored, so that a takeover that follows it loses nothing.
-        boolean isRelease = entry.action() == JobAction.RELEASE || entry.action() == JobAction.DELETE_GROUP;
-        if (entry.result().outcome() == Outcome.RUNNING
-                || (isRelease && entry.hasActed() && mirror.isSendingFinalSnapshot())) {
+        if (entry.result().outcome() == Outcome.RUNNING) {
             return false;
         }
         caller.respond().accept(new GroupReply.Command(entry.result()));

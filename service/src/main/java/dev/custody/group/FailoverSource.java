@@ -9,7 +9,6 @@ import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * {@link FailoverTarget} then does unaided. The request stays running until this region has become the standby.
  */
 final class FailoverSource {
-    private static final Duration PEER_CHECK_TIMEOUT = Duration.ofSeconds(4);
-
     /** The servers are down while the backlog crosses the link, so a long RPO does not raise this limit. */
     private static final long MAX_AGE_MILLIS = 30_000;
 
@@ -40,7 +37,7 @@ final class FailoverSource {
         if (!isOwner(run)) {
             return;
         }
-        mirror.readFreshReport(PEER_CHECK_TIMEOUT, report -> {
+        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
             if (!isOwner(run)
                     || run.refuseIfPresent(checkPeer(report != null), null)
                     || run.refuseIfPresent(checkBacklog(), null)) {
@@ -110,7 +107,7 @@ final class FailoverSource {
     }
 
     private @Nullable Refusal checkBacklog() {
-        Protection protection = judgeMirror();
+        Protection protection = mirror.computeDeliveryState();
         long ageMillis = mirror.measureAgeMillis();
         if (protection == Protection.PROTECTED && ageMillis <= MAX_AGE_MILLIS) {
             return null;
@@ -121,15 +118,6 @@ final class FailoverSource {
         return refuse(
                 RefusalReason.NOT_PROTECTED,
                 cause + ". Next: custody group wait {group} --for protected, then repeat this command");
-    }
-
-    /** A mirror that is blocked stays within its objective for a while, but could not deliver the final snapshot. */
-    private Protection judgeMirror() {
-        Protection protection = mirror.computeMirrorState();
-        if (mirror.getSender().isBlockedByDamage()) {
-            return Protection.SOURCE_DAMAGED;
-        }
-        return protection == Protection.PROTECTED && !mirror.canSendDeltas() ? Protection.STANDBY_FULL : protection;
     }
 
     /** The running entry holds the time that the servers took to stop, and names those that did not. */

@@ -5,13 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.custody.CustodyRecord;
 import dev.custody.custody.RegionCustody;
 import dev.custody.model.JobAction;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The standby's side of a planned failover: takes over once it holds the final snapshot of a release that asks it to. */
 final class FailoverTarget {
-    private static final Duration PEER_CHECK_TIMEOUT = Duration.ofSeconds(4);
-
     private final PrimaryContext context;
     private final GroupMirror mirror;
     private boolean isCheckingPeer;
@@ -27,7 +24,7 @@ final class FailoverTarget {
             return;
         }
         isCheckingPeer = true;
-        mirror.readFreshReport(PEER_CHECK_TIMEOUT, report -> {
+        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
             isCheckingPeer = false;
             CustodyRecord release = findCompleteRelease();
             if (release != null && report != null && report.record().custody().equals(release)) {
@@ -62,7 +59,7 @@ final class FailoverTarget {
                 1,
                 requireNonNull(release.failoverOperator()),
                 context.getLoop().getWallClockMillis(),
-                CommandResults.createDone("active at epoch " + epoch + " after a planned failover", epoch));
+                CommandResults.createDone("active at epoch " + epoch + RequestTable.PEER_FAILOVER_SUFFIX, epoch));
         context.propose(new GroupCommand.TakeOver(entry, context.generateId()));
     }
 }

@@ -9,7 +9,6 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -19,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out the operator's changes other than takeovers, releases and stand-downs. {@link ChangeRules} allows them. */
 final class GroupChanges {
-    private static final Duration PEER_CHECK_TIMEOUT = Duration.ofSeconds(4);
-
     private final PrimaryContext context;
     private final ChangeRules rules;
     private final GroupMirror mirror;
@@ -48,8 +45,11 @@ final class GroupChanges {
             case HOLD_BACKUP -> setHold(run, getBackup(target), true);
             case UNHOLD_BACKUP -> setHold(run, getBackup(target), false);
             case DELETE_BACKUP -> deleteBackup(run, getBackup(target));
-            case COPY_BACKUP -> mirror.getCopySender().copyBackup(run, requireNonNull(backupId));
-            case RESTORE_IN_PLACE -> restoreInPlace(run, getBackup(target));
+            case COPY_BACKUP -> copyBackup(run, requireNonNull(backupId));
+            case RESTORE_IN_PLACE -> {
+                StoredBackup backup = getBackup(target);
+                runUnlessSplit(run, () -> restoreInPlace(run, backup));
+            }
             case RESTORE_AS_GROUP -> {
                 if (isAllowed(run, () -> rules.checkBackupHasDisks(getBackup(target)))) {
                     clones.restoreAsGroup(run, getBackup(target), target);
@@ -71,6 +71,14 @@ final class GroupChanges {
                     createDone(paused ? "mirroring is paused" : "mirroring is resumed"),
                     entry -> new GroupCommand.SetPaused(entry, paused));
         }
+    }
+
+    private void copyBackup(AttemptRun run, String backupId) {
+        mirror.runAfterContactAttempt(() -> {
+            if (isAllowed(run, () -> rules.checkBackupExists(backupId))) {
+                mirror.getCopySender().copyBackup(run, backupId);
+            }
+        });
     }
 
     private void setHold(AttemptRun run, StoredBackup backup, boolean held) {
@@ -97,13 +105,13 @@ final class GroupChanges {
         Supplier<@Nullable Refusal> check =
                 () -> rules.checkDeletion(run.attempt().expectedEpoch());
         Consumer<List<String>> logDeletion = unstoppedServers -> run.finish(
-                createDone("deleted" + CommandResults.describeUnstopped(unstoppedServers)),
+                describeDeletion(unstoppedServers),
                 entry -> new GroupCommand.DeleteGroup(entry, context.generateId()),
                 SnapshotChain.ERASURE);
         if (Names.isDrillName(context.getGroupName())) {
             runWithStoppedServers(run, check, logDeletion);
         } else if (isAllowed(run, check)) {
-            mirror.readFreshReport(PEER_CHECK_TIMEOUT, report -> {
+            mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
                 if (isAllowed(run, () -> rules.checkDeletionAgainstPeer(report))) {
                     runWithStoppedServers(run, check, logDeletion);
                 }
@@ -116,7 +124,7 @@ final class GroupChanges {
         Supplier<@Nullable Refusal> check = () -> Stream.of(
                         rules.checkBackupExists(backupId),
                         rules.checkBackupHasDisks(backup),
-                        rules.checkUnflaggedOwnership(run.attempt().expectedEpoch()))
+                        rules.checkOwnership(run.attempt().expectedEpoch()))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
@@ -159,12 +167,36 @@ final class GroupChanges {
         }));
     }
 
+    /** The flag alone is no obstacle, because it never clears while the peer is lost. A split that can be resynced is. */
+    private void runUnlessSplit(AttemptRun run, Runnable change) {
+        if (!context.getProposed().getCustody().splitBrainRisk() || !mirror.mayLinkBeUp()) {
+            change.run();
+            return;
+        }
+        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
+            boolean isSplit = report != null && !report.record().custody().isStandby();
+            if (isAllowed(
+                    run,
+                    () -> isSplit ? rules.checkUnflaggedOwnership(run.attempt().expectedEpoch()) : null)) {
+                change.run();
+            }
+        });
+    }
+
     private static boolean isAllowed(AttemptRun run, Supplier<@Nullable Refusal> check) {
         return !run.answerIfClosed() && !run.refuseIfPresent(check.get(), null);
     }
 
     private StoredBackup getBackup(JobTarget target) {
         return requireNonNull(context.getProposed().findBackup(requireNonNull(target.backupId())));
+    }
+
+    /** {@link ReleaseCompletion} ends the deletion of a group that is mirrored. */
+    private CommandResult describeDeletion(List<String> unstoppedServers) {
+        CommandResult done = createDone("deleted" + CommandResults.describeUnstopped(unstoppedServers));
+        return Names.isDrillName(context.getGroupName())
+                ? done
+                : CommandResults.createRunning(done.message(), done.epoch());
     }
 
     private CommandResult createDone(String message) {

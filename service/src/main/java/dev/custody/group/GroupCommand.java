@@ -101,6 +101,9 @@ sealed interface GroupCommand {
 
     record ObservePeer(PeerRecord peer, long timeMillis) implements GroupCommand {}
 
+    /** The standby holds every write that its peer acknowledged before {@code timeMillis}. */
+    record RecordCompleteness(long timeMillis) implements GroupCommand {}
+
     record ArmTakeover(boolean armed) implements GroupCommand {}
 
     record SetResyncPriority(String requestId, int priority, int version) implements GroupCommand {}

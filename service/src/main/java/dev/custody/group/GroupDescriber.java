@@ -36,7 +36,7 @@ record GroupDescriber(
                 custody.current().state(),
                 custody.current().epoch(),
                 custody.splitBrainRisk(),
-                mirror.computeProtection(),
+                mirror.describeProtection(),
                 stallDetector.findStall(),
                 mirror.computeLagSeconds(),
                 mirror.computeAgeSeconds(),

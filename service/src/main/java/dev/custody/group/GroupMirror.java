@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A primary's dealings with the peer region: exchanges custody records, routes deltas, and judges protection. */
 final class GroupMirror {
+    /** Long enough for connections to be established just after the link heals or this process starts. */
+    static final Duration PEER_CHECK_TIMEOUT = Duration.ofSeconds(4);
+
     /** A group that cannot commit answers nothing. The peer resends a query that is dropped above this limit. */
     private static final int MAX_UNANSWERED_QUERY_COUNT = 16;
 
@@ -50,6 +53,7 @@ final class GroupMirror {
     private final BackupCopySender copySender;
     private final BackupCopyReceiver copyReceiver;
     private final PeerSilence silence;
+    private final StandbyCompleteness completeness;
     private final long startMillis;
     private final List<Runnable> firstContactTasks = new ArrayList<>();
     private @Nullable PeerReport peerReport;
@@ -76,6 +80,7 @@ final class GroupMirror {
         this.copyReceiver = new BackupCopyReceiver(context);
         this.startMillis = context.getLoop().getMonotonicMillis();
         this.silence = new PeerSilence(startMillis);
+        this.completeness = new StandbyCompleteness(context);
         this.newestWriteMillis = startMillis;
     }
 
@@ -87,6 +92,8 @@ final class GroupMirror {
             }
             case CustodyAnswer answer -> {
                 observeReport(peerNode, answer.report(), channel.provesRollback(answer));
+                channel.measureQueryAgeMillis(answer)
+                        .ifPresent(ageMillis -> completeness.recordAnswer(answer.report(), ageMillis));
                 channel.handleAnswer(answer);
             }
             case DeltaChunk chunk when chunk.delta().isBackupCopy() -> copyReceiver.handleChunk(peerNode, chunk);
@@ -131,7 +138,7 @@ final class GroupMirror {
 
     /** Delays {@code task} while a new primary's first query is under way, so that a failover does not look like a cut. */
     void runAfterFirstContact(Runnable task) {
-        if (isAwaitingFirstContact()) {
+        if (isAwaitingFirstContact(MAX_FIRST_CONTACT_MILLIS)) {
             firstContactTasks.add(task);
         } else {
             task.run();
@@ -141,7 +148,8 @@ final class GroupMirror {
     void advance(long nowMillis) {
         long resumeMillis = context.getShard().ticker().computeResumeMillis(nowMillis);
         silence.advance(nowMillis, resumeMillis, isPeerReachable(), isPeerReachable() || isLinkUp());
-        while (!firstContactTasks.isEmpty() && !isAwaitingFirstContact()) {
+        completeness.advance(isPeerReachable());
+        while (!firstContactTasks.isEmpty() && !isAwaitingFirstContact(MAX_FIRST_CONTACT_MILLIS)) {
             firstContactTasks.removeFirst().run();
         }
         Announcement current = new Announcement(
@@ -189,23 +197,55 @@ final class GroupMirror {
         return link.listNodes().stream().anyMatch(link::isReachable);
     }
 
-    boolean isSendingFinalSnapshot() {
-        GroupState state = context.getCommitted();
-        return state.getCustody().current().isReleased()
-                && state.getChain().hasUnacknowledgedSnapshot()
-                && canSendDeltas();
+    /** Like {@link #isLinkUp}, but also true while a process that has just started or resumed awaits its first heartbeats. */
+    boolean mayLinkBeUp() {
+        long nowMillis = context.getLoop().getMonotonicMillis();
+        return nowMillis - context.getShard().ticker().computeResumeMillis(nowMillis) < PEER_CHECK_TIMEOUT.toMillis()
+                || isLinkUp();
+    }
+
+    /** Runs {@code task} once the peer is reachable, or has failed to answer a query. */
+    void runAfterContactAttempt(Runnable task) {
+        if (isPeerReachable()) {
+            task.run();
+        } else {
+            readFreshReport(PEER_CHECK_TIMEOUT, _ -> task.run());
+        }
+    }
+
+    long getCompleteUntilMillis() {
+        return completeness.getCompleteUntilMillis();
     }
 
     /** From the oldest acknowledged write that the standby lacks to the newest one; 0 only if it lacks none. */
     @Nullable
     Double computeLagSeconds() {
-        return isLagKnown() ? writeTimes.measureFromOldestWrite(newestWriteMillis) / 1000.0 : null;
+        return measureSecondsUntil(newestWriteMillis);
     }
 
     /** From the oldest acknowledged write that the standby lacks to now; 0 only if it lacks none. */
     @Nullable
     Double computeAgeSeconds() {
-        return isLagKnown() ? measureAgeMillis() / 1000.0 : null;
+        return measureSecondsUntil(context.getLoop().getMonotonicMillis());
+    }
+
+    /** Like {@link #computeProtection}, but a new primary does not call its peer unreachable before it could have answered. */
+    Protection describeProtection() {
+        Protection protection = computeProtection();
+        return protection == Protection.PEER_UNREACHABLE
+                        && isAwaitingFirstContact(PEER_CHECK_TIMEOUT.toMillis())
+                        && isLinkUp()
+                ? Protection.UNKNOWN
+                : protection;
+    }
+
+    /** A mirror that is blocked stays within its objective for a while, but could not deliver a final snapshot. */
+    Protection computeDeliveryState() {
+        if (sender.isBlockedByDamage()) {
+            return Protection.SOURCE_DAMAGED;
+        }
+        Protection protection = computeMirrorState();
+        return protection == Protection.PROTECTED && !canSendDeltas() ? Protection.STANDBY_FULL : protection;
     }
 
     /** Under the enforce policy, protection is claimed only once enforcement is committed and so survives a failover. */
@@ -284,21 +324,29 @@ final class GroupMirror {
                 isPeerReachable(), custody.state(), custody.epoch(), custody.takeoverId(), protection);
     }
 
-    /** A standby does not know its lag, and write times are not kept from before the oldest retained snapshot. */
-    private boolean isLagKnown() {
+    /**
+     * Returns null if the time is unknown. A standby does not know it, and write times are not kept from before the oldest
+     * retained snapshot. Until the peer follows this region's custody, there is no standby of which 0 could be true.
+     */
+    private @Nullable Double measureSecondsUntil(long endMillis) {
         GroupState state = context.getCommitted();
-        return !state.getCustody().current().isStandby() && state.findLikelyFork() != null;
+        RegionCustody custody = state.getCustody();
+        long millis = writeTimes.measureFromOldestWrite(endMillis);
+        boolean isKnown = !custody.current().isStandby()
+                && state.findLikelyFork() != null
+                && (millis > 0 || !custody.splitBrainRisk());
+        return isKnown ? millis / 1000.0 : null;
     }
 
     long measureAgeMillis() {
         return writeTimes.measureFromOldestWrite(context.getLoop().getMonotonicMillis());
     }
 
-    private boolean isAwaitingFirstContact() {
+    private boolean isAwaitingFirstContact(long timeoutMillis) {
         return peerReport == null
                 && context.getCommitted().getCustody().peer() != null
-                && context.getLoop().getMonotonicMillis() - startMillis < MAX_FIRST_CONTACT_MILLIS
-                && isLinkUp();
+                && context.getLoop().getMonotonicMillis() - startMillis < timeoutMillis
+                && mayLinkBeUp();
     }
 
     /** The standby's replicas keep its snapshot while it changes its primary, so a protected group stays protected. */
@@ -368,6 +416,7 @@ final class GroupMirror {
                         : 0,
                 findResyncPriority(),
                 receiver.hasSpace(),
+                measureAgeMillis(),
                 estimateDataBytes(chain.getOldest().layerId()),
                 estimateDataBytes(Layers.EMPTY));
     }

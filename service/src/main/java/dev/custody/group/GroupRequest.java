@@ -102,7 +102,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * Ends attempts up to {@code attemptNumber}. Answers {@code INTERRUPTED} once they can no longer act or, if one has
      * passed its point of no return, with its result.
      */
-    record AbortAttempt(String requestId, int attemptNumber, long requestRecordCount)
+    record AbortAttempt(String requestId, JobAction action, int attemptNumber, long requestRecordCount)
             implements GroupRequest<GroupReply.Command> {}
 
     /**

@@ -50,6 +50,7 @@ final class GroupState {
     private boolean enforcing;
     private boolean paused;
     private boolean takeoverArmed;
+    private long completeUntilMillis;
     private RegionCustody custody = RegionCustody.UNCREATED;
     private final CloneState clone = new CloneState();
     private final List<HistoryEvent> creations = new ArrayList<>();
@@ -99,6 +100,17 @@ final class GroupState {
     /** Returns whether a standby last heard that the group is protected, and may take over automatically. */
     boolean isTakeoverArmed() {
         return takeoverArmed;
+    }
+
+    /** Returns the last logged time at which this standby was complete, or 0. */
+    long getCompleteUntilMillis() {
+        return completeUntilMillis;
+    }
+
+    /** Returns the backup that a takeover recovers from, if the stand-down that made it left no snapshot. */
+    @Nullable
+    StoredBackup findRecoveryBackup() {
+        return custody.atFork() && chain.getLayout() == null ? resync.findLatestBackup(backups) : null;
     }
 
     boolean isDeleted() {
@@ -267,14 +279,15 @@ final class GroupState {
                 applyRelease(request, finalSnapshotId);
             case GroupCommand.BeginStandDown(RequestTable.Entry request, Demotion demotion) -> {
                 requests.putEntry(request);
+                resync.beginResync(demotion.requestId(), custody.atFork());
                 custody = custody.beginDemotion(demotion);
-                resync.beginResync(demotion.requestId());
             }
             case GroupCommand.Seal seal -> applySeal(seal, editor);
             case GroupCommand.CloseAttempt(RequestTable.Entry request) -> requests.putEntry(request);
             case GroupCommand.ObservePeer observation -> applyPeerRecord(observation.peer());
             case GroupCommand.ConfirmAudit confirmation ->
                 unconfirmedChanges.headMap(confirmation.logIndex(), true).clear();
+            case GroupCommand.RecordCompleteness(long timeMillis) -> completeUntilMillis = timeMillis;
             case GroupCommand.ArmTakeover(boolean armed) -> takeoverArmed = armed;
             case GroupCommand.SetEnforcement enforcement -> enforcing = enforcement.enforcing();
             case GroupCommand.TakeSnapshot(UUID snapshotId, long timeMillis) -> {
@@ -293,6 +306,13 @@ final class GroupState {
         requests.putEntry(request);
         if (custody.current().isStandby()) {
             lastWriteMillis = SnapshotChain.NEVER;
+            completeUntilMillis = 0;
+        }
+        StoredBackup backup = findRecoveryBackup();
+        if (backup != null) {
+            // Epoch 0 and a new ID say that the peer has never held this snapshot.
+            var snapshot = new Snapshot(takeoverId, null, 0, backup.label().sealTimeMillis(), backup.layout());
+            chain.resetTo(new Retained(snapshot, backup.layerId(), SnapshotChain.NEVER));
         }
         if (!custody.current().isActive()) {
             chain.openHead(logIndex, editor);

@@ -22,6 +22,9 @@ final class RequestTable {
     static final int MAX_ENTRY_COUNT = 256;
     static final int MAX_CUSTODY_CHANGE_COUNT = 1_000;
 
+    /** Ends the message of a takeover that the peer's failover caused. It is stored, and is that entry's only mark. */
+    static final String PEER_FAILOVER_SUFFIX = " after a planned failover";
+
     /** @param action null if an abort arrived before any attempt; a reseed is recorded as a resync */
     record Entry(
             String requestId,
@@ -39,6 +42,18 @@ final class RequestTable {
             return action == JobAction.RESYNC
                     ? "stand_down"
                     : requireNonNull(action).name().toLowerCase(Locale.ROOT);
+        }
+
+        /** Returns whether this entry belongs to another request than a job of {@code jobAction} with the same ID. */
+        boolean conflictsWith(JobAction jobAction) {
+            JobAction recordedAction = jobAction == JobAction.RESEED ? JobAction.RESYNC : jobAction;
+            return (action != null && action != recordedAction)
+                    || result.message().endsWith(PEER_FAILOVER_SUFFIX);
+        }
+
+        /** Such a request changes custody when it starts to run, whether or not the peer then follows. */
+        boolean releasesCustody() {
+            return action == JobAction.RELEASE || action == JobAction.DELETE_GROUP || action == JobAction.FAILOVER;
         }
 
         boolean hasActed() {
@@ -79,16 +94,26 @@ final class RequestTable {
                 .orElse(null);
     }
 
+    /** Lists the releases and deletions that wait for the peer to confirm their final snapshot. */
+    List<Entry> listRunningReleases() {
+        return entries.values().stream()
+                .filter(entry -> entry.result().outcome() == Outcome.RUNNING
+                        && entry.releasesCustody()
+                        && entry.action() != JobAction.FAILOVER)
+                .toList();
+    }
+
     void putEntry(Entry entry) {
         // Removed first, so that iteration follows the order of the latest attempts.
-        entries.remove(entry.requestId());
+        Entry previous = entries.remove(entry.requestId());
         entries.put(entry.requestId(), entry);
         recordCount++;
         if (entries.size() > MAX_ENTRY_COUNT) {
             dropOldestFinishedEntry();
         }
-        // A failover changes custody at its release, whether or not the peer then takes over.
-        if (entry.result().outcome() == (entry.action() == JobAction.FAILOVER ? Outcome.RUNNING : Outcome.DONE)) {
+        if (entry.releasesCustody()
+                ? entry.hasActed() && (previous == null || !previous.hasActed())
+                : entry.result().outcome() == Outcome.DONE) {
             recordCustodyChange(entry);
         }
     }

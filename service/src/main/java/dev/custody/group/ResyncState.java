@@ -1,10 +1,15 @@
 package dev.custody.group;
 
+import dev.custody.model.Backup;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a group's state that describes its latest resync, on the losing side. The fields are the stored form. */
 final class ResyncState {
     private @Nullable String requestId;
+
+    /** The request of an earlier stand-down, if it was still incomplete when the latest one began. */
+    private @Nullable String incompleteRequestId;
 
     /** The data of the survivor's delta that has been staged. */
     private long receivedBytes;
@@ -30,7 +35,20 @@ final class ResyncState {
         return priority != null && priority.requestId().equals(priorityRequestId) && priority.version() >= minVersion;
     }
 
-    void beginResync(String newRequestId) {
+    /** Returns the backup of the latest stand-down, unless it has been deleted. */
+    @Nullable
+    StoredBackup findLatestBackup(BackupTable backups) {
+        return findBackup(backups, requestId);
+    }
+
+    /** Like {@link #findLatestBackup}, for the first stand-down since the region last held current data. */
+    @Nullable
+    StoredBackup findFirstBackup(BackupTable backups) {
+        return findBackup(backups, getFirstRequestId());
+    }
+
+    void beginResync(String newRequestId, boolean isAtFork) {
+        incompleteRequestId = isAtFork ? getFirstRequestId() : null;
         requestId = newRequestId;
         receivedBytes = 0;
     }
@@ -41,5 +59,18 @@ final class ResyncState {
 
     void recordChunk(boolean isFirstChunk, long dataBytes) {
         receivedBytes = (isFirstChunk ? 0 : receivedBytes) + dataBytes;
+    }
+
+    private @Nullable String getFirstRequestId() {
+        return incompleteRequestId == null ? requestId : incompleteRequestId;
+    }
+
+    /** A copy of the peer's backup may have the same request ID. It is then from an earlier split, at a lower epoch. */
+    private static @Nullable StoredBackup findBackup(BackupTable backups, @Nullable String standDownRequestId) {
+        return backups.listBackups().stream()
+                .filter(backup -> backup.label().cause() == Backup.Cause.STAND_DOWN
+                        && backup.label().requestId().equals(standDownRequestId))
+                .max(Comparator.comparingLong(backup -> backup.label().epoch()))
+                .orElse(null);
     }
 }

@@ -124,8 +124,8 @@ public final class Shard {
         Placement placement = context.catalog().findPlacement(query.groupId());
         if (placement == null) {
             PeerRecord peer = query.report().record();
-            // A standby that is being reseeded needs an answer before it can seal its backup.
-            if (!peer.custody().isStandby() || (query.confirmTerm() && peer.atFork())) {
+            // A standby that awaits a reseed's seal or the survivor's delta must learn that its peer has been replaced.
+            if (!peer.custody().isStandby() || peer.atFork()) {
                 context.catalog().requestPlacement(query.groupName());
             }
         } else if (placement.primary() != null) {

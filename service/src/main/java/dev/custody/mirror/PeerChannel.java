@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -45,6 +46,7 @@ public final class PeerChannel {
     /** The peer's log was known to have reached this index before the pending query was first sent. */
     private long pendingPeerLogIndex;
 
+    private long pendingQueryMillis;
     private long pendingSinceMillis;
     private long nextSendMillis = Long.MIN_VALUE;
     private int sendCount;
@@ -75,6 +77,7 @@ public final class PeerChannel {
             pendingSinceMillis = loop.getMonotonicMillis();
         }
         pendingQueryId = generateQueryId();
+        pendingQueryMillis = loop.getMonotonicMillis();
         pendingPeerLogIndex = peerLogIndex.getAsLong();
         sendCount = 0;
         sendPendingQueries();
@@ -116,9 +119,18 @@ public final class PeerChannel {
 
     /** The peer answers under its lease, so an answer can be older than what preceded its query only by data loss. */
     public boolean provesRollback(CustodyAnswer answer) {
-        return pendingQueryId != 0
-                && answer.queryId() == pendingQueryId
-                && answer.report().record().logIndex() < pendingPeerLogIndex;
+        return answersPendingQuery(answer) && answer.report().record().logIndex() < pendingPeerLogIndex;
+    }
+
+    /** Returns the time since the routine query was first sent, if {@code answer} belongs to it. */
+    public OptionalLong measureQueryAgeMillis(CustodyAnswer answer) {
+        return answersPendingQuery(answer)
+                ? OptionalLong.of(loop.getMonotonicMillis() - pendingQueryMillis)
+                : OptionalLong.empty();
+    }
+
+    private boolean answersPendingQuery(CustodyAnswer answer) {
+        return pendingQueryId != 0 && answer.queryId() == pendingQueryId;
     }
 
     public void handleAnswer(CustodyAnswer answer) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param stagedBytes the data staged so far, during a resync; otherwise 0
  * @param resyncPriority the priority that an operator gave the resync that is under way
  * @param hasSpace whether a standby has room for more of a delta
+ * @param ageMillis the age of the sender's oldest write that its oldest snapshot lacks; 0 without one
  * @param unmirroredBytes an upper bound on the data that the sender would have to mirror
  * @param storedBytes the same for a full copy
  */
@@ -23,5 +24,6 @@ public record PeerReport(
         long stagedBytes,
         @Nullable Integer resyncPriority,
         boolean hasSpace,
+        long ageMillis,
         long unmirroredBytes,
         long storedBytes) {}

@@ -13,6 +13,8 @@ public enum RefusalReason {
     NO_COMPLETE_SNAPSHOT,
     PEER_ACTIVE,
     RESYNC_INCOMPLETE,
+    /** Also the reason of a release or deletion that has acted locally, and then failed. */
+    FINAL_SNAPSHOT_MISSING,
     STAND_DOWN_IN_PROGRESS,
     INVALID_SPEC_CHANGE,
     NOT_STANDBY,

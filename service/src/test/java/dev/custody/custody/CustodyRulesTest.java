@@ -54,28 +54,34 @@ class CustodyRulesTest {
 
     @ParameterizedTest
     @CsvSource(textBlock = """
-            # localState, atFork, hasSnapshot, reachablePeerState, force, expectedReason
-            STANDBY,  false, true,  ,         false,
-            STANDBY,  false, true,  RELEASED, false,
-            STANDBY,  false, true,  ACTIVE,   false, PEER_ACTIVE
-            STANDBY,  false, true,  ACTIVE,   true,
-            STANDBY,  true,  true,  ,         false, RESYNC_INCOMPLETE
-            STANDBY,  true,  true,  ,         true,
-            STANDBY,  false, false, ,         true,  NO_COMPLETE_SNAPSHOT
-            ACTIVE,   false, false, ACTIVE,   false,
-            RELEASED, false, true,  ACTIVE,   false,
+            # localState, atFork, source, reachablePeerState, force, expectedReason
+            STANDBY,  false, SNAPSHOT,       ,         false,
+            STANDBY,  false, FINAL_SNAPSHOT, RELEASED, false,
+            STANDBY,  false, SNAPSHOT,       RELEASED, false, FINAL_SNAPSHOT_MISSING
+            STANDBY,  false, SNAPSHOT,       RELEASED, true,
+            STANDBY,  false, SNAPSHOT,       ACTIVE,   false, PEER_ACTIVE
+            STANDBY,  false, SNAPSHOT,       ACTIVE,   true,
+            STANDBY,  true,  SNAPSHOT,       ,         false, RESYNC_INCOMPLETE
+            STANDBY,  true,  SNAPSHOT,       ,         true,
+            STANDBY,  true,  BACKUP,         ,         false, RESYNC_INCOMPLETE
+            STANDBY,  true,  BACKUP,         ,         true,
+            STANDBY,  true,  BACKUP,         STANDBY,  true,
+            STANDBY,  true,  BACKUP,         ACTIVE,   true,  NO_COMPLETE_SNAPSHOT
+            STANDBY,  false, NONE,           ,         true,  NO_COMPLETE_SNAPSHOT
+            ACTIVE,   false, NONE,           ACTIVE,   false,
+            RELEASED, false, SNAPSHOT,       ACTIVE,   false,
             """)
     void checksTakeover(
             CustodyState localState,
             boolean atFork,
-            boolean hasSnapshot,
+            RecoverySource source,
             CustodyState peerState,
             boolean force,
             RefusalReason expectedReason) {
         RegionCustody local = atFork ? RegionCustody.UNCREATED.follow(3, true) : createLocal(localState, 3);
         PeerRecord peer = peerState == null ? null : createPeer(peerState, 3, FIRST);
 
-        assertReason(rules.checkTakeover(local, 3, hasSnapshot, peer, force), expectedReason);
+        assertReason(rules.checkTakeover(local, 3, source, peer, force), expectedReason);
     }
 
     @Test
@@ -83,7 +89,9 @@ class CustodyRulesTest {
         RegionCustody local = createLocal(CustodyState.ACTIVE, 7)
                 .beginDemotion(new Demotion("request", "operator", 8, FIRST, "backup", false));
 
-        assertReason(rules.checkTakeover(local, 7, true, null, true), RefusalReason.STAND_DOWN_IN_PROGRESS);
+        assertReason(
+                rules.checkTakeover(local, 7, RecoverySource.SNAPSHOT, null, true),
+                RefusalReason.STAND_DOWN_IN_PROGRESS);
         assertReason(rules.checkRelease(local, 7), RefusalReason.STAND_DOWN_IN_PROGRESS);
         assertReason(rules.checkStandDownLocally(local, 7, false), RefusalReason.STAND_DOWN_IN_PROGRESS);
     }

@@ -10,6 +10,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
 import dev.custody.model.ServerSpec;
 import dev.custody.simulation.NetworkFabric;
@@ -91,7 +92,7 @@ final class Deployment {
             } else if (leading.state() == CustodyState.RELEASED) {
                 leader.operator().submitJob(JobAction.TAKEOVER, false, leading);
             } else if (following.state() != CustodyState.STANDBY && following.splitBrainRisk()) {
-                getPeer(leader).operator().submitJob(JobAction.RESYNC, false, following);
+                standDown(getPeer(leader), following);
             } else if (leading.protection() == Protection.PROTECTED && following.state() == CustodyState.STANDBY) {
                 assertThat(leading.splitBrainRisk() || following.splitBrainRisk())
                         .as("flag of a protected group")
@@ -103,6 +104,15 @@ final class Deployment {
         }
         throw new AssertionError(
                 "not protected:%n%s%n%s".formatted(north.awaitStatus(groupName), south.awaitStatus(groupName)));
+    }
+
+    private void standDown(Site loser, Status status) {
+        loser.operator().submitJob(JobAction.RESYNC, false, status);
+        loser.awaitJobs(JobAction.RESYNC);
+        if (loser.operator().getLatestResult().reason() == RefusalReason.NO_COMMON_SNAPSHOT
+                && sites.stream().anyMatch(site -> site.operator().hasRecoveredFromBackup(status.name()))) {
+            loser.operator().submitJob(JobAction.RESEED, false, status);
+        }
     }
 
     void awaitZeroLag(Site active, String groupName) {

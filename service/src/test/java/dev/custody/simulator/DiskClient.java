@@ -67,6 +67,14 @@ final class DiskClient {
         return List.copyOf(unanswered);
     }
 
+    long getAttachedEpoch() {
+        return attachedEpoch;
+    }
+
+    void resumeWriting() {
+        writing = true;
+    }
+
     void stopWriting() {
         writing = false;
     }

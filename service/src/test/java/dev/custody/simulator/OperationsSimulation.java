@@ -93,6 +93,7 @@ final class OperationsSimulation implements SeededRun {
             completedActions.add("AUTOMATIC_TAKEOVER");
         }
         sites.forEach(this::checkBackupsAreDeletable);
+        new PeerLossScenario(deployment, GROUP_NAME).run();
     }
 
     private void startClient(Site site, String groupName) {

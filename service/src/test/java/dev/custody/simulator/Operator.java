@@ -1,12 +1,14 @@
 package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.custody.control.jobs.GroupProgress;
 import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobDefinition;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.control.jobs.JobSubmitter;
+import dev.custody.control.jobs.RequestIdConflictException;
 import dev.custody.group.GroupReply.Detail;
 import dev.custody.group.GroupReply.HistoryEvent;
 import dev.custody.group.GroupReply.Status;
@@ -16,6 +18,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.PlannedCustody;
 import dev.custody.simulation.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +26,8 @@ import java.util.function.Consumer;
 
 /** Submits, retries and cancels the jobs of one region, and checks that their results are true and final. */
 final class Operator {
+    private static final Duration WATCH_INTERVAL = Duration.ofMillis(100);
+
     private final Scheduler scheduler;
     private final SimulatedRegion region;
     private final JobSubmitter submitter;
@@ -43,10 +48,35 @@ final class Operator {
 
     /** Returns the request ID. {@code planned} is null unless the job is a step of a resync plan. */
     String submitJob(JobParameters parameters, Status status, PlannedCustody planned) {
+        return submitJob(region.getName() + "-" + jobs.size(), parameters, status, planned);
+    }
+
+    /** {@code requestId} belongs to an earlier job of either region. In this one, other parameters are a conflict. */
+    void reuseRequestId(String requestId, JobParameters parameters, Status status) {
+        Job earlier = region.getJobStore().findJob(requestId);
+        if (earlier == null) {
+            submitJob(requestId, parameters, status, null);
+        } else if (!earlier.definition().parameters().equals(parameters)) {
+            assertThatThrownBy(() -> submitter.submitJob(requestId, parameters, null, earlier::definition))
+                    .isInstanceOf(RequestIdConflictException.class);
+        }
+    }
+
+    /** Runs {@code onDone} soon after the job's current attempt has ended as done. */
+    void watchJob(String requestId, Runnable onDone) {
+        Job job = region.getJobStore().findJob(requestId);
+        if (!job.isFinished()) {
+            scheduler.schedule(WATCH_INTERVAL, () -> watchJob(requestId, onDone));
+        } else if (RegionRecord.getResult(job).outcome() == Outcome.DONE) {
+            onDone.run();
+        }
+    }
+
+    private String submitJob(String requestId, JobParameters parameters, Status status, PlannedCustody planned) {
         JobDefinition definition = new JobDefinition(
-                region.getName() + "-" + jobs.size(),
+                requestId,
                 parameters,
-                "simulator",
+                getName(),
                 scheduler.getTimeMillis(),
                 List.of(new JobDefinition.Group(
                         status.name(),
@@ -80,6 +110,13 @@ final class Operator {
         }
     }
 
+    /** Only such a takeover leaves the regions without a common snapshot. */
+    boolean hasRecoveredFromBackup(String groupName) {
+        return listJobs().stream()
+                .anyMatch(job -> job.getGroupName(0).equals(groupName)
+                        && RegionRecord.getResult(job).message().contains("recovered from backup"));
+    }
+
     CommandResult getResult(int jobIndex) {
         return getJob(jobs.get(jobIndex)).groups().getFirst().result();
     }
@@ -99,8 +136,8 @@ final class Operator {
     }
 
     /**
-     * Checks that exactly the requests reported as done have changed the group, each once. A failover that fails has
-     * released it too, and the peer region's failovers appear as takeovers.
+     * Checks that exactly the requests reported as done have changed the group, each once. The peer region's failovers appear as
+     * takeovers by its operator.
      */
     void checkResults(Detail detail) {
         Status status = detail.status();
@@ -108,9 +145,7 @@ final class Operator {
         List<String> reportedBackupIds = new ArrayList<>();
         for (JobDefinition definition : jobs) {
             GroupProgress progress = getJob(definition).groups().getFirst();
-            boolean hasActed = progress.getOutcome() == Outcome.DONE
-                    || (progress.getOutcome() == Outcome.FAILED
-                            && definition.parameters().action() == JobAction.FAILOVER);
+            boolean hasActed = RegionRecord.hasActed(getJob(definition));
             if (definition.groups().getFirst().name().equals(status.name()) && hasActed) {
                 doneRequestIds.add(definition.requestId());
                 if (Set.of(JobAction.RESYNC, JobAction.RESEED)
@@ -128,9 +163,11 @@ final class Operator {
     }
 
     private boolean isOwnRequest(HistoryEvent event) {
-        boolean endsPeerFailover = event.action().equals("takeover")
-                && event.requestId().startsWith(region.getName().equals("north") ? "south-" : "north-");
-        return !event.requestId().isEmpty() && !endsPeerFailover;
+        return event.operator().equals(getName());
+    }
+
+    private String getName() {
+        return region.getName() + "-operator";
     }
 
     private void submitDefinition(JobDefinition definition) {

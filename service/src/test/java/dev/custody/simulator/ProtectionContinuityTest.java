@@ -68,6 +68,10 @@ class ProtectionContinuityTest {
         pair.link.setDropFilter(message -> message instanceof MirrorMessage);
         pair.findPrimary(pair.north).crash();
 
+        assertThat(pair.north.awaitStatus(PairFixture.GROUP_NAME).protection()).isEqualTo(Protection.UNKNOWN);
+        assertThat(sampleStatuses(3))
+                .extracting(Status::protection)
+                .containsOnly(Protection.UNKNOWN, Protection.PEER_UNREACHABLE);
         assertThat(sampleStatuses(10)).extracting(Status::protection).containsOnly(Protection.PEER_UNREACHABLE);
     }
 

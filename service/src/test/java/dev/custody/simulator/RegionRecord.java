@@ -8,6 +8,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import dev.custody.simulator.SessionRecorder.Claim;
 import dev.custody.simulator.SessionRecorder.Session;
 import java.util.List;
@@ -28,6 +29,15 @@ record RegionRecord(String regionName, Detail detail, List<Session> sessions, Li
 
     static JobAction getAction(Job job) {
         return job.definition().parameters().action();
+    }
+
+    /** A release, a deletion or a failover that fails has released custody, without the peer following. */
+    static boolean hasActed(Job job) {
+        CommandResult result = getResult(job);
+        return result.outcome() == Outcome.DONE
+                || (result.outcome() == Outcome.FAILED
+                        && (getAction(job) == JobAction.FAILOVER
+                                || result.reason() == RefusalReason.FINAL_SNAPSHOT_MISSING));
     }
 
     static JobTarget getTarget(Job job) {

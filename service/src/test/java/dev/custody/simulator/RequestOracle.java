@@ -58,12 +58,8 @@ record RequestOracle(RegionRecord local, RegionRecord peer, BackupCatalog backup
                                 && getAction(peer.getJob(event.requestId())) == JobAction.FAILOVER));
     }
 
-    /** A failover that fails has released custody. */
     private static List<String> listActedIds(Stream<Job> jobs) {
-        return jobs.filter(job -> getResult(job).outcome() == Outcome.DONE
-                        || (getResult(job).outcome() == Outcome.FAILED && getAction(job) == JobAction.FAILOVER))
-                .map(Job::getRequestId)
-                .toList();
+        return jobs.filter(RegionRecord::hasActed).map(Job::getRequestId).toList();
     }
 
     private void checkEpochs() {

@@ -77,7 +77,8 @@ class RetentionTest {
 
     private CommandResult abortAttempt(String requestId, long requestRecordCount) {
         return pair.north
-                .awaitReply(GROUP_NAME, new GroupRequest.AbortAttempt(requestId, 1, requestRecordCount))
+                .awaitReply(
+                        GROUP_NAME, new GroupRequest.AbortAttempt(requestId, JobAction.RELEASE, 1, requestRecordCount))
                 .result();
     }
 }

@@ -2,6 +2,8 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.control.jobs.Job;
+import dev.custody.control.jobs.JobParameters;
 import dev.custody.group.GroupReply.Status;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.CustodyState;
@@ -19,11 +21,15 @@ import java.util.random.RandomGenerator;
 
 /**
  * One seeded run of two regions: a split, a resync and a crash, then random faults and commands. After the faults stop,
- * every group must return to protection with nothing lost. The same seed gives the same run.
+ * every group must return to protection with nothing lost. It ends with the loss of a region. The same seed gives the
+ * same run.
  */
 final class Simulation implements SeededRun {
     /** The first has a managed server, so its stand-down has a stop phase. */
     private static final List<String> GROUP_NAMES = List.of("managed", "external");
+
+    private static final List<JobAction> OTHER_ACTIONS =
+            List.of(JobAction.RELEASE, JobAction.RESYNC, JobAction.RESEED, JobAction.FAILOVER);
 
     private static final long RPO_MILLIS = 6_000;
 
@@ -68,6 +74,9 @@ final class Simulation implements SeededRun {
         GROUP_NAMES.forEach(this::createGroup);
         GROUP_NAMES.forEach(deployment::resolveGroup);
         String splitGroupName = chooseGroup();
+        if (random.nextInt(3) == 0) {
+            failOver(chooseGroup());
+        }
         int initialBackupCount = countBackups(splitGroupName);
         if (random.nextInt(4) > 0) {
             link.setFaultProbabilities(random.nextDouble(0.1), random.nextDouble(0.2), random.nextDouble(0.2));
@@ -89,6 +98,14 @@ final class Simulation implements SeededRun {
         assertThat(countBackups(splitGroupName))
                 .as("backups after the resync of the split")
                 .isGreaterThan(initialBackupCount);
+        new PeerLossScenario(deployment, chooseGroup()).run();
+    }
+
+    /** Leaves an entry in the target region whose request ID no job there has. */
+    private void failOver(String groupName) {
+        sites.forEach(site -> submitWhenAnswered(site, groupName, JobAction.FAILOVER));
+        sites.forEach(Site::awaitJobs);
+        deployment.resolveGroup(groupName);
     }
 
     private int countBackups(String groupName) {
@@ -151,7 +168,7 @@ final class Simulation implements SeededRun {
     private void runRandomStep() {
         Site site = chooseSite();
         String groupName = chooseGroup();
-        switch (random.nextInt(15)) {
+        switch (random.nextInt(17)) {
             case 0 -> deployment.cutLink();
             case 1, 2 -> deployment.healLink();
             case 3, 4, 5 -> submitWhenAnswered(site, groupName, JobAction.TAKEOVER);
@@ -159,7 +176,8 @@ final class Simulation implements SeededRun {
             case 7, 8 -> submitWhenAnswered(site, groupName, JobAction.RESYNC);
             case 9, 10 -> sites.forEach(each -> submitWhenAnswered(each, groupName, JobAction.RESYNC));
             case 13 -> submitWhenAnswered(site, groupName, JobAction.RESEED);
-
+            case 15 -> sites.forEach(each -> submitWhenAnswered(each, groupName, JobAction.FAILOVER));
+            case 16 -> reuseRequestId(site);
             case 11, 12 -> site.operator().retryOrCancelJob();
             default -> site.clients().get(groupName).disconnect();
         }
@@ -168,9 +186,36 @@ final class Simulation implements SeededRun {
     /** Submits unless the status takes over a second, so that no command arrives after the random steps have ended. */
     private void submitWhenAnswered(Site site, String groupName, JobAction action) {
         Status status = site.tryCall(groupName, new GroupRequest.GetStatus());
-        if (status != null) {
-            site.operator().submitJob(action, action == JobAction.TAKEOVER && random.nextBoolean(), status);
+        if (status == null) {
+            return;
         }
+        String requestId = site.operator().submitJob(chooseParameters(action, groupName), status, null);
+        DiskClient client = site.clients().get(groupName);
+        if ((action == JobAction.RELEASE || action == JobAction.FAILOVER)
+                && client.getAttachedEpoch() == status.epoch()) {
+            Version acknowledged = client.getAcknowledged();
+            GroupOracle group = groups.get(GROUP_NAMES.indexOf(groupName));
+            site.operator()
+                    .watchJob(requestId, () -> group.recordMirrored(acknowledged, "the done result of " + requestId));
+        }
+    }
+
+    private void reuseRequestId(Site site) {
+        List<Job> jobs = chooseSite().operator().listJobs();
+        if (jobs.isEmpty()) {
+            return;
+        }
+        Job earlier = jobs.get(random.nextInt(jobs.size()));
+        Status status = site.tryCall(earlier.getGroupName(0), new GroupRequest.GetStatus());
+        if (status != null) {
+            JobAction action =
+                    random.nextBoolean() ? JobAction.TAKEOVER : OTHER_ACTIONS.get(random.nextInt(OTHER_ACTIONS.size()));
+            site.operator().reuseRequestId(earlier.getRequestId(), chooseParameters(action, status.name()), status);
+        }
+    }
+
+    private JobParameters chooseParameters(JobAction action, String groupName) {
+        return new JobParameters(action, action == JobAction.TAKEOVER && random.nextBoolean(), groupName);
     }
 
     /** Proves protection as a user would: by a cut, a takeover, and a comparison of both sides. */

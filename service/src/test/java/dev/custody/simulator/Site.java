@@ -2,13 +2,17 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.control.jobs.JobParameters;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupReply.Detail;
 import dev.custody.group.GroupReply.Status;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.Backup;
+import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
 import dev.custody.model.RegionPair;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
@@ -112,6 +116,15 @@ record Site(
                 "the %s jobs of %s end".formatted(action, region.getName()),
                 () -> operator.isIdle(action),
                 RECOVERY_TIMEOUT);
+    }
+
+    /** Waits for this job alone, and submits it again while a change of primary interrupts it. */
+    CommandResult runJob(String groupName, JobAction action, boolean force, JobTarget target) {
+        do {
+            operator.submitJob(new JobParameters(action, force, groupName, target), awaitStatus(groupName), null);
+            awaitJobs(action);
+        } while (operator.getLatestResult().outcome() == Outcome.INTERRUPTED);
+        return operator.getLatestResult();
     }
 
     void forceTakeover(String groupName) {

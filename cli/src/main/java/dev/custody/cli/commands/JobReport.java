@@ -75,7 +75,7 @@ record JobReport(JobView job) {
         results.forEach(result -> table.addRow(
                 result.group(),
                 result.epoch(),
-                result.backupId() == null || job.action() == JobAction.RESTORE_IN_PLACE
+                result.backupId() == null || (job.action() != JobAction.RESYNC && job.action() != JobAction.RESEED)
                         ? result.message()
                         : "stood down, backup " + result.backupId()));
         return table.formatFirstRows();

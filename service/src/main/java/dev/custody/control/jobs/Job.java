@@ -98,6 +98,7 @@ public record Job(
     GroupRequest.AbortAttempt createAbort(int groupIndex) {
         return new GroupRequest.AbortAttempt(
                 getRequestId(),
+                definition.parameters().action(),
                 groups.get(groupIndex).attempt(),
                 definition.groups().get(groupIndex).requestRecordCount());
     }

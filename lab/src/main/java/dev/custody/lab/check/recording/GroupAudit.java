@@ -68,7 +68,7 @@ final class GroupAudit {
         if (survivor.state() == CustodyState.RELEASED) {
             jobs.runRequest(survivorRegion, JobAction.TAKEOVER, false);
         } else if (loser.state() != CustodyState.STANDBY) {
-            jobs.runRequest(context.getPeerRegion(survivorRegion), JobAction.RESYNC, false);
+            jobs.standDown(context.getPeerRegion(survivorRegion));
         } else if (survivor.protection() == Protection.PROTECTED
                 && (!requiresZeroAge || Objects.equals(survivor.ageSeconds(), 0.0))
                 && !survivor.splitBrainRisk()

@@ -11,6 +11,7 @@ import dev.custody.lab.check.history.Event.JobAnswer;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,6 +95,19 @@ final class GroupJobs {
 
     void runRequest(String region, JobAction action, boolean force) throws IOException {
         runAttempts(List.of(createRequest(region, action, force)));
+    }
+
+    /** Reseeds only if a takeover from a backup explains why the regions retain no common snapshot. */
+    void standDown(String region) throws IOException {
+        Request resync = createRequest(region, JobAction.RESYNC, false);
+        runAttempts(List.of(resync));
+        JobView.Result result = lastResultsByRequestId.get(resync.requestId());
+        if (result != null
+                && result.reason() == RefusalReason.NO_COMMON_SNAPSHOT
+                && lastResultsByRequestId.values().stream()
+                        .anyMatch(earlier -> earlier.message().contains("recovered from backup"))) {
+            runRequest(region, JobAction.RESEED, false);
+        }
     }
 
     /** Retries an interrupted request, so that no later retry can make it act. Returns null unless it is done. */

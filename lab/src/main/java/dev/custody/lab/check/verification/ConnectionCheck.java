@@ -13,7 +13,7 @@ final class ConnectionCheck {
     static void checkFailures(GroupRecord record, List<Fault> faults) {
         List<JobAnswer> fencingRequests = Stream.concat(
                         record.listCompletedRequests().stream(),
-                        record.listEvents(JobAnswer.class).stream().filter(RequestCheck::isFailedFailover))
+                        record.listEvents(JobAnswer.class).stream().filter(RequestCheck::isFailedHandover))
                 .filter(GroupRecord::isFencing)
                 .toList();
         for (ConnectionFailure failure : record.listEvents(ConnectionFailure.class)) {

@@ -31,6 +31,7 @@ final class ImageCheck {
         record.sessions.forEach(this::checkHandover);
         backups.forEach(this::checkBackup);
         record.listCompletedRequests(JobAction.FAILOVER).forEach(this::checkFailover);
+        record.listCompletedRequests(JobAction.RELEASE).forEach(this::checkFailover);
         record.listEvents(FinalImage.class).forEach(this::checkFinalImage);
     }
 
@@ -91,13 +92,15 @@ final class ImageCheck {
                         && answer.time().overlaps(time));
     }
 
+    /** A failover's result has the peer's new epoch, and a release's has the last one of its own region. */
     private void checkFailover(JobAnswer failover) {
-        long epoch = Objects.requireNonNull(failover.result().epoch());
+        long epoch =
+                Objects.requireNonNull(failover.result().epoch()) + (failover.action() == JobAction.RELEASE ? 1 : 0);
         record.sessions.stream()
                 .filter(log -> log.session.epoch() >= epoch)
                 .findFirst()
                 .ifPresent(log -> checkWritesKept(
-                        "the first image after failover " + failover.requestId(),
+                        "the first image after request " + failover.requestId(),
                         lineage.getInitialOrigin(log),
                         log.session.epoch(),
                         Promise.LOSSLESS_FAILOVER,

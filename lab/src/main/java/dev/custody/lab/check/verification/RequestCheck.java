@@ -8,6 +8,7 @@ import dev.custody.lab.check.history.Event.CustodyLog;
 import dev.custody.lab.check.history.Event.JobAnswer;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -29,9 +30,11 @@ final class RequestCheck {
                 });
     }
 
-    /** Such a failover may have released custody. */
-    static boolean isFailedFailover(JobAnswer answer) {
-        return answer.action() == JobAction.FAILOVER && answer.result().outcome() == Outcome.FAILED;
+    /** Such a request may have released custody, without the peer following. */
+    static boolean isFailedHandover(JobAnswer answer) {
+        return answer.result().outcome() == Outcome.FAILED
+                && (answer.action() == JobAction.FAILOVER
+                        || answer.result().reason() == RefusalReason.FINAL_SNAPSHOT_MISSING);
     }
 
     private static void checkAnswersAgree(GroupRecord record, List<JobAnswer> answers) {
@@ -68,8 +71,9 @@ final class RequestCheck {
         List<String> expectedBackupIds = isDone && GroupRecord.createsBackup(lastAnswer)
                 ? List.of(String.valueOf(lastAnswer.result().backupId()))
                 : List.of();
-        boolean hasExpectedChanges =
-                changes.size() == (isDone ? 1 : 0) || (changes.size() == 1 && isFailedFailover(lastAnswer));
+        boolean hasExpectedChanges = isFailedHandover(lastAnswer)
+                ? changes.size() == 1 || (changes.isEmpty() && lastAnswer.action() == JobAction.FAILOVER)
+                : changes.size() == (isDone ? 1 : 0);
         if (!hasExpectedChanges || !backupIds.equals(expectedBackupIds)) {
             record.reportViolation(
                     Promise.REQUEST_ACTS_ONCE,

@@ -1,0 +1,166 @@
+package dev.custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.GroupReply.Status;
+import dev.custody.mirror.MirrorMessage;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.CommandResult;
+import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
+import dev.custody.model.RegionPair;
+import dev.custody.transport.Message;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The end of a seeded run: one region is lost for good at a random link message of a custody change. The runbook's
+ * commands must make the group active in the other with its newest data, and protect it in an empty replacement.
+ */
+final class PeerLossScenario {
+    private static final int MAX_MESSAGE_COUNT = 16;
+
+    private final Deployment deployment;
+    private final RandomGenerator random;
+    private final String groupName;
+    private final Site lost;
+    private final Site remaining;
+    private int messageCountUntilLoss = Integer.MAX_VALUE;
+
+    /** The highest epoch at which the last chunk of a delta was sent. */
+    private long transferredEpoch;
+
+    PeerLossScenario(Deployment deployment, String groupName) {
+        this.deployment = deployment;
+        this.random = deployment.scheduler.getRandom();
+        this.groupName = groupName;
+        this.lost = deployment.sites.get(random.nextInt(2));
+        this.remaining = deployment.getPeer(lost);
+    }
+
+    void run() {
+        deployment.healLink();
+        deployment.resolveGroup(groupName);
+        Site active = lost.awaitStatus(groupName).state() == CustodyState.ACTIVE ? lost : remaining;
+        Version mirrored = active.awaitVerifiedDisks(groupName);
+        deployment.awaitZeroLag(active, groupName);
+        transferredEpoch = active.awaitStatus(groupName).epoch();
+        deployment.link.setDropFilter(this::countMessage);
+        deployment.sites.forEach(site -> site.clients().get(groupName).resumeWriting());
+
+        startCustodyChange(active, deployment.getPeer(active));
+        loseRegion();
+
+        DiskClient client = remaining.clients().get(groupName);
+        // Only a complete delta of newer custody supersedes the region's own writes.
+        Version expected = client.getAttachedEpoch() >= transferredEpoch ? client.getAcknowledged() : mirrored;
+        Site replacement = random.nextBoolean() ? replaceRegion() : null;
+        activateGroup();
+        Version recovered = remaining.awaitVerifiedDisks(groupName);
+        assertThat(recovered.includes(expected))
+                .as("%s recovered %s, which lacks %s", groupName, recovered, expected)
+                .isTrue();
+        checkReprotection(replacement == null ? replaceRegion() : replacement);
+    }
+
+    private void startCustodyChange(Site active, Site standby) {
+        deployment.runUpTo(1_000);
+        switch (random.nextInt(8)) {
+            case 0 -> submitJob(active, JobAction.RELEASE);
+            case 1 -> submitJob(active, JobAction.FAILOVER);
+            case 2 -> submitJob(standby, JobAction.RESEED);
+            default -> {
+                standby.forceTakeover(groupName);
+                deployment.runUpTo(2_000);
+                Site loser = random.nextInt(4) > 0 ? remaining : lost;
+                deployment.getPeer(loser).runJob(groupName, JobAction.TAKEOVER, false, JobTarget.NONE);
+                submitJob(loser, random.nextBoolean() ? JobAction.RESYNC : JobAction.RESEED);
+            }
+        }
+    }
+
+    private void submitJob(Site site, JobAction action) {
+        site.operator().submitJob(action, false, site.awaitStatus(groupName));
+    }
+
+    /** Returns whether the message is sent after the loss. */
+    private boolean countMessage(Message message) {
+        if (messageCountUntilLoss == 0) {
+            return true;
+        }
+        if (message instanceof MirrorMessage mirrorMessage
+                && mirrorMessage.groupId().equals(Names.deriveGroupId(groupName))) {
+            messageCountUntilLoss--;
+            if (message instanceof DeltaChunk chunk && chunk.completed() != null) {
+                transferredEpoch = Math.max(transferredEpoch, chunk.delta().epoch());
+            }
+        }
+        return false;
+    }
+
+    private void loseRegion() {
+        messageCountUntilLoss = random.nextInt(MAX_MESSAGE_COUNT);
+        deployment.scheduler.tryRunUntil(() -> messageCountUntilLoss == 0, Duration.ofSeconds(3));
+        deployment.runUpTo(100);
+        deployment.record("lose %s for good".formatted(lost.region().getName()));
+        lost.region().listNodes().forEach(SimulatedNode::crash);
+        deployment.link.setDropFilter(_ -> false);
+        remaining.clients().get(groupName).stopWriting();
+        deployment.runUpTo(4_000);
+        if (random.nextInt(4) == 0) {
+            remaining.faults().injectCrash();
+            remaining.awaitFullReplication();
+        }
+    }
+
+    /** A stand-down refuses the takeover until its servers have stopped. */
+    private void activateGroup() {
+        long deadlineMillis = deployment.scheduler.getTimeMillis() + Site.RECOVERY_TIMEOUT.toMillis();
+        CommandResult takeover;
+        do {
+            deployment.runUpTo(500);
+            takeover = remaining.runJob(groupName, JobAction.TAKEOVER, true, JobTarget.NONE);
+        } while (takeover.outcome() != Outcome.DONE && deployment.scheduler.getTimeMillis() < deadlineMillis);
+        assertThat(takeover.outcome())
+                .as("takeover without the peer: %s", takeover)
+                .isEqualTo(Outcome.DONE);
+        deployment.record(takeover.message());
+        if (takeover.backupId() != null) {
+            CommandResult restore = remaining.runJob(
+                    groupName, JobAction.RESTORE_IN_PLACE, false, JobTarget.selectBackup(takeover.backupId()));
+            assertThat(restore.outcome())
+                    .as("restore without the peer: %s", restore)
+                    .isEqualTo(Outcome.DONE);
+        }
+    }
+
+    private Site replaceRegion() {
+        String regionName = lost.region().getName();
+        deployment.record("replace " + regionName);
+        var pair = new RegionPair(regionName, remaining.region().getName(), lost.equals(deployment.north));
+        return Site.create(deployment.scheduler, pair, deployment.link, List.of(), deployment::record);
+    }
+
+    private void checkReprotection(Site replacement) {
+        long deadlineMillis = deployment.scheduler.getTimeMillis() + Site.RECOVERY_TIMEOUT.toMillis();
+        for (Status status = remaining.awaitStatus(groupName);
+                status.protection() != Protection.PROTECTED;
+                status = remaining.awaitStatus(groupName)) {
+            assertThat(deployment.scheduler.getTimeMillis())
+                    .as("time while at %s", status)
+                    .isLessThan(deadlineMillis);
+            deployment.runUpTo(500);
+        }
+        deployment.awaitZeroLag(remaining, groupName);
+        deployment.cutLink();
+        replacement.forceTakeover(groupName);
+        assertThat(replacement.readImage(groupName, null))
+                .as("disks of the replacement")
+                .isEqualTo(remaining.readImage(groupName, null));
+    }
+}

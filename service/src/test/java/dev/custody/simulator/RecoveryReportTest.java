@@ -1,0 +1,68 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.GroupReply.Status;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a takeover, and the status after it, say about the writes that may be missing. */
+class RecoveryReportTest {
+    private static final Duration IDLE_DURATION = Duration.ofMinutes(5);
+
+    private final PairFixture pair = new PairFixture();
+
+    @Test
+    void lagIsUnknownUntilPeerFollowsTakeover() {
+        pair.cutLink();
+        pair.writeBytes(pair.north, 4096);
+
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+
+        Status status = pair.south.awaitStatus(GROUP_NAME);
+        assertThat(status.lagSeconds()).isNull();
+        assertThat(status.ageSeconds()).isNull();
+        pair.link.healPartitions();
+        pair.runJob(pair.north, JobAction.RESYNC);
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idleGroupReportsTimeSinceLastExchange(boolean restartsStandby) {
+        pair.scheduler.runFor(IDLE_DURATION);
+        pair.cutLink();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        if (restartsStandby) {
+            pair.restartRegion(pair.south, _ -> {});
+        }
+
+        assertThat(takeOverAndReadAgeSeconds()).isBetween(10.0, 60.0);
+    }
+
+    @Test
+    void exchangeDoesNotHideUnmirroredWrite() {
+        pair.scheduler.runFor(IDLE_DURATION);
+        pair.runJob(pair.north, JobAction.PAUSE_MIRROR);
+        pair.writeBytes(pair.north, 4096);
+        pair.scheduler.runFor(Duration.ofSeconds(100));
+
+        assertThat(takeOverAndReadAgeSeconds()).isBetween(100.0, 102.0);
+    }
+
+    private double takeOverAndReadAgeSeconds() {
+        String message = pair.south
+                .runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE)
+                .message();
+        Matcher matcher = Pattern.compile("([0-9.]+) s earlier").matcher(message);
+        assertThat(matcher.find()).as(message).isTrue();
+        return Double.parseDouble(matcher.group(1));
+    }
+}
