@@ -3,6 +3,7 @@ package dev.custody.control;
 import static dev.custody.control.StoreClient.callStore;
 
 import dev.custody.model.AuditEvent;
+import dev.custody.model.Stored;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -41,7 +42,7 @@ record AuditSegments(CuratorFramework curator) {
         }
     }
 
-    private record Content(List<AuditEvent> events) {}
+    private record Content(@Stored("events") List<AuditEvent> events) {}
 
     Segment appendSegment(List<AuditEvent> events) {
         return callStore(() -> {

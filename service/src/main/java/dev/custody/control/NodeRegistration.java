@@ -1,14 +1,15 @@
 package dev.custody.control;
 
+import dev.custody.model.Stored;
 import org.jspecify.annotations.Nullable;
 
 /** What a node publishes about itself. Addresses are HOST:PORT. It remains while the node is down. */
 public record NodeRegistration(
-        String name,
-        @Nullable String rack,
-        boolean storage,
-        String apiAddress,
-        String nbdAddress,
-        String nodeAddress,
-        String linkAddress,
-        long capacityBytes) {}
+        @Stored("name") String name,
+        @Stored("rack") @Nullable String rack,
+        @Stored("storage") boolean storage,
+        @Stored("apiAddress") String apiAddress,
+        @Stored("nbdAddress") String nbdAddress,
+        @Stored("nodeAddress") String nodeAddress,
+        @Stored("linkAddress") String linkAddress,
+        @Stored("capacityBytes") long capacityBytes) {}

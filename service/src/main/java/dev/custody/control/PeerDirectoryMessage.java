@@ -1,6 +1,8 @@
 package dev.custody.control;
 
+import dev.custody.model.Wire;
 import dev.custody.transport.Message;
 
 /** Tells the peer region which nodes this region has, so that added and moved nodes need no new pairing. */
-public record PeerDirectoryMessage(RegionIdentity sender) implements Message {}
+@Wire(1)
+public record PeerDirectoryMessage(@Wire(1) RegionIdentity sender) implements Message {}

@@ -1,5 +1,7 @@
 package dev.custody.control;
 
+import dev.custody.model.Stored;
+import dev.custody.model.Wire;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -10,4 +12,8 @@ import java.util.UUID;
  * @param linkAddresses the HOST:PORT to dial across the link, by node name
  * @param apiAddresses the HOST:PORT of each node's API, which the console needs to reach both regions
  */
-public record RegionIdentity(String name, UUID id, Map<String, String> linkAddresses, List<String> apiAddresses) {}
+public record RegionIdentity(
+        @Wire(1) @Stored("name") String name,
+        @Wire(2) @Stored("id") UUID id,
+        @Wire(3) @Stored("linkAddresses") Map<String, String> linkAddresses,
+        @Wire(4) @Stored("apiAddresses") List<String> apiAddresses) {}

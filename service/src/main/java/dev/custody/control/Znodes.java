@@ -2,12 +2,13 @@ package dev.custody.control;
 
 import dev.custody.model.Cbor;
 import dev.custody.model.RegionPair;
+import dev.custody.model.Stored;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The layout of the configuration store. Values are CBOR, so the names of record components are part of the format. */
+/** The layout of the configuration store. Values are {@link Cbor}. */
 final class Znodes {
     static final int FORMAT_VERSION = 2;
     static final Cbor CBOR = new Cbor(List.of());
@@ -35,18 +36,18 @@ final class Znodes {
     private static final int GROUP_BUCKET_COUNT = 64;
 
     record RegionState(
-            int formatVersion,
-            String name,
-            UUID id,
-            @Nullable RegionIdentity peer,
-            boolean issuesOddEpochs) {
+            @Stored("formatVersion") int formatVersion,
+            @Stored("name") String name,
+            @Stored("id") UUID id,
+            @Stored("peer") @Nullable RegionIdentity peer,
+            @Stored("issuesOddEpochs") boolean issuesOddEpochs) {
         @Nullable
         RegionPair findPair() {
             return peer == null ? null : new RegionPair(name, peer.name(), issuesOddEpochs);
         }
     }
 
-    record Liveness(long availableBytes) {}
+    record Liveness(@Stored("availableBytes") long availableBytes) {}
 
     private Znodes() {}
 

@@ -2,6 +2,8 @@ package dev.custody.custody;
 
 import dev.custody.model.CustodyState;
 import dev.custody.model.PlannedCustody;
+import dev.custody.model.Stored;
+import dev.custody.model.Wire;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param failoverOperator set only in the release of a planned failover, which asks the peer to take over
  */
 public record CustodyRecord(
-        CustodyState state,
-        long epoch,
-        UUID takeoverId,
-        @Nullable UUID recoveredFrom,
-        String requestId,
-        @Nullable String failoverOperator) {
+        @Wire(1) @Stored("state") CustodyState state,
+        @Wire(2) @Stored("epoch") long epoch,
+        @Wire(3) @Stored("takeoverId") UUID takeoverId,
+        @Wire(4) @Stored("recoveredFrom") @Nullable UUID recoveredFrom,
+        @Wire(5) @Stored("requestId") String requestId,
+        @Wire(6) @Stored("failoverOperator") @Nullable String failoverOperator) {
     static final CustodyRecord UNCREATED = createStandby(0);
 
     public CustodyRecord(

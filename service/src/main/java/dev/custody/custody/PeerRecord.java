@@ -1,5 +1,7 @@
 package dev.custody.custody;
 
+import dev.custody.model.Stored;
+import dev.custody.model.Wire;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotIds the snapshots retained on its live history, oldest first; after a release the last is final
  * @param atFork whether it has stood down, or is being reseeded, and has not yet received the survivor's delta
  */
-public record PeerRecord(long logIndex, CustodyRecord custody, List<UUID> snapshotIds, boolean atFork) {
+public record PeerRecord(
+        @Wire(1) @Stored("logIndex") long logIndex,
+        @Wire(2) @Stored("custody") CustodyRecord custody,
+        @Wire(3) @Stored("snapshotIds") List<UUID> snapshotIds,
+        @Wire(4) @Stored("atFork") boolean atFork) {
     /**
      * Returns whether this record is not earlier than {@code known} and says something else. Two records differ at one
      * index if the sender was restored from old media, and its log has since grown back to that index.

@@ -1,6 +1,7 @@
 package dev.custody.custody;
 
 import dev.custody.model.CustodyState;
+import dev.custody.model.Stored;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -15,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param peer the last record seen from the peer region
  */
 public record RegionCustody(
-        CustodyRecord current,
-        boolean splitBrainRisk,
-        long activeSinceEpoch,
-        List<Long> heldEpochs,
-        @Nullable Demotion demotion,
-        boolean atFork,
-        @Nullable PeerRecord peer) {
+        @Stored("current") CustodyRecord current,
+        @Stored("splitBrainRisk") boolean splitBrainRisk,
+        @Stored("activeSinceEpoch") long activeSinceEpoch,
+        @Stored("heldEpochs") List<Long> heldEpochs,
+        @Stored("demotion") @Nullable Demotion demotion,
+        @Stored("atFork") boolean atFork,
+        @Stored("peer") @Nullable PeerRecord peer) {
     public static final RegionCustody UNCREATED =
             new RegionCustody(CustodyRecord.UNCREATED, false, 0, List.of(), null, false, null);
 

@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import dev.custody.model.Wire;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param server null for a tool, whose export name has no epoch
  */
 public record Attachment(
-        int diskNumber,
-        long sizeBytes,
-        long activeSinceEpoch,
-        @Nullable String backupId,
-        @Nullable ServerIdentity server) {
+        @Wire(1) int diskNumber,
+        @Wire(2) long sizeBytes,
+        @Wire(3) long activeSinceEpoch,
+        @Wire(4) @Nullable String backupId,
+        @Wire(5) @Nullable ServerIdentity server) {
     /** {@code instanceId} is null if the export name has none. */
-    public record ServerIdentity(@Nullable UUID instanceId) {}
+    public record ServerIdentity(@Wire(1) @Nullable UUID instanceId) {}
 
     public Attachment(int diskNumber, long sizeBytes, long activeSinceEpoch, @Nullable String backupId) {
         this(diskNumber, sizeBytes, activeSinceEpoch, backupId, null);

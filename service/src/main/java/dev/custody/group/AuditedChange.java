@@ -2,11 +2,17 @@ package dev.custody.group;
 
 import dev.custody.custody.CustodyRecord;
 import dev.custody.model.AuditEvent;
+import dev.custody.model.Stored;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** What a log entry adds to the audit trail. It stays in the group's state until the trail holds it. */
-record AuditedChange(String action, long timeMillis, String actor, String requestId, String detail) {
+record AuditedChange(
+        @Stored("action") String action,
+        @Stored("timeMillis") long timeMillis,
+        @Stored("actor") String actor,
+        @Stored("requestId") String requestId,
+        @Stored("detail") String detail) {
     /** Returns null for a command that is not audited. There is no default case, so each new command is classified. */
     static @Nullable AuditedChange describeCommand(GroupCommand command, CustodyRecord before, CustodyRecord after) {
         return switch (command) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.model.Blocks;
+import dev.custody.model.Stored;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +18,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class BackupCopies {
     /** {@code copyId} changes with the base, so that the receiver never mixes chunks against two bases. */
-    record Outgoing(String requestId, String backupId, UUID copyId, UUID baseSnapshotId, long baseLayerId) {}
+    record Outgoing(
+            @Stored("requestId") String requestId,
+            @Stored("backupId") String backupId,
+            @Stored("copyId") UUID copyId,
+            @Stored("baseSnapshotId") UUID baseSnapshotId,
+            @Stored("baseLayerId") long baseLayerId) {}
 
     /** The blocks below {@code endAddress} are in the backup's layer. */
-    record Incoming(UUID copyId, StoredBackup backup, long endAddress, long timeMillis) {}
+    record Incoming(
+            @Stored("copyId") UUID copyId,
+            @Stored("backup") StoredBackup backup,
+            @Stored("endAddress") long endAddress,
+            @Stored("timeMillis") long timeMillis) {}
 
+    @Stored("outgoingByRequestId")
     private final Map<String, Outgoing> outgoingByRequestId = new LinkedHashMap<>();
+
+    @Stored("incoming")
     private @Nullable Incoming incoming;
 
     /** Oldest first. Only the first is being sent. */

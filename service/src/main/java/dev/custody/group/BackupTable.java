@@ -2,6 +2,7 @@ package dev.custody.group;
 
 import dev.custody.model.Backup;
 import dev.custody.model.Names;
+import dev.custody.model.Stored;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,9 +17,17 @@ final class BackupTable {
      *
      * @param created whether the clone is known to exist
      */
-    record Clone(String requestId, String backupId, String groupName, boolean startServers, boolean created) {}
+    record Clone(
+            @Stored("requestId") String requestId,
+            @Stored("backupId") String backupId,
+            @Stored("groupName") String groupName,
+            @Stored("startServers") boolean startServers,
+            @Stored("created") boolean created) {}
 
+    @Stored("backups")
     private final Map<String, StoredBackup> backups = new LinkedHashMap<>();
+
+    @Stored("clonesByRequestId")
     private final Map<String, Clone> clonesByRequestId = new LinkedHashMap<>();
 
     /** Omits the snapshots that drills read from. */

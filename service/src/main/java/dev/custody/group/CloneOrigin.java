@@ -2,6 +2,7 @@ package dev.custody.group;
 
 import dev.custody.mirror.Layout;
 import dev.custody.model.DiskSpec;
+import dev.custody.model.Stored;
 
 /**
  * The backup, in another group's log, that supplies the blocks which a restored group or a drill does not hold itself.
@@ -12,7 +13,12 @@ import dev.custody.model.DiskSpec;
  * @param copiedAddress all the blocks below it have been copied
  */
 record CloneOrigin(
-        String groupName, String backupId, String requestId, Layout layout, long baseLayerId, long copiedAddress) {
+        @Stored("groupName") String groupName,
+        @Stored("backupId") String backupId,
+        @Stored("requestId") String requestId,
+        @Stored("layout") Layout layout,
+        @Stored("baseLayerId") long baseLayerId,
+        @Stored("copiedAddress") long copiedAddress) {
     CloneOrigin withCopiedAddress(long address) {
         return new CloneOrigin(groupName, backupId, requestId, layout, baseLayerId, address);
     }

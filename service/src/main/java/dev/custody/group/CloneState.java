@@ -2,13 +2,17 @@ package dev.custody.group;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.model.Stored;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The backups in other groups' logs that a restored group or a drill depends on. It is part of {@link GroupState}. */
 final class CloneState {
+    @Stored("origin")
     private @Nullable CloneOrigin origin;
+
+    @Stored("formerOrigins")
     private final List<CloneOrigin> formerOrigins = new ArrayList<>();
 
     @Nullable

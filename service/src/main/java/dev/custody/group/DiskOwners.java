@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import dev.custody.model.Stored;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,9 +14,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskOwners {
     /** One start of a managed server, on the node {@code host}. */
-    public record Owner(UUID instanceId, String host) {}
+    public record Owner(
+            @Stored("instanceId") UUID instanceId,
+            @Stored("host") String host) {}
 
+    @Stored("owners")
     private final Map<Integer, Owner> owners = new TreeMap<>();
+
+    @Stored("logIndex")
     private long logIndex;
 
     /** Returns the index of the last entry that assigned a disk. */

@@ -8,6 +8,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.mirror.Snapshot;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.Stored;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The command of a log entry. The primary has checked it against all earlier entries, so applying it cannot fail, and
  * it carries every time and random value, so all replicas reach the same state.
  */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 sealed interface GroupCommand {
     /** Applied by {@link CloneState}. */
     sealed interface CloneCommand extends GroupCommand {}
@@ -28,103 +29,209 @@ sealed interface GroupCommand {
     sealed interface CopyCommand extends GroupCommand {}
 
     /** The entry's blocks are whole, even if the client's write was not aligned. */
-    record WriteBlocks(int diskNumber, long sequence, long timeMillis) implements GroupCommand {}
+    @Stored("WriteBlocks")
+    record WriteBlocks(
+            @Stored("diskNumber") int diskNumber,
+            @Stored("sequence") long sequence,
+            @Stored("timeMillis") long timeMillis)
+            implements GroupCommand {}
 
-    record ReplaceWriter(int diskNumber, long sessionId) implements GroupCommand {}
+    @Stored("ReplaceWriter")
+    record ReplaceWriter(
+            @Stored("diskNumber") int diskNumber,
+            @Stored("sessionId") long sessionId) implements GroupCommand {}
 
     /** Fences the disks' earlier owners. A null {@code owner} leaves the disks to externally managed servers. */
-    record AssignDisks(List<Integer> diskNumbers, DiskOwners.@Nullable Owner owner) implements GroupCommand {}
+    @Stored("AssignDisks")
+    record AssignDisks(
+            @Stored("diskNumbers") List<Integer> diskNumbers,
+            @Stored("owner") DiskOwners.@Nullable Owner owner) implements GroupCommand {}
 
     /** Also creates a deleted group again. */
-    record Create(GroupSpec spec, long epoch, UUID takeoverId, long timeMillis) implements GroupCommand {}
+    @Stored("Create")
+    record Create(
+            @Stored("spec") GroupSpec spec,
+            @Stored("epoch") long epoch,
+            @Stored("takeoverId") UUID takeoverId,
+            @Stored("timeMillis") long timeMillis)
+            implements GroupCommand {}
 
-    record CreateClone(RequestTable.Entry request, CloneOrigin origin, UUID takeoverId) implements GroupCommand {}
+    @Stored("CreateClone")
+    record CreateClone(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("origin") CloneOrigin origin,
+            @Stored("takeoverId") UUID takeoverId)
+            implements GroupCommand {}
 
     /** Writes the entry's blocks, which are copied from the clone's origin. */
-    record FillGap(long timeMillis) implements GroupCommand {}
+    @Stored("FillGap")
+    record FillGap(@Stored("timeMillis") long timeMillis) implements GroupCommand {}
 
-    record RecordCopiedAddress(long address) implements CloneCommand {}
+    @Stored("RecordCopiedAddress")
+    record RecordCopiedAddress(@Stored("address") long address) implements CloneCommand {}
 
+    @Stored("DetachOrigin")
     record DetachOrigin() implements CloneCommand {}
 
     /** The former origin has released its backup. */
-    record ForgetOrigin(String requestId) implements CloneCommand {}
+    @Stored("ForgetOrigin")
+    record ForgetOrigin(@Stored("requestId") String requestId) implements CloneCommand {}
 
     /** Pins the source of a clone: a backup or, for a drill, the newest snapshot. */
-    record BeginClone(RequestTable.Entry request, BackupTable.Clone order, String region) implements GroupCommand {}
-
-    record RecordCloneCreation(RequestTable.Entry request) implements BackupCommand {}
-
-    record EndClone(String requestId) implements BackupCommand {}
-
-    /** Erases the disks with the entry's blocks and releases custody, so that the peer follows as after any release. */
-    record DeleteGroup(RequestTable.Entry request, UUID finalSnapshotId) implements GroupCommand {}
-
-    /** The request's result has the new epoch, and the ID of the backup that keeps the replaced state. */
-    record RestoreInPlace(RequestTable.Entry request, String backupId, UUID takeoverId, String region)
+    @Stored("BeginClone")
+    record BeginClone(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("order") BackupTable.Clone order,
+            @Stored("region") String region)
             implements GroupCommand {}
 
-    record BeginOutgoingCopy(RequestTable.Entry request, BackupCopies.Outgoing copy) implements CopyCommand {}
+    @Stored("RecordCloneCreation")
+    record RecordCloneCreation(@Stored("request") RequestTable.Entry request) implements BackupCommand {}
 
-    record RebaseOutgoingCopy(BackupCopies.Outgoing copy) implements CopyCommand {}
+    @Stored("EndClone")
+    record EndClone(@Stored("requestId") String requestId) implements BackupCommand {}
 
-    record EndOutgoingCopy(RequestTable.Entry request) implements CopyCommand {}
+    /** Erases the disks with the entry's blocks and releases custody, so that the peer follows as after any release. */
+    @Stored("DeleteGroup")
+    record DeleteGroup(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("finalSnapshotId") UUID finalSnapshotId) implements GroupCommand {}
+
+    /** The request's result has the new epoch, and the ID of the backup that keeps the replaced state. */
+    @Stored("RestoreInPlace")
+    record RestoreInPlace(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("backupId") String backupId,
+            @Stored("takeoverId") UUID takeoverId,
+            @Stored("region") String region)
+            implements GroupCommand {}
+
+    @Stored("BeginOutgoingCopy")
+    record BeginOutgoingCopy(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("copy") BackupCopies.Outgoing copy) implements CopyCommand {}
+
+    @Stored("RebaseOutgoingCopy")
+    record RebaseOutgoingCopy(@Stored("copy") BackupCopies.Outgoing copy) implements CopyCommand {}
+
+    @Stored("EndOutgoingCopy")
+    record EndOutgoingCopy(@Stored("request") RequestTable.Entry request) implements CopyCommand {}
 
     /** Replaces any other incoming copy. */
-    record BeginIncomingCopy(UUID copyId, long baseLayerId, Backup label, Layout layout, long timeMillis)
+    @Stored("BeginIncomingCopy")
+    record BeginIncomingCopy(
+            @Stored("copyId") UUID copyId,
+            @Stored("baseLayerId") long baseLayerId,
+            @Stored("label") Backup label,
+            @Stored("layout") Layout layout,
+            @Stored("timeMillis") long timeMillis)
             implements CopyCommand {}
 
-    record StageCopyChunk(long endAddress, long timeMillis) implements CopyCommand {}
+    @Stored("StageCopyChunk")
+    record StageCopyChunk(
+            @Stored("endAddress") long endAddress,
+            @Stored("timeMillis") long timeMillis) implements CopyCommand {}
 
+    @Stored("DiscardIncomingCopy")
     record DiscardIncomingCopy() implements CopyCommand {}
 
-    record SetPaused(RequestTable.Entry request, boolean paused) implements GroupCommand {}
+    @Stored("SetPaused")
+    record SetPaused(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("paused") boolean paused) implements GroupCommand {}
 
-    record SetHold(RequestTable.Entry request, String backupId, boolean held) implements BackupCommand {}
+    @Stored("SetHold")
+    record SetHold(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("backupId") String backupId,
+            @Stored("held") boolean held)
+            implements BackupCommand {}
 
-    record DeleteBackup(RequestTable.Entry request, String backupId) implements BackupCommand {}
+    @Stored("DeleteBackup")
+    record DeleteBackup(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("backupId") String backupId) implements BackupCommand {}
 
-    record ChangeSpec(GroupSpec spec, long timeMillis) implements GroupCommand {}
+    @Stored("ChangeSpec")
+    record ChangeSpec(
+            @Stored("spec") GroupSpec spec,
+            @Stored("timeMillis") long timeMillis) implements GroupCommand {}
 
-    record TakeOver(RequestTable.Entry request, UUID takeoverId) implements GroupCommand {}
+    @Stored("TakeOver")
+    record TakeOver(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("takeoverId") UUID takeoverId) implements GroupCommand {}
 
-    record Release(RequestTable.Entry request, UUID finalSnapshotId) implements GroupCommand {}
+    @Stored("Release")
+    record Release(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("finalSnapshotId") UUID finalSnapshotId) implements GroupCommand {}
 
     /** The point of no return of a resync. */
-    record BeginStandDown(RequestTable.Entry request, Demotion demotion) implements GroupCommand {}
+    @Stored("BeginStandDown")
+    record BeginStandDown(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("demotion") Demotion demotion) implements GroupCommand {}
 
     /** Fences writes, labels everything after the fork as the backup, and makes the region standby at the fork. */
-    record Seal(RequestTable.Entry request, String region) implements GroupCommand {}
+    @Stored("Seal")
+    record Seal(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("region") String region) implements GroupCommand {}
 
     /** Records a refused or aborted attempt, so that a delayed copy of it cannot act later. */
-    record CloseAttempt(RequestTable.Entry request) implements GroupCommand {}
+    @Stored("CloseAttempt")
+    record CloseAttempt(@Stored("request") RequestTable.Entry request) implements GroupCommand {}
 
-    record ObservePeer(PeerRecord peer, long timeMillis) implements GroupCommand {}
+    @Stored("ObservePeer")
+    record ObservePeer(
+            @Stored("peer") PeerRecord peer,
+            @Stored("timeMillis") long timeMillis) implements GroupCommand {}
 
     /** The standby holds every write that its peer acknowledged before {@code timeMillis}. */
-    record RecordCompleteness(long timeMillis) implements GroupCommand {}
+    @Stored("RecordCompleteness")
+    record RecordCompleteness(@Stored("timeMillis") long timeMillis) implements GroupCommand {}
 
-    record ArmTakeover(boolean armed) implements GroupCommand {}
+    @Stored("ArmTakeover")
+    record ArmTakeover(@Stored("armed") boolean armed) implements GroupCommand {}
 
-    record SetResyncPriority(String requestId, int priority, int version) implements GroupCommand {}
+    @Stored("SetResyncPriority")
+    record SetResyncPriority(
+            @Stored("requestId") String requestId,
+            @Stored("priority") int priority,
+            @Stored("version") int version) implements GroupCommand {}
 
-    record SetEnforcement(boolean enforcing) implements GroupCommand {}
+    @Stored("SetEnforcement")
+    record SetEnforcement(@Stored("enforcing") boolean enforcing) implements GroupCommand {}
 
-    record TakeSnapshot(UUID snapshotId, long timeMillis) implements GroupCommand {}
+    @Stored("TakeSnapshot")
+    record TakeSnapshot(
+            @Stored("snapshotId") UUID snapshotId,
+            @Stored("timeMillis") long timeMillis) implements GroupCommand {}
 
     /** Stages the entry's blocks and, with {@code completed}, commits the delta. */
+    @Stored("StageChunk")
     record StageChunk(
-            Delta delta,
-            long endAddress,
-            long dataBytes,
-            @Nullable Snapshot completed) implements GroupCommand {}
+            @Stored("delta") Delta delta,
+            @Stored("endAddress") long endAddress,
+            @Stored("dataBytes") long dataBytes,
+            @Stored("completed") @Nullable Snapshot completed)
+            implements GroupCommand {}
 
     /** The audit trail durably holds the group's changes up to {@code logIndex}. */
-    record ConfirmAudit(long logIndex) implements GroupCommand {}
+    @Stored("ConfirmAudit")
+    record ConfirmAudit(@Stored("logIndex") long logIndex) implements GroupCommand {}
 
-    record PinSnapshot(UUID snapshotId) implements GroupCommand {}
+    @Stored("PinSnapshot")
+    record PinSnapshot(@Stored("snapshotId") UUID snapshotId) implements GroupCommand {}
 
-    record UnpinSnapshot(UUID snapshotId) implements GroupCommand {}
+    @Stored("UnpinSnapshot")
+    record UnpinSnapshot(@Stored("snapshotId") UUID snapshotId) implements GroupCommand {}
 
-    record RecordComparison(String backupId, long divergedBytes, long differingBytes) implements BackupCommand {}
+    @Stored("RecordComparison")
+    record RecordComparison(
+            @Stored("backupId") String backupId,
+            @Stored("divergedBytes") long divergedBytes,
+            @Stored("differingBytes") long differingBytes)
+            implements BackupCommand {}
 }

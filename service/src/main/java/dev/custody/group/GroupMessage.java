@@ -1,12 +1,17 @@
 package dev.custody.group;
 
 import dev.custody.mirror.MirrorMessage;
+import dev.custody.model.Wire;
 import dev.custody.transport.Message;
 import java.util.UUID;
 
 /** Messages to and from a group's primary within its region. */
 public sealed interface GroupMessage extends Message {
-    record Call(UUID groupId, long callId, GroupRequest<?> request) implements GroupMessage {
+    @Wire(2)
+    record Call(
+            @Wire(1) UUID groupId,
+            @Wire(2) long callId,
+            @Wire(3) GroupRequest<?> request) implements GroupMessage {
         /** All writes share one connection, which keeps those of a session in order. */
         @Override
         public boolean isBulk() {
@@ -14,7 +19,8 @@ public sealed interface GroupMessage extends Message {
         }
     }
 
-    record Response(long callId, GroupReply reply) implements GroupMessage {
+    @Wire(3)
+    record Response(@Wire(1) long callId, @Wire(2) GroupReply reply) implements GroupMessage {
         @Override
         public boolean isBulk() {
             return reply instanceof GroupReply.Data || reply instanceof GroupReply.AllocatedData;
@@ -22,8 +28,11 @@ public sealed interface GroupMessage extends Message {
     }
 
     /** The call had no effect: the node is not the primary, is damaged or has too many calls, or an earlier write is missing. */
-    record RetryLater(long callId) implements GroupMessage {}
+    @Wire(4)
+    record RetryLater(@Wire(1) long callId) implements GroupMessage {}
 
     /** A query that {@code peerNode}, in the peer region, sent to a node that is not the primary. */
-    record ForwardedQuery(String peerNode, MirrorMessage.CustodyQuery query) implements GroupMessage {}
+    @Wire(5)
+    record ForwardedQuery(@Wire(1) String peerNode, @Wire(2) MirrorMessage.CustodyQuery query)
+            implements GroupMessage {}
 }

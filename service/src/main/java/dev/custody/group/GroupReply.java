@@ -9,6 +9,8 @@ import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Protection;
 import dev.custody.model.Stall;
+import dev.custody.model.Stored;
+import dev.custody.model.Wire;
 import dev.custody.model.WriteRestriction;
 import java.util.List;
 import java.util.Map;
@@ -37,59 +39,87 @@ public sealed interface GroupReply {
      * @param lastWriteTimeMillis null if there has been no write since the region was last standby
      * @param linkBytesPerSecond the configured ceiling of the region's sending direction
      */
+    @Wire(1)
     record Status(
-            String name,
-            long term,
-            @Nullable Integer priority,
-            Map<String, String> labels,
-            @Nullable Long rpoMillis,
-            CustodyState state,
-            long epoch,
-            boolean splitBrainRisk,
-            Protection protection,
-            @Nullable Stall stall,
-            @Nullable Double lagSeconds,
-            @Nullable Double ageSeconds,
-            WriteRestriction writeRestriction,
-            long divergedBytes,
-            long divergedDataBytes,
-            @Nullable UUID forkSnapshot,
-            @Nullable PeerStatus peer,
-            long remainingBytes,
-            List<String> runningServers,
-            int backupCount,
-            long requestRecordCount,
-            boolean deleted,
-            @Nullable Long forkTimeMillis,
-            @Nullable Long lastWriteTimeMillis,
-            long linkBytesPerSecond)
+            @Wire(1) String name,
+            @Wire(2) long term,
+            @Wire(3) @Nullable Integer priority,
+            @Wire(4) Map<String, String> labels,
+            @Wire(5) @Nullable Long rpoMillis,
+            @Wire(6) CustodyState state,
+            @Wire(7) long epoch,
+            @Wire(8) boolean splitBrainRisk,
+            @Wire(9) Protection protection,
+            @Wire(10) @Nullable Stall stall,
+            @Wire(11) @Nullable Double lagSeconds,
+            @Wire(12) @Nullable Double ageSeconds,
+            @Wire(13) WriteRestriction writeRestriction,
+            @Wire(14) long divergedBytes,
+            @Wire(15) long divergedDataBytes,
+            @Wire(16) @Nullable UUID forkSnapshot,
+            @Wire(17) @Nullable PeerStatus peer,
+            @Wire(18) long remainingBytes,
+            @Wire(19) List<String> runningServers,
+            @Wire(20) int backupCount,
+            @Wire(21) long requestRecordCount,
+            @Wire(22) boolean deleted,
+            @Wire(23) @Nullable Long forkTimeMillis,
+            @Wire(24) @Nullable Long lastWriteTimeMillis,
+            @Wire(25) long linkBytesPerSecond)
             implements GroupReply {}
 
     /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first. */
+    @Wire(2)
     record Detail(
-            Status status,
-            @Nullable GroupSpec spec,
-            List<HistoryEvent> history,
-            List<Backup> backups,
-            boolean hasMoreBackups)
+            @Wire(1) Status status,
+            @Wire(2) @Nullable GroupSpec spec,
+            @Wire(3) List<HistoryEvent> history,
+            @Wire(4) List<Backup> backups,
+            @Wire(5) boolean hasMoreBackups)
             implements GroupReply {}
 
     /** {@code protection} is the peer's own last report, which tells a standby when a resync has finished. */
-    record PeerStatus(boolean reachable, CustodyState state, long epoch, UUID takeoverId, Protection protection) {}
+    record PeerStatus(
+            @Wire(1) boolean reachable,
+            @Wire(2) CustodyState state,
+            @Wire(3) long epoch,
+            @Wire(4) UUID takeoverId,
+            @Wire(5) Protection protection) {}
 
     /** A custody change in this region. {@code action} is create, takeover, release or stand_down. */
-    record HistoryEvent(String action, long epoch, long timeMillis, String requestId, String operator) {}
+    record HistoryEvent(
+            @Wire(1) @Stored("action") String action,
+            @Wire(2) @Stored("epoch") long epoch,
+            @Wire(3) @Stored("timeMillis") long timeMillis,
+            @Wire(4) @Stored("requestId") String requestId,
+            @Wire(5) @Stored("operator") String operator) {}
 
     /** {@code forkSnapshot} is null, and {@code disks} empty, if the regions retain no common snapshot. */
-    record Diff(@Nullable DiskError error, @Nullable UUID forkSnapshot, List<DiskDiff> disks) implements GroupReply {}
+    @Wire(3)
+    record Diff(
+            @Wire(1) @Nullable DiskError error,
+            @Wire(2) @Nullable UUID forkSnapshot,
+            @Wire(3) List<DiskDiff> disks) implements GroupReply {}
 
-    record DiskDiff(String diskName, long divergedBytes, long differingBytes) {}
+    record DiskDiff(
+            @Wire(1) String diskName,
+            @Wire(2) long divergedBytes,
+            @Wire(3) long differingBytes) {}
 
     /** {@code snapshotId} is null if the snapshot is not retained. */
-    record Pinned(@Nullable UUID snapshotId, List<DiskSpec> disks) implements GroupReply {}
+    @Wire(4)
+    record Pinned(
+            @Wire(1) @Nullable UUID snapshotId, @Wire(2) List<DiskSpec> disks) implements GroupReply {}
 
-    record Digest(@Nullable DiskError error, byte[] sha256, long endOffset, long dataBytes) implements GroupReply {}
+    @Wire(5)
+    record Digest(
+            @Wire(1) @Nullable DiskError error,
+            @Wire(2) byte[] sha256,
+            @Wire(3) long endOffset,
+            @Wire(4) long dataBytes)
+            implements GroupReply {}
 
+    @Wire(6)
     record Acknowledged() implements GroupReply {}
 
     /**
@@ -97,15 +127,16 @@ public sealed interface GroupReply {
      *
      * @param begun whether the request is the group's latest resync; if not, {@code totalBytes} is that of a future one
      */
+    @Wire(7)
     record ResyncProgress(
-            boolean begun,
-            boolean complete,
-            long totalBytes,
-            long receivedBytes,
-            RateHistory dataHistory,
-            long recentLinkBytes,
-            long ceilingBytesPerSecond,
-            int peerNodeCount)
+            @Wire(1) boolean begun,
+            @Wire(2) boolean complete,
+            @Wire(3) long totalBytes,
+            @Wire(4) long receivedBytes,
+            @Wire(5) RateHistory dataHistory,
+            @Wire(6) long recentLinkBytes,
+            @Wire(7) long ceilingBytesPerSecond,
+            @Wire(8) int peerNodeCount)
             implements GroupReply {
         /** Returns this progress as it is {@code elapsedMillis} later, if nothing has arrived. */
         public ResyncProgress addSilence(long elapsedMillis) {
@@ -121,26 +152,41 @@ public sealed interface GroupReply {
         }
     }
 
-    record Command(CommandResult result) implements GroupReply {}
+    @Wire(8)
+    record Command(@Wire(1) CommandResult result) implements GroupReply {}
 
     /** {@code message} explains an error to the NBD client. {@code writerSessionId} is 0 if the disk has no writer. */
+    @Wire(9)
     record Attached(
-            @Nullable DiskError error,
-            String message,
-            @Nullable Attachment attachment,
-            long writerSessionId) implements GroupReply {}
+            @Wire(1) @Nullable DiskError error,
+            @Wire(2) String message,
+            @Wire(3) @Nullable Attachment attachment,
+            @Wire(4) long writerSessionId)
+            implements GroupReply {}
 
-    record WriterOpened(@Nullable DiskError error, long currentSessionId) implements GroupReply {}
+    @Wire(10)
+    record WriterOpened(
+            @Wire(1) @Nullable DiskError error, @Wire(2) long currentSessionId) implements GroupReply {}
 
-    record Written(@Nullable DiskError error) implements GroupReply {}
+    @Wire(11)
+    record Written(@Wire(1) @Nullable DiskError error) implements GroupReply {}
 
-    record Data(@Nullable DiskError error, byte[] data) implements GroupReply {}
+    @Wire(12)
+    record Data(@Wire(1) @Nullable DiskError error, @Wire(2) byte[] data) implements GroupReply {}
 
     /** All the ranges with data from the requested offset to {@code endOffset}, in order. The rest reads as zero. */
-    record Allocation(@Nullable DiskError error, List<ByteRange> dataRanges, long endOffset) implements GroupReply {}
+    @Wire(13)
+    record Allocation(
+            @Wire(1) @Nullable DiskError error,
+            @Wire(2) List<ByteRange> dataRanges,
+            @Wire(3) long endOffset) implements GroupReply {}
 
-    record ByteRange(long offset, long length) {}
+    record ByteRange(@Wire(1) long offset, @Wire(2) long length) {}
 
     /** All the data blocks from the requested offset to {@code endOffset}; the last block may extend past the disk. */
-    record AllocatedData(@Nullable DiskError error, BlockBatch blocks, long endOffset) implements GroupReply {}
+    @Wire(14)
+    record AllocatedData(
+            @Wire(1) @Nullable DiskError error,
+            @Wire(2) BlockBatch blocks,
+            @Wire(3) long endOffset) implements GroupReply {}
 }

@@ -5,6 +5,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.PlannedCustody;
+import dev.custody.model.Wire;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -21,26 +22,36 @@ public sealed interface GroupRequest<R extends GroupReply> {
                 || this instanceof ReadAllocated;
     }
 
+    @Wire(1)
     record GetStatus() implements GroupRequest<GroupReply.Status> {}
 
     /** Like {@link GetStatus}, but reads no index: {@code divergedBytes} is always an upper bound. */
+    @Wire(2)
     record GetQuickStatus() implements GroupRequest<GroupReply.Status> {}
 
     /** The page of backups starts after {@code afterBackupId}, or with the oldest if that is null or unknown. */
-    record GetDetail(@Nullable String afterBackupId) implements GroupRequest<GroupReply.Detail> {}
+    @Wire(3)
+    record GetDetail(@Wire(1) @Nullable String afterBackupId) implements GroupRequest<GroupReply.Detail> {}
 
     /** Compares the ranges written since the fork with the fork's content. Takes time in proportion to them. */
+    @Wire(4)
     record DiffWithFork() implements GroupRequest<GroupReply.Diff> {}
 
     /** Keeps a snapshot readable until it has been unused for a minute. Null stands for the oldest one retained. */
-    record PinSnapshot(@Nullable UUID snapshotId) implements GroupRequest<GroupReply.Pinned> {}
+    @Wire(5)
+    record PinSnapshot(@Wire(1) @Nullable UUID snapshotId) implements GroupRequest<GroupReply.Pinned> {}
 
     /** Digests a prefix, of about 32 MiB of data at most, of a range in a pinned snapshot. */
-    record DigestRange(UUID snapshotId, String diskName, long offset, long endOffset)
-            implements GroupRequest<GroupReply.Digest> {}
+    @Wire(6)
+    record DigestRange(
+            @Wire(1) UUID snapshotId,
+            @Wire(2) String diskName,
+            @Wire(3) long offset,
+            @Wire(4) long endOffset) implements GroupRequest<GroupReply.Digest> {}
 
     /** Makes a new group active in this region, or changes the spec of an active one. */
-    record ApplySpec(GroupSpec spec, boolean dryRun) implements GroupRequest<GroupReply.Command> {}
+    @Wire(7)
+    record ApplySpec(@Wire(1) GroupSpec spec, @Wire(2) boolean dryRun) implements GroupRequest<GroupReply.Command> {}
 
     /**
      * One attempt of an operator's request. If the group's request table already holds {@code requestId}, that result
@@ -52,57 +63,78 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * @param requestRecordCount that of the group's status at the same time
      */
     record Attempt(
-            String requestId,
-            int number,
-            long term,
-            long expectedEpoch,
-            long requestRecordCount,
-            String operator,
-            boolean dryRun) {}
+            @Wire(1) String requestId,
+            @Wire(2) int number,
+            @Wire(3) long term,
+            @Wire(4) long expectedEpoch,
+            @Wire(5) long requestRecordCount,
+            @Wire(6) String operator,
+            @Wire(7) boolean dryRun) {}
 
     /** With {@code planned}, it needs an answer from the peer, and both regions' custody must be as planned. */
+    @Wire(8)
     record TakeOver(
-            Attempt attempt, boolean force, @Nullable PlannedCustody planned)
-            implements GroupRequest<GroupReply.Command> {
+            @Wire(1) Attempt attempt,
+            @Wire(2) boolean force,
+            @Wire(3) @Nullable PlannedCustody planned) implements GroupRequest<GroupReply.Command> {
         public TakeOver(Attempt attempt, boolean force) {
             this(attempt, force, null);
         }
     }
 
     /** Answers after the release and, while the peer is a reachable standby, after it holds the final snapshot. */
-    record Release(Attempt attempt) implements GroupRequest<GroupReply.Command> {}
+    @Wire(9)
+    record Release(@Wire(1) Attempt attempt) implements GroupRequest<GroupReply.Command> {}
 
     /**
      * The losing side of a resync. Answers with a refusal, or with {@code DONE} after the seal.
      *
      * @param reseed uses the empty initial snapshot as the fork, and also applies to a standby
      */
+    @Wire(10)
     record StandDown(
-            Attempt attempt,
-            @Nullable UUID expectedPeerTakeoverId,
-            boolean reseed,
-            @Nullable PlannedCustody planned) implements GroupRequest<GroupReply.Command> {
+            @Wire(1) Attempt attempt,
+            @Wire(2) @Nullable UUID expectedPeerTakeoverId,
+            @Wire(3) boolean reseed,
+            @Wire(4) @Nullable PlannedCustody planned)
+            implements GroupRequest<GroupReply.Command> {
         public StandDown(Attempt attempt, @Nullable UUID expectedPeerTakeoverId, boolean reseed) {
             this(attempt, expectedPeerTakeoverId, reseed, null);
         }
     }
 
     /** Any action that has no request type of its own. */
-    record Change(Attempt attempt, JobAction action, JobTarget target) implements GroupRequest<GroupReply.Command> {}
+    @Wire(11)
+    record Change(
+            @Wire(1) Attempt attempt,
+            @Wire(2) JobAction action,
+            @Wire(3) JobTarget target) implements GroupRequest<GroupReply.Command> {}
 
     /** Creates the group as a clone of a backup of {@code originGroup}. It acts once for each {@code requestId}. */
+    @Wire(12)
     record CreateClone(
-            String requestId, String operator, String originGroup, String backupId, Layout layout, boolean dryRun)
+            @Wire(1) String requestId,
+            @Wire(2) String operator,
+            @Wire(3) String originGroup,
+            @Wire(4) String backupId,
+            @Wire(5) Layout layout,
+            @Wire(6) boolean dryRun)
             implements GroupRequest<GroupReply.Command> {}
 
     /** Tells the origin that the clone which {@code requestId} created no longer reads from it. */
-    record ReleaseOrigin(String requestId) implements GroupRequest<GroupReply.Command> {}
+    @Wire(13)
+    record ReleaseOrigin(@Wire(1) String requestId) implements GroupRequest<GroupReply.Command> {}
 
     /**
      * Ends attempts up to {@code attemptNumber}. Answers {@code INTERRUPTED} once they can no longer act or, if one has
      * passed its point of no return, with its result.
      */
-    record AbortAttempt(String requestId, JobAction action, int attemptNumber, long requestRecordCount)
+    @Wire(14)
+    record AbortAttempt(
+            @Wire(1) String requestId,
+            @Wire(2) JobAction action,
+            @Wire(3) int attemptNumber,
+            @Wire(4) long requestRecordCount)
             implements GroupRequest<GroupReply.Command> {}
 
     /**
@@ -110,20 +142,28 @@ public sealed interface GroupRequest<R extends GroupReply> {
      *
      * @param version rises with each change of the job's priority, so that a delayed request does not undo a later one
      */
-    record PrioritizeResync(String requestId, int priority, int version)
-            implements GroupRequest<GroupReply.Acknowledged> {}
+    @Wire(15)
+    record PrioritizeResync(
+            @Wire(1) String requestId,
+            @Wire(2) int priority,
+            @Wire(3) int version) implements GroupRequest<GroupReply.Acknowledged> {}
 
     /** Asks the losing side how much of a resync's delta it has received, in all and in the last {@code intervalMillis}. */
-    record GetResyncProgress(String requestId, long intervalMillis) implements GroupRequest<GroupReply.ResyncProgress> {
+    @Wire(16)
+    record GetResyncProgress(
+            @Wire(1) String requestId, @Wire(2) long intervalMillis)
+            implements GroupRequest<GroupReply.ResyncProgress> {
         public static final long MAX_INTERVAL_MILLIS = 30_000;
     }
 
     /** Attaches to a live disk or, with {@code backupId}, a backup's. The components are the export name's. */
+    @Wire(17)
     record Attach(
-            String diskName,
-            @Nullable Long epoch,
-            @Nullable String backupId,
-            @Nullable UUID instanceId) implements GroupRequest<GroupReply.Attached> {
+            @Wire(1) String diskName,
+            @Wire(2) @Nullable Long epoch,
+            @Wire(3) @Nullable String backupId,
+            @Wire(4) @Nullable UUID instanceId)
+            implements GroupRequest<GroupReply.Attached> {
         public Attach(String diskName, @Nullable Long epoch, @Nullable String backupId) {
             this(diskName, epoch, backupId, null);
         }
@@ -133,26 +173,47 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * Makes {@code sessionId}, which is random, the disk's only writer if {@code expectedSessionId} is the current one.
      * The previous session is fenced. The reply names the current session either way.
      */
-    record OpenWriter(Attachment attachment, long sessionId, long expectedSessionId)
-            implements GroupRequest<GroupReply.WriterOpened> {}
+    @Wire(18)
+    record OpenWriter(
+            @Wire(1) Attachment attachment,
+            @Wire(2) long sessionId,
+            @Wire(3) long expectedSessionId) implements GroupRequest<GroupReply.WriterOpened> {}
 
     /**
      * Writes {@code data}, or {@code length} zeroes if it is null, atomically and at any alignment. A session's writes
      * are numbered from 1 without gaps, and each takes effect once, in that order. After any error the session's later
      * writes never complete: cancel them and open a new session.
      */
-    record Write(Attachment attachment, long sessionId, long sequence, long offset, long length, byte @Nullable [] data)
+    @Wire(19)
+    record Write(
+            @Wire(1) Attachment attachment,
+            @Wire(2) long sessionId,
+            @Wire(3) long sequence,
+            @Wire(4) long offset,
+            @Wire(5) long length,
+            @Wire(6) byte @Nullable [] data)
             implements GroupRequest<GroupReply.Written> {}
 
-    record Read(Attachment attachment, long offset, int length) implements GroupRequest<GroupReply.Data> {}
+    @Wire(20)
+    record Read(
+            @Wire(1) Attachment attachment,
+            @Wire(2) long offset,
+            @Wire(3) int length) implements GroupRequest<GroupReply.Data> {}
 
     /** Lists the ranges that hold data in a prefix of the given range. */
-    record ListAllocation(Attachment attachment, long offset, long length)
-            implements GroupRequest<GroupReply.Allocation> {}
+    @Wire(21)
+    record ListAllocation(
+            @Wire(1) Attachment attachment,
+            @Wire(2) long offset,
+            @Wire(3) long length) implements GroupRequest<GroupReply.Allocation> {}
 
     /** Like {@link ListAllocation}, for the ranges of a backup's disk that were written since its fork. */
-    record ListBackupChanges(Attachment attachment, long offset) implements GroupRequest<GroupReply.Allocation> {}
+    @Wire(22)
+    record ListBackupChanges(
+            @Wire(1) Attachment attachment, @Wire(2) long offset) implements GroupRequest<GroupReply.Allocation> {}
 
     /** Reads about 1 MiB of the data blocks at or after the block-aligned {@code offset}, skipping holes. */
-    record ReadAllocated(Attachment attachment, long offset) implements GroupRequest<GroupReply.AllocatedData> {}
+    @Wire(23)
+    record ReadAllocated(
+            @Wire(1) Attachment attachment, @Wire(2) long offset) implements GroupRequest<GroupReply.AllocatedData> {}
 }

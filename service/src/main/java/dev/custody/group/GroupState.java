@@ -17,6 +17,7 @@ import dev.custody.model.Cbor;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
+import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,28 +41,67 @@ final class GroupState {
     private static final int FORMAT_VERSION = 4;
 
     /** A disk's only writing session, and the sequence number of its last write. */
-    record Writer(long sessionId, long sequence) {
+    record Writer(
+            @Stored("sessionId") long sessionId,
+            @Stored("sequence") long sequence) {
         static final Writer NONE = new Writer(0, 0);
     }
 
+    @Stored("formatVersion")
     private int formatVersion = FORMAT_VERSION;
+
+    @Stored("logIndex")
     private long logIndex;
+
+    @Stored("lastWriteMillis")
     private long lastWriteMillis = SnapshotChain.NEVER;
+
+    @Stored("enforcing")
     private boolean enforcing;
+
+    @Stored("paused")
     private boolean paused;
+
+    @Stored("takeoverArmed")
     private boolean takeoverArmed;
+
+    @Stored("completeUntilMillis")
     private long completeUntilMillis;
+
+    @Stored("custody")
     private RegionCustody custody = RegionCustody.UNCREATED;
+
+    @Stored("clone")
     private final CloneState clone = new CloneState();
+
+    @Stored("creations")
     private final List<HistoryEvent> creations = new ArrayList<>();
+
+    @Stored("chain")
     private final SnapshotChain chain = new SnapshotChain();
+
+    @Stored("resync")
     private final ResyncState resync = new ResyncState();
+
+    @Stored("requests")
     private final RequestTable requests = new RequestTable();
+
+    @Stored("writers")
     private final Map<Integer, Writer> writers = new TreeMap<>();
+
+    @Stored("owners")
     private final DiskOwners owners = new DiskOwners();
+
+    @Stored("backups")
     private final BackupTable backups = new BackupTable();
+
+    @Stored("copies")
     private final BackupCopies copies = new BackupCopies();
+
+    @Stored("pinnedSnapshots")
     private final Map<UUID, Retained> pinnedSnapshots = new LinkedHashMap<>();
+
+    @Stored("unconfirmedChanges")
     private final NavigableMap<Long, AuditedChange> unconfirmedChanges = new TreeMap<>();
 
     static GroupState decode(byte[] bytes) {

@@ -7,6 +7,7 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.Stored;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,12 +28,12 @@ final class RequestTable {
 
     /** @param action null if an abort arrived before any attempt; a reseed is recorded as a resync */
     record Entry(
-            String requestId,
-            @Nullable JobAction action,
-            int attemptNumber,
-            String operator,
-            long timeMillis,
-            CommandResult result) {
+            @Stored("requestId") String requestId,
+            @Stored("action") @Nullable JobAction action,
+            @Stored("attemptNumber") int attemptNumber,
+            @Stored("operator") String operator,
+            @Stored("timeMillis") long timeMillis,
+            @Stored("result") CommandResult result) {
         Entry withResult(CommandResult newResult, long newTimeMillis) {
             return new Entry(requestId, action, attemptNumber, operator, newTimeMillis, newResult);
         }
@@ -66,8 +67,13 @@ final class RequestTable {
         }
     }
 
+    @Stored("entries")
     private final Map<String, Entry> entries = new LinkedHashMap<>();
+
+    @Stored("custodyChanges")
     private final List<HistoryEvent> custodyChanges = new ArrayList<>();
+
+    @Stored("recordCount")
     private long recordCount;
 
     long getRecordCount() {

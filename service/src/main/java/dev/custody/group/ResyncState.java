@@ -1,20 +1,25 @@
 package dev.custody.group;
 
 import dev.custody.model.Backup;
+import dev.custody.model.Stored;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a group's state that describes its latest resync, on the losing side. The fields are the stored form. */
 final class ResyncState {
+    @Stored("requestId")
     private @Nullable String requestId;
 
     /** The request of an earlier stand-down, if it was still incomplete when the latest one began. */
+    @Stored("incompleteRequestId")
     private @Nullable String incompleteRequestId;
 
     /** The data of the survivor's delta that has been staged. */
+    @Stored("receivedBytes")
     private long receivedBytes;
 
     /** It can arrive before its job reaches the group, and applies only to that job's resync. */
+    @Stored("priority")
     private GroupCommand.@Nullable SetResyncPriority priority;
 
     boolean isLatest(String otherRequestId) {

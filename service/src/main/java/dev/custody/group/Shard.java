@@ -20,13 +20,8 @@ import java.util.UUID;
 /** Runs the groups of one shard on one node: their replicas, their primaries, and calls to primaries elsewhere. */
 public final class Shard {
     /** The sealed types that the codec of both networks must know. */
-    public static final List<Class<?>> MESSAGE_TYPES = List.of(
-            GroupMessage.class,
-            GroupRequest.class,
-            GroupReply.class,
-            MirrorMessage.class,
-            LinkMessage.class,
-            ReplicationMessage.class);
+    public static final List<Class<?>> MESSAGE_TYPES =
+            List.of(GroupMessage.class, MirrorMessage.class, LinkMessage.class, ReplicationMessage.class);
 
     private final ShardContext context;
     private final ShardServices services;

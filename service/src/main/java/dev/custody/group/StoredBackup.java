@@ -6,10 +6,15 @@ import dev.custody.custody.RegionCustody;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.Backup;
+import dev.custody.model.Stored;
 import org.jspecify.annotations.Nullable;
 
 /** A backup's label and the layers that it pins: its own and, to list what changed, the fork's, if any. */
-record StoredBackup(Backup label, Layout layout, long layerId, long forkLayerId) {
+record StoredBackup(
+        @Stored("label") Backup label,
+        @Stored("layout") Layout layout,
+        @Stored("layerId") long layerId,
+        @Stored("forkLayerId") long forkLayerId) {
     /** The part of a new backup's label that the group's state does not determine. */
     record Order(String backupId, Backup.Cause cause, RequestTable.Entry request, String region) {}
 

@@ -4,12 +4,14 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import dev.custody.model.BlockBatch;
+import dev.custody.model.Wire;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A chunk's blocks as they cross the link: either {@code blocks}, or {@code zstdFrame} with their encoded form. */
-public record ChunkPayload(BlockBatch blocks, byte @Nullable [] zstdFrame) {
+public record ChunkPayload(
+        @Wire(1) BlockBatch blocks, @Wire(2) byte @Nullable [] zstdFrame) {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkPayload.class);
 
     static final ChunkPayload EMPTY = createUncompressed(BlockBatch.EMPTY);

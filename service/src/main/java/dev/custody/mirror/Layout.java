@@ -2,6 +2,8 @@ package dev.custody.mirror;
 
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.Stored;
+import dev.custody.model.Wire;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * A group's spec with its disk numbers, which are the indexes of {@code diskNames}. A spec change only appends to them,
  * so a disk keeps its block addresses.
  */
-public record Layout(GroupSpec spec, List<String> diskNames) {
+public record Layout(
+        @Wire(1) @Stored("spec") GroupSpec spec,
+        @Wire(2) @Stored("diskNames") List<String> diskNames) {
     public static Layout create(GroupSpec spec) {
         return new Layout(spec, List.of()).withSpec(spec);
     }

@@ -1,6 +1,7 @@
 package dev.custody.mirror;
 
 import dev.custody.model.Backup;
+import dev.custody.model.Wire;
 import dev.custody.transport.Message;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +15,21 @@ public sealed interface MirrorMessage extends Message {
      *
      * @param confirmTerm whether the receiver must confirm its term with its replicas before it answers
      */
-    record CustodyQuery(UUID groupId, String groupName, long queryId, boolean confirmTerm, PeerReport report)
+    @Wire(6)
+    record CustodyQuery(
+            @Wire(1) UUID groupId,
+            @Wire(2) String groupName,
+            @Wire(3) long queryId,
+            @Wire(4) boolean confirmTerm,
+            @Wire(5) PeerReport report)
             implements MirrorMessage {}
 
     /** {@code queryId} is 0 when the report answers a chunk, as the acknowledgement of a complete delta does. */
-    record CustodyAnswer(UUID groupId, long queryId, PeerReport report) implements MirrorMessage {}
+    @Wire(7)
+    record CustodyAnswer(
+            @Wire(1) UUID groupId,
+            @Wire(2) long queryId,
+            @Wire(3) PeerReport report) implements MirrorMessage {}
 
     /**
      * The changed blocks in {@code [startAddress, endAddress)}. An empty range is a probe, which travels behind the
@@ -29,17 +40,18 @@ public sealed interface MirrorMessage extends Message {
      * @param bypassesLog whether the standby should store the blocks in bulk files
      * @param completed the target snapshot, in the last chunk only
      */
+    @Wire(8)
     record DeltaChunk(
-            UUID groupId,
-            Delta delta,
-            long round,
-            int stripeIndex,
-            long precedingAddress,
-            long startAddress,
-            long endAddress,
-            ChunkPayload payload,
-            boolean bypassesLog,
-            @Nullable Snapshot completed)
+            @Wire(1) UUID groupId,
+            @Wire(2) Delta delta,
+            @Wire(3) long round,
+            @Wire(4) int stripeIndex,
+            @Wire(5) long precedingAddress,
+            @Wire(6) long startAddress,
+            @Wire(7) long endAddress,
+            @Wire(8) ChunkPayload payload,
+            @Wire(9) boolean bypassesLog,
+            @Wire(10) @Nullable Snapshot completed)
             implements MirrorMessage {
         @Override
         public boolean isBulk() {
@@ -71,17 +83,33 @@ public sealed interface MirrorMessage extends Message {
     }
 
     /** Asks the peer to store a backup, which then crosses as a delta from a snapshot that both regions retain. */
-    record CopyOffer(UUID groupId, UUID copyId, UUID baseSnapshotId, Backup label, Layout layout)
+    @Wire(9)
+    record CopyOffer(
+            @Wire(1) UUID groupId,
+            @Wire(2) UUID copyId,
+            @Wire(3) UUID baseSnapshotId,
+            @Wire(4) Backup label,
+            @Wire(5) Layout layout)
             implements MirrorMessage {}
 
-    record CopyAnswer(UUID groupId, UUID copyId, State state, long stagedAddress) implements MirrorMessage {
+    @Wire(10)
+    record CopyAnswer(
+            @Wire(1) UUID groupId,
+            @Wire(2) UUID copyId,
+            @Wire(3) State state,
+            @Wire(4) long stagedAddress) implements MirrorMessage {
         /** The receiver's committed state. */
         public enum State {
+            @Wire(1)
             STAGING,
+            @Wire(2)
             COMPLETE,
+            @Wire(3)
             UNKNOWN_BASE,
+            @Wire(4)
             NO_SPACE,
             /** Answers a chunk: the copy is complete or cannot go on, and an offer tells which. */
+            @Wire(5)
             NOT_STAGING
         }
     }
@@ -94,9 +122,20 @@ public sealed interface MirrorMessage extends Message {
     }
 
     /** The chunk that ends at {@code endAddress} has left the link. Only an acknowledgement says that it is stored. */
-    record ChunkReceipt(UUID groupId, UUID targetId, long round, long endAddress) implements ChunkFeedback {}
+    @Wire(11)
+    record ChunkReceipt(
+            @Wire(1) UUID groupId,
+            @Wire(2) UUID targetId,
+            @Wire(3) long round,
+            @Wire(4) long endAddress) implements ChunkFeedback {}
 
     /** The blocks below {@code stagedAddress} are committed. {@code gap} means that the sender must continue from there. */
-    record ChunkAcknowledgement(UUID groupId, UUID targetId, long round, long stagedAddress, boolean gap)
+    @Wire(12)
+    record ChunkAcknowledgement(
+            @Wire(1) UUID groupId,
+            @Wire(2) UUID targetId,
+            @Wire(3) long round,
+            @Wire(4) long stagedAddress,
+            @Wire(5) boolean gap)
             implements ChunkFeedback {}
 }

@@ -2,6 +2,7 @@ package dev.custody.mirror;
 
 import dev.custody.custody.PeerRecord;
 import dev.custody.model.Protection;
+import dev.custody.model.Wire;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param storedBytes the same for a full copy
  */
 public record PeerReport(
-        PeerRecord record,
-        Protection protection,
-        @Nullable UUID stagedTargetId,
-        long stagedAddress,
-        long stagedBytes,
-        @Nullable Integer resyncPriority,
-        boolean hasSpace,
-        long ageMillis,
-        long unmirroredBytes,
-        long storedBytes) {}
+        @Wire(1) PeerRecord record,
+        @Wire(2) Protection protection,
+        @Wire(3) @Nullable UUID stagedTargetId,
+        @Wire(4) long stagedAddress,
+        @Wire(5) long stagedBytes,
+        @Wire(6) @Nullable Integer resyncPriority,
+        @Wire(7) boolean hasSpace,
+        @Wire(8) long ageMillis,
+        @Wire(9) long unmirroredBytes,
+        @Wire(10) long storedBytes) {}

@@ -1,5 +1,7 @@
 package dev.custody.mirror;
 
+import dev.custody.model.Stored;
+import dev.custody.model.Wire;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param layout null only for {@link #INITIAL}
  */
 public record Snapshot(
-        UUID id,
-        @Nullable UUID parentId,
-        long epoch,
-        long timeMillis,
-        @Nullable Layout layout) {
+        @Wire(1) @Stored("id") UUID id,
+        @Wire(2) @Stored("parentId") @Nullable UUID parentId,
+        @Wire(3) @Stored("epoch") long epoch,
+        @Wire(4) @Stored("timeMillis") long timeMillis,
+        @Wire(5) @Stored("layout") @Nullable Layout layout) {
     /** The empty state from which every group starts in both regions. Seeding is an ordinary delta from it. */
     public static final Snapshot INITIAL = new Snapshot(new UUID(0, 0), null, 0, 0, null);
 

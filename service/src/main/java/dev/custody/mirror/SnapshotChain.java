@@ -6,6 +6,7 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
 import java.util.HashMap;
 import java.util.List;
@@ -28,10 +29,16 @@ public final class SnapshotChain {
             BlockBatch.create(List.of(new Extent(0, Blocks.END_ADDRESS, true)), new byte[0]);
 
     /** {@code oldestWriteMillis} is the time of the first write that the snapshot holds and its parent lacks. */
-    public record Retained(Snapshot snapshot, long layerId, long oldestWriteMillis) {}
+    public record Retained(
+            @Stored("snapshot") Snapshot snapshot,
+            @Stored("layerId") long layerId,
+            @Stored("oldestWriteMillis") long oldestWriteMillis) {}
 
     /** The blocks of {@code delta} below {@code endAddress} are in the layer. */
-    public record Staging(Delta delta, long layerId, long endAddress) {}
+    public record Staging(
+            @Stored("delta") Delta delta,
+            @Stored("layerId") long layerId,
+            @Stored("endAddress") long endAddress) {}
 
     /** Receives the layer changes of the entry being applied. */
     public interface LayerEditor {
@@ -41,13 +48,20 @@ public final class SnapshotChain {
     }
 
     /** Never empty. The first is the last one that the peer acknowledged, or that a takeover recovered from. */
+    @Stored("snapshots")
     private List<Retained> snapshots = List.of(new Retained(Snapshot.INITIAL, Layers.INITIAL_LAYER_ID, NEVER));
 
     /** The newest snapshot's own layer unless the region is active. */
+    @Stored("headLayerId")
     private long headLayerId = Layers.INITIAL_LAYER_ID;
 
+    @Stored("oldestHeadWriteMillis")
     private long oldestHeadWriteMillis = NEVER;
+
+    @Stored("layout")
     private @Nullable Layout layout;
+
+    @Stored("staging")
     private @Nullable Staging staging;
 
     public Retained getOldest() {

@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param outcome {@link #DONE}; for a request also {@link #STARTED} or the API's error code
  */
 public record AuditEvent(
-        String id,
-        long timeMillis,
-        String actor,
-        String action,
-        String requestId,
-        @Nullable String group,
-        String outcome,
-        String detail) {
+        @Stored("id") String id,
+        @Stored("timeMillis") long timeMillis,
+        @Stored("actor") String actor,
+        @Stored("action") String action,
+        @Stored("requestId") String requestId,
+        @Stored("group") @Nullable String group,
+        @Stored("outcome") String outcome,
+        @Stored("detail") String detail) {
     /** No token can have this name. */
     public static final String AUTOMATIC_ACTOR = "(automatic)";
 

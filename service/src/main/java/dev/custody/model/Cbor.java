@@ -13,12 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Encodes records as CBOR. Only record components are written, never derived getters. A sealed interface annotated
- * with {@code @JsonTypeInfo(use = SIMPLE_NAME)} is tagged with its record's simple name, so for stored values the
- * names of records and components are part of the on-disk format.
+ * Encodes stored values as CBOR, under their {@link Stored} names. Only fields are written, never derived getters. A
+ * sealed interface with {@code @JsonTypeInfo(use = NAME)} is tagged with the name of its record.
  */
 public final class Cbor {
     private final ObjectMapper mapper = CBORMapper.builder()
+            .propertyNamingStrategy(new StoredNames.PropertyNames())
+            .annotationIntrospector(new StoredNames.TypeAndConstantNames())
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)
             .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)

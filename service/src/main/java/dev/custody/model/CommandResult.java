@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param downtimeMillis of a failover: from the order to stop the servers until the peer is known to be active
  */
 public record CommandResult(
-        Outcome outcome,
-        @Nullable RefusalReason reason,
-        String message,
-        long epoch,
-        @Nullable UUID peerTakeoverId,
-        @Nullable String backupId,
-        @Nullable Long downtimeMillis) {
+        @Wire(1) @Stored("outcome") Outcome outcome,
+        @Wire(2) @Stored("reason") @Nullable RefusalReason reason,
+        @Wire(3) @Stored("message") String message,
+        @Wire(4) @Stored("epoch") long epoch,
+        @Wire(5) @Stored("peerTakeoverId") @Nullable UUID peerTakeoverId,
+        @Wire(6) @Stored("backupId") @Nullable String backupId,
+        @Wire(7) @Stored("downtimeMillis") @Nullable Long downtimeMillis) {
     public CommandResult(
             Outcome outcome,
             @Nullable RefusalReason reason,

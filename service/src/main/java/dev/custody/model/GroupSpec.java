@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
  *     time, and is null by default because every link cut then splits the group (journal/automatic-takeover.md).
  */
 public record GroupSpec(
-        String name,
-        int priority,
-        long rpoMillis,
-        RpoPolicy rpoPolicy,
-        Map<String, String> labels,
-        List<ServerSpec> servers,
-        @Nullable Long autoTakeoverMillis) {
+        @Wire(1) @Stored("name") String name,
+        @Wire(2) @Stored("priority") int priority,
+        @Wire(3) @Stored("rpoMillis") long rpoMillis,
+        @Wire(4) @Stored("rpoPolicy") RpoPolicy rpoPolicy,
+        @Wire(5) @Stored("labels") Map<String, String> labels,
+        @Wire(6) @Stored("servers") List<ServerSpec> servers,
+        @Wire(7) @Stored("autoTakeoverMillis") @Nullable Long autoTakeoverMillis) {
     public GroupSpec(
             String name,
             int priority,
@@ -30,9 +30,15 @@ public record GroupSpec(
     /** Whether writers are slowed to hold the recovery point objective. */
     public enum RpoPolicy {
         /** While the standby can take deltas. */
+        @Wire(1)
+        @Stored("ENFORCE")
         ENFORCE,
+        @Wire(2)
+        @Stored("REPORT")
         REPORT,
         /** Also during a cut, a split or an outage of the standby. */
+        @Wire(3)
+        @Stored("STRICT")
         STRICT
     }
 

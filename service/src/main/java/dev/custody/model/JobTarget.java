@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param newGroup the name of the group that {@link JobAction#RESTORE_AS_GROUP} creates
  * @param startServers whether a restored group or drill keeps its drivers; otherwise its servers are managed externally
  */
-public record JobTarget(@Nullable String backupId, @Nullable String newGroup, boolean startServers) {
+public record JobTarget(
+        @Wire(1) @Stored("backupId") @Nullable String backupId,
+        @Wire(2) @Stored("newGroup") @Nullable String newGroup,
+        @Wire(3) @Stored("startServers") boolean startServers) {
     public static final JobTarget NONE = new JobTarget(null, null, false);
 
     public static JobTarget selectBackup(String backupId) {

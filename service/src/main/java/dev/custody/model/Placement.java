@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param failoverTerm the latest term that did not begin with a handover by the running primary
  */
 public record Placement(
-        UUID groupId,
-        String groupName,
-        int version,
-        String homeNode,
-        List<String> replicas,
-        long term,
-        long failoverTerm,
-        @Nullable NodeId primary,
-        List<NodeId> inSync) {
+        @Stored("groupId") UUID groupId,
+        @Stored("groupName") String groupName,
+        @Stored("version") int version,
+        @Stored("homeNode") String homeNode,
+        @Stored("replicas") List<String> replicas,
+        @Stored("term") long term,
+        @Stored("failoverTerm") long failoverTerm,
+        @Stored("primary") @Nullable NodeId primary,
+        @Stored("inSync") List<NodeId> inSync) {
     public Placement withVersion(int newVersion) {
         return new Placement(groupId, groupName, newVersion, homeNode, replicas, term, failoverTerm, primary, inSync);
     }

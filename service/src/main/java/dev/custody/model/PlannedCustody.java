@@ -10,9 +10,13 @@ import org.jspecify.annotations.Nullable;
  *     if the plan needs none
  */
 public record PlannedCustody(
-        Side local, Side peer, @Nullable String peerTakeoverRequestId) {
+        @Wire(1) @Stored("local") Side local,
+        @Wire(2) @Stored("peer") Side peer,
+        @Wire(3) @Stored("peerTakeoverRequestId") @Nullable String peerTakeoverRequestId) {
     /** One region's custody. */
-    public record Side(CustodyState state, long epoch) {
+    public record Side(
+            @Wire(1) @Stored("state") CustodyState state,
+            @Wire(2) @Stored("epoch") long epoch) {
         /** Returns whether this side needs a takeover before {@code loser} can stand down to it. */
         public boolean needsTakeoverAgainst(Side loser) {
             return state != CustodyState.ACTIVE || epoch <= loser.epoch;

@@ -2,29 +2,75 @@ package dev.custody.model;
 
 /** Why a request was refused. A refusal changes nothing. */
 public enum RefusalReason {
+    @Wire(1)
+    @Stored("NO_NEWER_CUSTODY")
     NO_NEWER_CUSTODY,
+    @Wire(2)
+    @Stored("PEER_UNREACHABLE")
     PEER_UNREACHABLE,
+    @Wire(3)
+    @Stored("NO_COMMON_SNAPSHOT")
     NO_COMMON_SNAPSHOT,
+    @Wire(4)
+    @Stored("EPOCH_CHANGED")
     EPOCH_CHANGED,
+    @Wire(5)
+    @Stored("REQUEST_ID_CONFLICT")
     REQUEST_ID_CONFLICT,
+    @Wire(6)
+    @Stored("INSUFFICIENT_SPACE")
     INSUFFICIENT_SPACE,
+    @Wire(7)
+    @Stored("ALREADY_STANDBY")
     ALREADY_STANDBY,
+    @Wire(8)
+    @Stored("NOT_ACTIVE")
     NOT_ACTIVE,
+    @Wire(9)
+    @Stored("NO_COMPLETE_SNAPSHOT")
     NO_COMPLETE_SNAPSHOT,
+    @Wire(10)
+    @Stored("PEER_ACTIVE")
     PEER_ACTIVE,
+    @Wire(11)
+    @Stored("RESYNC_INCOMPLETE")
     RESYNC_INCOMPLETE,
     /** Also the reason of a release or deletion that has acted locally, and then failed. */
+    @Wire(12)
+    @Stored("FINAL_SNAPSHOT_MISSING")
     FINAL_SNAPSHOT_MISSING,
+    @Wire(13)
+    @Stored("STAND_DOWN_IN_PROGRESS")
     STAND_DOWN_IN_PROGRESS,
+    @Wire(14)
+    @Stored("INVALID_SPEC_CHANGE")
     INVALID_SPEC_CHANGE,
+    @Wire(15)
+    @Stored("NOT_STANDBY")
     NOT_STANDBY,
+    @Wire(16)
+    @Stored("SPLIT_BRAIN_RISK")
     SPLIT_BRAIN_RISK,
+    @Wire(17)
+    @Stored("GROUP_EXISTS")
     GROUP_EXISTS,
+    @Wire(18)
+    @Stored("RESTORE_IN_PROGRESS")
     RESTORE_IN_PROGRESS,
+    @Wire(19)
+    @Stored("UNKNOWN_BACKUP")
     UNKNOWN_BACKUP,
+    @Wire(20)
+    @Stored("BACKUP_HELD")
     BACKUP_HELD,
+    @Wire(21)
+    @Stored("BACKUP_IN_USE")
     BACKUP_IN_USE,
+    @Wire(22)
+    @Stored("NOT_PROTECTED")
     NOT_PROTECTED,
+    @Wire(23)
+    @Stored("TAKEOVER_PENDING")
     TAKEOVER_PENDING;
 
     /** Returns whether repeating the request with the same ID evaluates the group again. */

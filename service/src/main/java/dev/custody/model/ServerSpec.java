@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param hosts the node that runs the server, by region name; the default is the group's home node
  */
 public record ServerSpec(
-        String name,
-        int bootOrder,
-        @Nullable String driver,
-        Map<String, String> parameters,
-        Map<String, String> hosts,
-        List<DiskSpec> disks) {}
+        @Wire(1) @Stored("name") String name,
+        @Wire(2) @Stored("bootOrder") int bootOrder,
+        @Wire(3) @Stored("driver") @Nullable String driver,
+        @Wire(4) @Stored("parameters") Map<String, String> parameters,
+        @Wire(5) @Stored("hosts") Map<String, String> hosts,
+        @Wire(6) @Stored("disks") List<DiskSpec> disks) {}

@@ -1,5 +1,6 @@
 package dev.custody.node;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.custody.config.YamlFiles;
 import dev.custody.storage.FileVolume;
 import java.io.Closeable;
@@ -22,10 +23,10 @@ final class DataDirectory implements Closeable {
 
     /** {@code regionId} is null until the node has first reached its region. */
     record Identity(
-            int formatVersion,
-            String node,
-            String region,
-            @Nullable UUID regionId) {}
+            @JsonProperty("format_version") int formatVersion,
+            @JsonProperty("node") String node,
+            @JsonProperty("region") String region,
+            @JsonProperty("region_id") @Nullable UUID regionId) {}
 
     private final Path path;
     private final FileChannel lockChannel;

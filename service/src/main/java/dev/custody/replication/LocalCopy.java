@@ -1,6 +1,7 @@
 package dev.custody.replication;
 
 import dev.custody.model.Cbor;
+import dev.custody.model.Stored;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.GroupStore;
@@ -22,7 +23,10 @@ final class LocalCopy {
      *
      * @param complete false from a wipe or the installation of a copy until the replica has caught up
      */
-    record DurableState(long term, boolean complete, boolean damaged) {}
+    record DurableState(
+            @Stored("term") long term,
+            @Stored("complete") boolean complete,
+            @Stored("damaged") boolean damaged) {}
 
     private final UUID groupId;
     private final GroupStore store;

@@ -1,6 +1,7 @@
 package dev.custody.replication;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.Wire;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaChunk;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The messages between the replicas of one shard. Any of them may be lost, duplicated or reordered. */
 public sealed interface ReplicationMessage extends Message {
     /** The heartbeat of a node pair. {@code sequence} and {@code sentMillis} mean something only to the sender. */
-    record LeaseRequest(long sequence, long sentMillis) implements ReplicationMessage {}
+    @Wire(15)
+    record LeaseRequest(@Wire(1) long sequence, @Wire(2) long sentMillis) implements ReplicationMessage {}
 
     /**
      * The answer to a heartbeat.
@@ -21,8 +23,13 @@ public sealed interface ReplicationMessage extends Message {
      * @param availableBytes the space for block data on the sender, here and in a batch
      * @param stopping the sender is about to exit, and asks to be removed from the in-sync sets
      */
+    @Wire(16)
     record LeaseReply(
-            long requesterBootId, LeaseRequest request, boolean granted, long availableBytes, boolean stopping)
+            @Wire(1) long requesterBootId,
+            @Wire(2) LeaseRequest request,
+            @Wire(3) boolean granted,
+            @Wire(4) long availableBytes,
+            @Wire(5) boolean stopping)
             implements ReplicationMessage {}
 
     /**
@@ -31,12 +38,13 @@ public sealed interface ReplicationMessage extends Message {
      * @param sentByteCount the entry bytes sent to this boot so far; 0 if the sender needs no credit
      * @param creditedByteCount the highest {@code sentByteCount} of the opposite direction that has been synced
      */
+    @Wire(17)
     record ReplicationBatch(
-            long receiverBootId,
-            long sentByteCount,
-            long creditedByteCount,
-            long availableBytes,
-            List<ReplicaMessage> messages)
+            @Wire(1) long receiverBootId,
+            @Wire(2) long sentByteCount,
+            @Wire(3) long creditedByteCount,
+            @Wire(4) long availableBytes,
+            @Wire(5) List<ReplicaMessage> messages)
             implements ReplicationMessage {
         @Override
         public boolean isBulk() {
@@ -50,29 +58,38 @@ public sealed interface ReplicationMessage extends Message {
     }
 
     /** Tells a former primary that {@code term} exists, which ends its lease on this group. */
-    record RevokeLease(UUID groupId, long term) implements ReplicaMessage {}
+    @Wire(18)
+    record RevokeLease(@Wire(1) UUID groupId, @Wire(2) long term) implements ReplicaMessage {}
 
-    record LeaseRevoked(UUID groupId, long term) implements ReplicaMessage {}
+    @Wire(19)
+    record LeaseRevoked(@Wire(1) UUID groupId, @Wire(2) long term) implements ReplicaMessage {}
 
     /** A restarted member's entry in the log comparison at one version of the placement. */
+    @Wire(20)
     record LogReport(
-            UUID groupId,
-            int placementVersion,
-            long term,
-            long lastTerm,
-            long lastIndex,
-            boolean complete,
-            boolean damaged)
+            @Wire(1) UUID groupId,
+            @Wire(2) int placementVersion,
+            @Wire(3) long term,
+            @Wire(4) long lastTerm,
+            @Wire(5) long lastIndex,
+            @Wire(6) boolean complete,
+            @Wire(7) boolean damaged)
             implements ReplicaMessage {}
 
-    record RepairRequest(UUID groupId, DamagedBlocks range) implements ReplicaMessage {}
+    @Wire(21)
+    record RepairRequest(@Wire(1) UUID groupId, @Wire(2) DamagedBlocks range) implements ReplicaMessage {}
 
     /** The first block of the requested {@code range} is damaged on the sender too, or the sender has no data. */
-    record RepairRefusal(UUID groupId, DamagedBlocks range) implements ReplicaMessage {}
+    @Wire(22)
+    record RepairRefusal(@Wire(1) UUID groupId, @Wire(2) DamagedBlocks range) implements ReplicaMessage {}
 
     /** The sender's content of the requested {@code range}, up to {@code endAddress}. */
-    record RepairBlocks(UUID groupId, DamagedBlocks range, long endAddress, BlockBatch blocks)
-            implements ReplicaMessage {
+    @Wire(23)
+    record RepairBlocks(
+            @Wire(1) UUID groupId,
+            @Wire(2) DamagedBlocks range,
+            @Wire(3) long endAddress,
+            @Wire(4) BlockBatch blocks) implements ReplicaMessage {
         @Override
         public boolean isBulk() {
             return true;
@@ -94,16 +111,17 @@ public sealed interface ReplicationMessage extends Message {
     }
 
     /** Without entries, it carries a new {@code commitIndex} or {@code confirmationRound}, or probes the follower. */
+    @Wire(24)
     record AppendEntries(
-            UUID groupId,
-            long term,
-            long sessionId,
-            long previousIndex,
-            long previousTerm,
-            List<LogEntry> entries,
-            long commitIndex,
-            long confirmationRound,
-            boolean ackRequested)
+            @Wire(1) UUID groupId,
+            @Wire(2) long term,
+            @Wire(3) long sessionId,
+            @Wire(4) long previousIndex,
+            @Wire(5) long previousTerm,
+            @Wire(6) List<LogEntry> entries,
+            @Wire(7) long commitIndex,
+            @Wire(8) long confirmationRound,
+            @Wire(9) boolean ackRequested)
             implements PrimaryMessage {}
 
     /**
@@ -111,15 +129,16 @@ public sealed interface ReplicationMessage extends Message {
      *
      * @param placementVersion the follower deletes its copy only on the evidence of a later version
      */
+    @Wire(25)
     record AppendAck(
-            UUID groupId,
-            long term,
-            long sessionId,
-            long matchIndex,
-            long commitIndex,
-            long confirmationRound,
-            int placementVersion,
-            boolean damaged)
+            @Wire(1) UUID groupId,
+            @Wire(2) long term,
+            @Wire(3) long sessionId,
+            @Wire(4) long matchIndex,
+            @Wire(5) long commitIndex,
+            @Wire(6) long confirmationRound,
+            @Wire(7) int placementVersion,
+            @Wire(8) boolean damaged)
             implements FollowerMessage {}
 
     /**
@@ -127,25 +146,43 @@ public sealed interface ReplicationMessage extends Message {
      *
      * @param diverged the follower has applied entries that the primary lacks, after an accepted loss of data
      */
+    @Wire(26)
     record RejectSession(
-            UUID groupId, long term, long sessionId, long hintIndex, long hintTerm, boolean diverged, boolean damaged)
+            @Wire(1) UUID groupId,
+            @Wire(2) long term,
+            @Wire(3) long sessionId,
+            @Wire(4) long hintIndex,
+            @Wire(5) long hintTerm,
+            @Wire(6) boolean diverged,
+            @Wire(7) boolean damaged)
             implements FollowerMessage {}
 
     /** Opens a session that replaces the follower's copy. It is repeated until chunks flow. */
-    record CopyOffer(UUID groupId, long term, long sessionId) implements PrimaryMessage {}
+    @Wire(27)
+    record CopyOffer(
+            @Wire(1) UUID groupId,
+            @Wire(2) long term,
+            @Wire(3) long sessionId) implements PrimaryMessage {}
 
     /** {@code header} accompanies the first chunk. */
+    @Wire(28)
     record CopyChunk(
-            UUID groupId,
-            long term,
-            long sessionId,
-            @Nullable ReplicaHeader header,
-            ReplicaChunk chunk) implements PrimaryMessage {
+            @Wire(1) UUID groupId,
+            @Wire(2) long term,
+            @Wire(3) long sessionId,
+            @Wire(4) @Nullable ReplicaHeader header,
+            @Wire(5) ReplicaChunk chunk)
+            implements PrimaryMessage {
         @Override
         public boolean isBulk() {
             return true;
         }
     }
 
-    record CopyProgress(UUID groupId, long term, long sessionId, long writtenChunkCount) implements FollowerMessage {}
+    @Wire(29)
+    record CopyProgress(
+            @Wire(1) UUID groupId,
+            @Wire(2) long term,
+            @Wire(3) long sessionId,
+            @Wire(4) long writtenChunkCount) implements FollowerMessage {}
 }

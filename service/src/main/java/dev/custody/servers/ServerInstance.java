@@ -1,5 +1,6 @@
 package dev.custody.servers;
 
+import dev.custody.model.Stored;
 import java.util.UUID;
 
 /**
@@ -10,7 +11,12 @@ import java.util.UUID;
  * @param version the directive that started it; after a restart the host still ignores older ones
  */
 public record ServerInstance(
-        UUID instanceId, String groupName, String serverName, String driverName, long epoch, DirectiveVersion version) {
+        @Stored("instanceId") UUID instanceId,
+        @Stored("groupName") String groupName,
+        @Stored("serverName") String serverName,
+        @Stored("driverName") String driverName,
+        @Stored("epoch") long epoch,
+        @Stored("version") DirectiveVersion version) {
     public String formatExportName(String diskName) {
         return groupName + "/" + diskName + "@" + epoch;
     }

@@ -1,5 +1,6 @@
 package dev.custody.storage;
 
+import dev.custody.model.Stored;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +10,12 @@ import java.util.UUID;
  * A file with consecutive entries of one group and one term, moved out of the shared log. A sparse table of slots, one
  * per entry, precedes the records, so entries can be appended and none of them costs heap or manifest space.
  */
-record Archive(String fileName, long term, long firstIndex, long lastIndex, int endPosition) {
+record Archive(
+        @Stored("fileName") String fileName,
+        @Stored("term") long term,
+        @Stored("firstIndex") long firstIndex,
+        @Stored("lastIndex") long lastIndex,
+        @Stored("endPosition") int endPosition) {
     private static final int SLOT_COUNT = 16_384;
 
     /** A slot holds the record's position, its length and a checksum of the two. */

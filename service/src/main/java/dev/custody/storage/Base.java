@@ -1,6 +1,7 @@
 package dev.custody.storage;
 
 import dev.custody.model.Extent;
+import dev.custody.model.Stored;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.NavigableMap;
@@ -14,7 +15,9 @@ import java.util.stream.Stream;
  * @param fileNumbers the number of the two files of each partition index
  * @param dataBlockCount an upper bound, which is exact unless a crash has interrupted a fold
  */
-record Base(NavigableMap<Long, Long> fileNumbers, long dataBlockCount) implements BlockSource {
+record Base(
+        @Stored("fileNumbers") NavigableMap<Long, Long> fileNumbers,
+        @Stored("dataBlockCount") long dataBlockCount) implements BlockSource {
     static final Base EMPTY = new Base(Collections.emptyNavigableMap(), 0);
     static final long PARTITION_BLOCK_COUNT = 1L << 28;
 

@@ -1,5 +1,6 @@
 package dev.custody.storage;
 
+import dev.custody.model.Wire;
 import java.io.Serializable;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +9,10 @@ public class CorruptDataException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     /** The blocks {@code [startAddress, endAddress)} as read in {@code layerId}; the first and last are damaged. */
-    public record DamagedBlocks(long layerId, long startAddress, long endAddress) implements Serializable {}
+    public record DamagedBlocks(
+            @Wire(1) long layerId,
+            @Wire(2) long startAddress,
+            @Wire(3) long endAddress) implements Serializable {}
 
     private final @Nullable DamagedBlocks damagedBlocks;
 

@@ -1,11 +1,16 @@
 package dev.custody.storage;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.Stored;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 
 /** Where an entry's record is stored: in a segment of the write-ahead log, in a bulk file or in an archive. */
-record EntryLocation(long term, String fileName, int position, int length) {
+record EntryLocation(
+        @Stored("term") long term,
+        @Stored("fileName") String fileName,
+        @Stored("position") int position,
+        @Stored("length") int length) {
     LogEntry readEntry(Volume volume, UUID groupId, long index) {
         ByteBuffer content = volume.readBytes(fileName, position, length);
         RecordHeader header = RecordHeader.decode(content, 0);

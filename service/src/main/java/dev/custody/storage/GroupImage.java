@@ -1,6 +1,7 @@
 package dev.custody.storage;
 
 import dev.custody.model.Cbor;
+import dev.custody.model.Stored;
 import dev.custody.storage.ReplicaHeader.LayerLink;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,19 +15,25 @@ import java.util.stream.Stream;
  * @param layers the root first, and each parent before its children
  */
 record GroupImage(
-        UUID groupId, long appliedIndex, byte[] machineState, Base base, List<LayerImage> layers, LogImage log) {
+        @Stored("groupId") UUID groupId,
+        @Stored("appliedIndex") long appliedIndex,
+        @Stored("machineState") byte[] machineState,
+        @Stored("base") Base base,
+        @Stored("layers") List<LayerImage> layers,
+        @Stored("log") LogImage log) {
     private static final Cbor CBOR = new Cbor(List.of());
 
-    record LayerImage(LayerLink link, List<Run> runs) {}
+    record LayerImage(
+            @Stored("link") LayerLink link, @Stored("runs") List<Run> runs) {}
 
     /** The entries from {@code firstIndex} on are in {@code archives} and then in {@code tail}. */
     record LogImage(
-            long firstIndex,
-            long precedingTerm,
-            List<Archive> archives,
-            List<EntryLocation> tail,
-            long retainedIndex,
-            byte[] replicaState) {
+            @Stored("firstIndex") long firstIndex,
+            @Stored("precedingTerm") long precedingTerm,
+            @Stored("archives") List<Archive> archives,
+            @Stored("tail") List<EntryLocation> tail,
+            @Stored("retainedIndex") long retainedIndex,
+            @Stored("replicaState") byte[] replicaState) {
         static LogImage createEmpty(long precedingIndex, long precedingTerm, byte[] replicaState) {
             return new LogImage(
                     precedingIndex + 1, precedingTerm, List.of(), List.of(), GroupLog.NO_RETENTION, replicaState);

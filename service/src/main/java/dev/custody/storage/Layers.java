@@ -2,6 +2,7 @@ package dev.custody.storage;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
+import dev.custody.model.Stored;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -33,7 +34,10 @@ public interface Layers {
     record BlockSlice(BlockBatch blocks, long endAddress) {}
 
     /** Upper bounds on the changes between two layers: a block overwritten after a checkpoint may count twice. */
-    record ChangeEstimate(long blockCount, long dataBlockCount, long extentCount) {}
+    record ChangeEstimate(
+            @Stored("blockCount") long blockCount,
+            @Stored("dataBlockCount") long dataBlockCount,
+            @Stored("extentCount") long extentCount) {}
 
     /** The parameters of {@link #readChanges}, with separate limits for data blocks and extents. */
     record Query(

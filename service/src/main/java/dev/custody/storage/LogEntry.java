@@ -1,6 +1,7 @@
 package dev.custody.storage;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.Wire;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,11 @@ import org.jspecify.annotations.Nullable;
  *     where a replica stores them.
  */
 public record LogEntry(
-        long term, long index, byte[] command, @Nullable BlockBatch blocks, boolean isBulk) {
+        @Wire(1) long term,
+        @Wire(2) long index,
+        @Wire(3) byte[] command,
+        @Wire(4) @Nullable BlockBatch blocks,
+        @Wire(5) boolean isBulk) {
     public LogEntry(long term, long index, byte[] command, @Nullable BlockBatch blocks) {
         this(term, index, command, blocks, false);
     }

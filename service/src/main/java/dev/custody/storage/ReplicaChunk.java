@@ -1,6 +1,7 @@
 package dev.custody.storage;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.Wire;
 
 /**
  * Consecutive blocks of one layer in a replica's copy.
@@ -11,9 +12,9 @@ import dev.custody.model.BlockBatch;
  * @param last whether this chunk completes the copy; every export has such a chunk
  */
 public record ReplicaChunk(
-        long sequenceNumber,
-        byte[] machineStatePart,
-        long layerId,
-        BlockBatch blocks,
-        boolean hasLostBlocks,
-        boolean last) {}
+        @Wire(1) long sequenceNumber,
+        @Wire(2) byte[] machineStatePart,
+        @Wire(3) long layerId,
+        @Wire(4) BlockBatch blocks,
+        @Wire(5) boolean hasLostBlocks,
+        @Wire(6) boolean last) {}

@@ -1,5 +1,7 @@
 package dev.custody.storage;
 
+import dev.custody.model.Stored;
+import dev.custody.model.Wire;
 import java.util.List;
 
 /**
@@ -7,7 +9,12 @@ import java.util.List;
  *
  * @param layers the tree, with each parent before its children
  */
-public record ReplicaHeader(long appliedIndex, long appliedTerm, List<LayerLink> layers) {
+public record ReplicaHeader(
+        @Wire(1) long appliedIndex,
+        @Wire(2) long appliedTerm,
+        @Wire(3) List<LayerLink> layers) {
     /** The root's {@code parentLayerId} is {@link Layers#EMPTY}. */
-    public record LayerLink(long layerId, long parentLayerId) {}
+    public record LayerLink(
+            @Wire(1) @Stored("layerId") long layerId,
+            @Wire(2) @Stored("parentLayerId") long parentLayerId) {}
 }

@@ -2,6 +2,7 @@ package dev.custody.storage;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
+import dev.custody.model.Stored;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param references null for a packed run
  */
 record Run(
-        String fileName,
-        long startAddress,
-        long endAddress,
-        int segmentCount,
-        long fenceTablePosition,
-        Layers.ChangeEstimate changes,
-        @Nullable References references)
+        @Stored("fileName") String fileName,
+        @Stored("startAddress") long startAddress,
+        @Stored("endAddress") long endAddress,
+        @Stored("segmentCount") int segmentCount,
+        @Stored("fenceTablePosition") long fenceTablePosition,
+        @Stored("changes") Layers.ChangeEstimate changes,
+        @Stored("references") @Nullable References references)
         implements BlockSource {
     /** A fence: the segment's start address, end address, file position (8 bytes each) and index length (4). */
     static final int FENCE_BYTES = 28;
@@ -35,7 +36,9 @@ record Run(
     static final int POSITION_BITS = 48;
 
     /** @param endSegmentNumber a number above those of all log segments among {@code fileNames} */
-    record References(long endSegmentNumber, List<String> fileNames) {
+    record References(
+            @Stored("endSegmentNumber") long endSegmentNumber,
+            @Stored("fileNames") List<String> fileNames) {
         boolean refersToBulkFilesOnly() {
             return !fileNames.isEmpty() && fileNames.stream().allMatch(FileKind.BULK::matchesName);
         }

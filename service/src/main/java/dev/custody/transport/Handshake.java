@@ -1,26 +1,32 @@
 package dev.custody.transport;
 
-import dev.custody.model.Cbor;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.Shards;
+import dev.custody.model.Wire;
+import dev.custody.transport.wire.ProtobufCodec;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The first frame in each direction. The dialing node sends nothing more until it has the accepting node's. */
-record Handshake(String regionId, NodeId sender, String receiverName, int shardIndex, boolean bulk) {
+record Handshake(
+        @Wire(1) String regionId,
+        @Wire(2) NodeId sender,
+        @Wire(3) String receiverName,
+        @Wire(4) int shardIndex,
+        @Wire(5) boolean bulk) {
     static final int MAX_BYTES = 1024;
     static final int TIMEOUT_MILLIS = 3000;
 
     /** "CUSTODY\0" in ASCII. */
     private static final long MAGIC = 0x435553544f445900L;
 
-    private static final int PROTOCOL_VERSION = 2;
-    private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
-    private static final Cbor CBOR = new Cbor(List.of());
+    private static final int PREFIX_BYTES = Long.BYTES + ProtocolVersion.ENCODED_BYTES;
+    private static final ProtobufCodec<Handshake> CODEC = new ProtobufCodec<>(Handshake.class, List.of());
 
     Handshake {
         Names.checkName("sender", sender.name());
@@ -30,25 +36,20 @@ record Handshake(String regionId, NodeId sender, String receiverName, int shardI
         }
     }
 
-    static Handshake decodeBody(byte[] body) {
+    static Handshake decodeBody(byte[] body) throws IOException {
         ByteBuffer prefix = ByteBuffer.wrap(body);
         if (body.length < PREFIX_BYTES || prefix.getLong() != MAGIC) {
             throw new CorruptedFrameException("the first frame is not a Custody handshake");
         }
-        int version = prefix.getInt();
-        if (version != PROTOCOL_VERSION) {
-            throw new CorruptedFrameException("protocol version=%d, expected %d".formatted(version, PROTOCOL_VERSION));
-        }
-        return CBOR.decode(Arrays.copyOfRange(body, PREFIX_BYTES, body.length), Handshake.class);
+        ProtocolVersion.checkPeerVersions(prefix);
+        return CODEC.decodeValue(Arrays.copyOfRange(body, PREFIX_BYTES, body.length));
     }
 
     byte[] encodeBody() {
-        byte[] fields = CBOR.encode(this);
-        return ByteBuffer.allocate(PREFIX_BYTES + fields.length)
-                .putLong(MAGIC)
-                .putInt(PROTOCOL_VERSION)
-                .put(fields)
-                .array();
+        byte[] fields = CODEC.encodeValue(this);
+        ByteBuffer body = ByteBuffer.allocate(PREFIX_BYTES + fields.length).putLong(MAGIC);
+        ProtocolVersion.writeVersions(body);
+        return body.put(fields).array();
     }
 
     /** Returns why the node {@code localName} must refuse this handshake, or null if it may accept it. */

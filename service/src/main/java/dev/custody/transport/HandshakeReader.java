@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -31,7 +32,7 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf body) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf body) throws IOException {
         // The timeout is done after the first frame. Another frame here was sent without waiting for the reply.
         if (!timeout.cancel(false)) {
             context.close();
@@ -47,8 +48,10 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        // TLS logs its own failures. Their messages can quote the bytes received.
-        if (!(cause.getCause() instanceof SSLException)) {
+        if (cause instanceof ProtocolVersion.IncompatibleException) {
+            LOG.warn("refusing the node at {}: {}", context.channel().remoteAddress(), cause.getMessage());
+        } else if (!(cause.getCause() instanceof SSLException)) {
+            // TLS logs its own failures. Their messages can quote the bytes received.
             LOG.debug("handshake with {} failed: {}", context.channel().remoteAddress(), cause.toString());
         }
         context.close();

@@ -3,6 +3,8 @@ package dev.custody.transport;
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
 import dev.custody.security.ChannelSecurity;
+import dev.custody.transport.wire.UnknownVariantException;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -123,11 +125,18 @@ final class NettyNetwork implements Network {
         }
         NodeId sender = handshake.sender();
         var reply = new Handshake(regionIds.local(), localNode, sender.name(), shardIndex, handshake.bulk());
-        getRemoteNode(sender.name()).acceptChannel(channel, handshake, body -> {
+        getRemoteNode(sender.name()).acceptChannel(channel, handshake, body -> receiveMessage(sender, body));
+        channel.writeAndFlush(Frames.encodeFrame(reply.encodeBody()));
+    }
+
+    /** A message of a later release is dropped alone, so that the other groups keep the connection. */
+    private void receiveMessage(NodeId sender, ByteBuf body) {
+        try {
             Message message = codec.decodeBody(body);
             loop.runGuarded(() -> dispatchMessage(sender, message));
-        });
-        channel.writeAndFlush(Frames.encodeFrame(reply.encodeBody()));
+        } catch (UnknownVariantException exception) {
+            LOG.warn("dropping a message from {}: {}; upgrade this node", sender.name(), exception.getMessage());
+        }
     }
 
     /** A node of the peer region may have the same name as this one. */

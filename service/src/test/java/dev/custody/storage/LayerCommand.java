@@ -1,16 +1,24 @@
 package dev.custody.storage;
 
 import dev.custody.model.Cbor;
+import dev.custody.model.Stored;
 import java.util.List;
 import java.util.Set;
 
 /** A log entry's effect on the layers, as a state machine would encode it. */
-record LayerCommand(Kind kind, long layerId, long parentLayerId, List<Long> retainedLayerIds) {
+record LayerCommand(
+        @Stored("kind") Kind kind,
+        @Stored("layerId") long layerId,
+        @Stored("parentLayerId") long parentLayerId,
+        @Stored("retainedLayerIds") List<Long> retainedLayerIds) {
     private static final Cbor CBOR = new Cbor(List.of());
 
     enum Kind {
+        @Stored("WRITE")
         WRITE,
+        @Stored("CREATE")
         CREATE,
+        @Stored("RETAIN")
         RETAIN
     }
 

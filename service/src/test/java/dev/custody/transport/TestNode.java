@@ -1,6 +1,7 @@
 package dev.custody.transport;
 
 import dev.custody.model.NodeId;
+import dev.custody.model.Wire;
 import dev.custody.runtime.ShardLoops;
 import dev.custody.security.ChannelSecurity;
 import java.net.InetAddress;
@@ -18,14 +19,19 @@ final class TestNode implements AutoCloseable {
 
     sealed interface TestMessage extends Message {}
 
-    record Payload(int number, boolean bulk, byte[] data) implements TestMessage {
+    @Wire(1)
+    record Payload(
+            @Wire(1) int number,
+            @Wire(2) boolean bulk,
+            @Wire(3) byte[] data) implements TestMessage {
         @Override
         public boolean isBulk() {
             return bulk;
         }
     }
 
-    record Striped(int stripeIndex, Payload payload) implements TestMessage {
+    @Wire(2)
+    record Striped(@Wire(1) int stripeIndex, @Wire(2) Payload payload) implements TestMessage {
         @Override
         public boolean isBulk() {
             return true;
@@ -37,6 +43,7 @@ final class TestNode implements AutoCloseable {
         }
     }
 
+    @Wire(3)
     record ThrowInHandler() implements TestMessage {}
 
     record Delivery(NodeId sender, Payload payload, boolean onShardLoop) {}

@@ -1,9 +1,11 @@
 package dev.custody.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.custody.model.NodeId;
+import dev.custody.model.Wire;
 import dev.custody.transport.TestNode.Payload;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -56,13 +58,43 @@ final class TransportFaultTest {
                 .isEqualTo(expectedAccepted);
     }
 
-    @Test
-    void refusesAnotherProtocolVersion() throws IOException {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        # peerVersion | peerOldestCompatible | expectedMessage
+        2 | 2 | it has protocol version 2, and this node has version 3; upgrade that node to version 3
+        5 | 4 | it has protocol version 5, and this node has version 3; upgrade this node to version 4
+        """)
+    void refusesIncompatibleProtocolVersion(int peerVersion, int peerOldestCompatible, String expectedMessage)
+            throws IOException {
         pairNode();
-        byte[] handshake = RawPeer.encodeHandshake("south", "a");
-        handshake[Long.BYTES + Integer.BYTES - 1]++;
+        byte[] handshake = encodeHandshake(peerVersion, peerOldestCompatible);
 
         assertThat(connectPeer().exchangeHandshake(handshake)).isFalse();
+        assertThatThrownBy(() -> Handshake.decodeBody(handshake)).hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void acceptsLaterCompatibleReleaseAndDropsOnlyItsUnknownMessage() throws IOException {
+        @Wire(99)
+        record LaterMessage() implements Message {}
+        pairNode();
+        RawPeer peer = connectPeer();
+
+        assertThat(peer.exchangeHandshake(encodeHandshake(ProtocolVersion.CURRENT + 1, ProtocolVersion.CURRENT)))
+                .isTrue();
+        peer.sendBytes(
+                RawPeer.encodeFrame(new WireCodec(List.of(LaterMessage.class)).encodeMessage(new LaterMessage())));
+        peer.sendBytes(RawPeer.encodeFrame(RawPeer.encodePayload(1)));
+
+        await().untilAsserted(() -> assertThat(node.listReceivedNumbers()).containsExactly(1));
+    }
+
+    private static byte[] encodeHandshake(int version, int oldestCompatible) {
+        return ByteBuffer.wrap(RawPeer.encodeHandshake("south", "a"))
+                .position(Long.BYTES)
+                .putInt(version)
+                .putInt(oldestCompatible)
+                .array();
     }
 
     @Test

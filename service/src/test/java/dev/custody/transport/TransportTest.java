@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.custody.model.NodeId;
 import dev.custody.transport.TestNode.Payload;
 import dev.custody.transport.Transport.Scope;
+import dev.custody.transport.wire.ProtobufCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -62,7 +63,7 @@ final class TransportTest {
         List<byte[]> arrays = new ArrayList<>();
 
         for (int number = 0; number < 200; number++) {
-            byte[] data = new byte[(FieldWriter.MIN_REFERENCED_BYTES << random.nextInt(5)) + random.nextInt(-1, 2)];
+            byte[] data = new byte[(ProtobufCodec.MIN_REFERENCED_BYTES << random.nextInt(5)) + random.nextInt(-1, 2)];
             random.nextBytes(data);
             arrays.add(data);
             sender.sendMessage("b", new Payload(number, true, data));

@@ -1,8 +1,10 @@
 package dev.custody.transport;
 
+import dev.custody.transport.wire.UnknownVariantException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DecoderException;
 import java.util.List;
 
 /** The production encoding of messages, between byte arrays. */
@@ -21,6 +23,10 @@ public final class WireCodec {
     }
 
     public Message decodeMessage(byte[] body) {
-        return codec.decodeBody(Unpooled.wrappedBuffer(body));
+        try {
+            return codec.decodeBody(Unpooled.wrappedBuffer(body));
+        } catch (UnknownVariantException exception) {
+            throw new DecoderException(exception);
+        }
     }
 }

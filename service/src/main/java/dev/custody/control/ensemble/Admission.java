@@ -33,8 +33,9 @@ sealed interface Admission {
         List<MemberReport> electing =
                 reports.stream().filter(report -> report.history() != null).toList();
         List<List<String>> orders = reports.stream()
-                .map(MemberReport::excludedMembers)
+                .map(MemberReport::recovery)
                 .filter(Objects::nonNull)
+                .map(MemberReport.Recovery::excludedMembers)
                 .toList();
         List<String> awaitedNames = ensemble.listNames().stream()
                 .filter(name ->

@@ -200,6 +200,10 @@ public final class EmbeddedMember implements Closeable {
             order = null;
         }
         return new MemberReport(
-                ensemble, localMember.name(), phase, history, order == null ? null : order.excludedMembers());
+                ensemble,
+                localMember.name(),
+                phase,
+                history,
+                order == null ? null : new MemberReport.Recovery(order.excludedMembers()));
     }
 }

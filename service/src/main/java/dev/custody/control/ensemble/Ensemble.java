@@ -1,11 +1,12 @@
 package dev.custody.control.ensemble;
 
+import dev.custody.model.Wire;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A region's ZooKeeper members, sorted by name so that every node derives the same server IDs. */
-public record Ensemble(String region, List<ZooKeeperMember> members) {
+public record Ensemble(@Wire(1) String region, @Wire(2) List<ZooKeeperMember> members) {
     public Ensemble {
         members = members.stream()
                 .sorted(Comparator.comparing(ZooKeeperMember::name))

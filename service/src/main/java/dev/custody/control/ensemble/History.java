@@ -1,5 +1,6 @@
 package dev.custody.control.ensemble;
 
+import dev.custody.model.Wire;
 import java.util.Comparator;
 
 /**
@@ -8,7 +9,7 @@ import java.util.Comparator;
  * @param epoch ZooKeeper's {@code currentEpoch}, which is unrelated to custody epochs
  * @param zxid the last transaction logged; 0 for a newly initialized database, and -1 without a database
  */
-public record History(long epoch, long zxid) implements Comparable<History> {
+public record History(@Wire(1) long epoch, @Wire(2) long zxid) implements Comparable<History> {
     static final History NONE = new History(-1, -1);
     static final History UNREACHABLE = new History(Long.MAX_VALUE, Long.MAX_VALUE);
 

@@ -1,5 +1,6 @@
 package dev.custody.control.ensemble;
 
+import dev.custody.model.Wire;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,21 +8,27 @@ import org.jspecify.annotations.Nullable;
  * What a member answers on its recovery port.
  *
  * @param history null unless the phase is {@code ELECTING}: a follower's database lags behind what it has acknowledged
- * @param excludedMembers the members that an operator has declared lost; null if no recovery has been ordered
+ * @param recovery null unless an operator has ordered one
  */
 public record MemberReport(
-        Ensemble ensemble,
-        String name,
-        Phase phase,
-        @Nullable History history,
-        @Nullable List<String> excludedMembers) {
+        @Wire(1) Ensemble ensemble,
+        @Wire(2) String name,
+        @Wire(3) Phase phase,
+        @Wire(4) @Nullable History history,
+        @Wire(5) @Nullable Recovery recovery) {
+    /** The operator has declared {@code excludedMembers} lost. */
+    public record Recovery(@Wire(1) List<String> excludedMembers) {}
+
     /** A member's part in the quorum. */
     public enum Phase {
         /** It has no leader. */
+        @Wire(1)
         ELECTING,
         /** It has chosen a leader, and the histories are being synchronized. */
+        @Wire(2)
         SYNCHRONIZING,
         /** It leads or follows an established quorum. */
+        @Wire(3)
         SERVING
     }
 }

@@ -1,13 +1,13 @@
 package dev.custody.control.ensemble;
 
-import dev.custody.model.Cbor;
+import dev.custody.transport.wire.ProtobufCodec;
 import java.io.Closeable;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** A listener that writes the member's report to each connection and closes it. It reads no request. */
 final class RecoveryPort implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryPort.class);
-    private static final Cbor CBOR = new Cbor(List.of());
+    private static final ProtobufCodec<MemberReport> CODEC = new ProtobufCodec<>(MemberReport.class, List.of());
     private static final int TIMEOUT_MILLIS = 1000;
     private static final int MAX_REPORT_BYTES = 64 << 10;
 
@@ -88,7 +88,13 @@ final class RecoveryPort implements Closeable {
         try (accepted) {
             accepted.setSoTimeout(TIMEOUT_MILLIS);
             try (Socket socket = EnsembleTls.secureSocket(accepted, true)) {
-                socket.getOutputStream().write(CBOR.encode(reportSource.get()));
+                byte[] report = CODEC.encodeValue(reportSource.get());
+                // Without the length, a report that was cut between two fields would be valid.
+                socket.getOutputStream()
+                        .write(ByteBuffer.allocate(Integer.BYTES + report.length)
+                                .putInt(report.length)
+                                .put(report)
+                                .array());
             }
         } catch (IOException exception) {
             LOG.debug("cannot send a report", exception);
@@ -99,10 +105,13 @@ final class RecoveryPort implements Closeable {
         try (Socket socket = new Socket()) {
             socket.connect(new InetSocketAddress(member.host(), member.recoveryPort()), TIMEOUT_MILLIS);
             socket.setSoTimeout(TIMEOUT_MILLIS);
-            InputStream input = EnsembleTls.secureSocket(socket, false).getInputStream();
-            MemberReport report = CBOR.decode(input.readNBytes(MAX_REPORT_BYTES), MemberReport.class);
+            var input =
+                    new DataInputStream(EnsembleTls.secureSocket(socket, false).getInputStream());
+            byte[] bytes = new byte[Math.clamp(input.readInt(), 0, MAX_REPORT_BYTES)];
+            input.readFully(bytes);
+            MemberReport report = CODEC.decodeValue(bytes);
             return ensemble.equals(report.ensemble()) && member.name().equals(report.name()) ? report : null;
-        } catch (IOException | UncheckedIOException exception) {
+        } catch (IOException exception) {
             LOG.debug("member {} sent no report", member.name(), exception);
             return null;
         }

@@ -1,12 +1,17 @@
 package dev.custody.control.jobs;
 
 import dev.custody.model.PlannedCustody;
+import dev.custody.model.Stored;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a job that is fixed at its first submission. */
 public record JobDefinition(
-        String requestId, JobParameters parameters, String operator, long submitTimeMillis, List<Group> groups) {
+        @Stored("requestId") String requestId,
+        @Stored("parameters") JobParameters parameters,
+        @Stored("operator") String operator,
+        @Stored("submitTimeMillis") long submitTimeMillis,
+        @Stored("groups") List<Group> groups) {
     /**
      * The group's status at submission.
      *
@@ -15,11 +20,11 @@ public record JobDefinition(
      * @param mayRunServers false only if the group was known to have no running managed server
      */
     public record Group(
-            String name,
-            @Nullable Long epoch,
-            long requestRecordCount,
-            @Nullable PlannedCustody planned,
-            boolean mayRunServers) {
+            @Stored("name") String name,
+            @Stored("epoch") @Nullable Long epoch,
+            @Stored("requestRecordCount") long requestRecordCount,
+            @Stored("planned") @Nullable PlannedCustody planned,
+            @Stored("mayRunServers") boolean mayRunServers) {
         public Group(String name, @Nullable Long epoch, long requestRecordCount) {
             this(name, epoch, requestRecordCount, null, true);
         }

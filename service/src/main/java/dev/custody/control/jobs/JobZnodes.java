@@ -1,5 +1,6 @@
 package dev.custody.control.jobs;
 
+import dev.custody.model.Stored;
 import java.util.List;
 import java.util.Locale;
 import org.apache.zookeeper.data.Stat;
@@ -31,7 +32,9 @@ final class JobZnodes {
     static final byte[] NO_DATA = new byte[0];
 
     /** The encoded definition is {@code firstPart} followed by the data of {@code partPaths}. */
-    record DefinitionHeader(byte[] firstPart, List<String> partPaths) {}
+    record DefinitionHeader(
+            @Stored("firstPart") byte[] firstPart,
+            @Stored("partPaths") List<String> partPaths) {}
 
     /** The numbers of the index's entries. They have no gaps, because the oldest entry is deleted first. */
     record IndexRange(int firstNumber, int entryCount) {

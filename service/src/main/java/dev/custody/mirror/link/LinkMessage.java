@@ -1,5 +1,6 @@
 package dev.custody.mirror.link;
 
+import dev.custody.model.Wire;
 import dev.custody.transport.Message;
 import java.util.Comparator;
 import java.util.List;
@@ -10,7 +11,12 @@ import java.util.List;
  */
 public sealed interface LinkMessage extends Message {
     /** A shard's state, with one {@link Demand} for each {@link TrafficClass}. A grant answers it. */
-    record DemandReport(long sequence, long inFlightBytes, long deliveredBytes, List<Demand> demands)
+    @Wire(13)
+    record DemandReport(
+            @Wire(1) long sequence,
+            @Wire(2) long inFlightBytes,
+            @Wire(3) long deliveredBytes,
+            @Wire(4) List<Demand> demands)
             implements LinkMessage {
         public DemandReport {
             demands = copyPerClass(demands);
@@ -22,7 +28,12 @@ public sealed interface LinkMessage extends Message {
      *
      * @param criticalBytes a flow with this much left would finish after the link has sent all else, so it goes first
      */
-    record CreditGrant(List<Long> limitBytes, int chunkBytes, long criticalBytes, LinkStatus status)
+    @Wire(14)
+    record CreditGrant(
+            @Wire(1) List<Long> limitBytes,
+            @Wire(2) int chunkBytes,
+            @Wire(3) long criticalBytes,
+            @Wire(4) LinkStatus status)
             implements LinkMessage {
         public CreditGrant {
             limitBytes = copyPerClass(limitBytes);
@@ -36,14 +47,21 @@ public sealed interface LinkMessage extends Message {
      * @param weight the sum over the flows that can send
      * @param requests the credit that the shard could use next, in its own send order
      */
-    record Demand(long sentBytes, long unsentBytes, double weight, List<CreditRequest> requests) {
+    record Demand(
+            @Wire(1) long sentBytes,
+            @Wire(2) long unsentBytes,
+            @Wire(3) double weight,
+            @Wire(4) List<CreditRequest> requests) {
         public Demand {
             requests = List.copyOf(requests);
         }
     }
 
     /** Asks for {@code byteCount} on behalf of one flow. Within a rank, the lowest {@code sortKey} goes first. */
-    record CreditRequest(int rank, long sortKey, long byteCount) {
+    record CreditRequest(
+            @Wire(1) int rank,
+            @Wire(2) long sortKey,
+            @Wire(3) long byteCount) {
         static final Comparator<CreditRequest> ORDER =
                 Comparator.comparingInt(CreditRequest::rank).thenComparingLong(CreditRequest::sortKey);
     }

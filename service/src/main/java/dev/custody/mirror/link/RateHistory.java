@@ -1,5 +1,6 @@
 package dev.custody.mirror.link;
 
+import dev.custody.model.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -7,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** The bytes that arrived in consecutive periods of {@link #BUCKET_MILLIS}, newest first. Missing buckets are empty. */
-public record RateHistory(List<Long> buckets) {
+public record RateHistory(@Wire(1) List<Long> buckets) {
     public static final long BUCKET_MILLIS = 500;
     public static final RateHistory EMPTY = new RateHistory(List.of());
 

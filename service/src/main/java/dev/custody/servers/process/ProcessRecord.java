@@ -1,5 +1,6 @@
 package dev.custody.servers.process;
 
+import dev.custody.model.Stored;
 import dev.custody.servers.ServerInstance;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,15 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param leader the process that the driver started, which leads its own session
  */
 record ProcessRecord(
-        int formatVersion,
-        String dataDirectory,
-        ServerInstance instance,
-        String machineBootId,
-        @Nullable Leader leader) {
+        @Stored("formatVersion") int formatVersion,
+        @Stored("dataDirectory") String dataDirectory,
+        @Stored("instance") ServerInstance instance,
+        @Stored("machineBootId") String machineBootId,
+        @Stored("leader") @Nullable Leader leader) {
     static final int FORMAT_VERSION = 2;
 
     /** A pid is reused, but not with the same start time within one boot. */
-    record Leader(long pid, long startTicks) {}
+    record Leader(
+            @Stored("pid") long pid, @Stored("startTicks") long startTicks) {}
 
     ProcessRecord withLeader(ProcessStatus process) {
         return new ProcessRecord(

@@ -49,7 +49,12 @@ class AdmissionTest {
                 case "Y" -> reports.add(new MemberReport(ensemble, name, Phase.SYNCHRONIZING, null, null));
                 default -> {
                     History history = new History(1, Long.parseLong(memberStates[index]));
-                    reports.add(new MemberReport(ensemble, name, Phase.ELECTING, history, excluded));
+                    reports.add(new MemberReport(
+                            ensemble,
+                            name,
+                            Phase.ELECTING,
+                            history,
+                            excluded == null ? null : new MemberReport.Recovery(excluded)));
                 }
             }
         }
