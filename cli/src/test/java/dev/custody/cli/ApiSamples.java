@@ -1,16 +1,19 @@
 package dev.custody.cli;
 
 import dev.custody.api.model.GroupView;
+import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.Reprotection;
 import dev.custody.model.WriteRestriction;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** API responses for tests. */
 public final class ApiSamples {
@@ -20,6 +23,11 @@ public final class ApiSamples {
 
     public static GroupView createView(
             String name, CustodyState state, long epoch, Protection protection, Double lagSeconds) {
+        return createView(name, state, epoch, protection, lagSeconds, 4096);
+    }
+
+    public static GroupView createView(
+            String name, CustodyState state, long epoch, Protection protection, Double lagSeconds, long divergedBytes) {
         GroupView.Peer peer =
                 new GroupView.Peer(protection != Protection.PEER_UNREACHABLE, CustodyState.ACTIVE, 1, protection);
         GroupView.Status status = new GroupView.Status(
@@ -31,8 +39,8 @@ public final class ApiSamples {
                 lagSeconds,
                 lagSeconds,
                 WriteRestriction.NONE,
-                4096,
-                4096,
+                divergedBytes,
+                divergedBytes,
                 0,
                 new UUID(0, 7),
                 peer,
@@ -44,9 +52,32 @@ public final class ApiSamples {
         return new GroupView(name, "node-1", List.of("node-1"), List.of("node-1"), 1, status);
     }
 
-    public static JobView createJob(int attempt, List<JobView.Result> results) {
-        boolean finished = results.stream().noneMatch(result -> result.outcome() == Outcome.RUNNING);
-        return new JobView(REQUEST_ID, "north", JobAction.RESYNC, false, false, "ann", 0, attempt, finished, results);
+    public static JobView createJob(List<JobView.Result> results) {
+        return createJob("north", JobAction.RESYNC, null, Map.of(), results.toArray(JobView.Result[]::new));
+    }
+
+    public static JobView createJob(
+            String region,
+            JobAction action,
+            Integer planGroupCount,
+            Map<String, Reprotection> unprotectedGroups,
+            JobView.Result... results) {
+        List<Outcome> outcomes = Stream.of(results).map(JobView.Result::outcome).toList();
+        return new JobView(
+                REQUEST_ID,
+                region,
+                action,
+                false,
+                false,
+                "ann",
+                0,
+                1,
+                !outcomes.contains(Outcome.RUNNING),
+                List.of(results),
+                JobState.deriveState(outcomes, unprotectedGroups.values()),
+                planGroupCount,
+                unprotectedGroups,
+                null);
     }
 
     public static JobView.Result createResult(String groupName, Outcome outcome) {

@@ -60,19 +60,29 @@ final class GroupCalls {
      */
     <R extends GroupReply> Map<String, R> callGroups(
             Collection<String> groupNames, Function<String, GroupRequest<R>> createRequest, Duration idleTimeout) {
-        Map<String, CompletableFuture<R>> calls = new HashMap<>();
+        return callGroups(groupNames, groupName -> groupName, createRequest, idleTimeout);
+    }
+
+    /** Makes one call for each of {@code keys}, several of which may belong to one group, and returns the replies by key. */
+    <K, R extends GroupReply> Map<K, R> callGroups(
+            Collection<K> keys,
+            Function<K, String> getGroupName,
+            Function<K, GroupRequest<R>> createRequest,
+            Duration idleTimeout) {
+        Map<K, CompletableFuture<R>> calls = new HashMap<>();
         Semaphore completions = new Semaphore(0);
-        for (String groupName : groupNames) {
-            CompletableFuture<R> call = startCall(groupName, createRequest.apply(groupName), MAX_BATCH_DURATION);
+        for (K key : keys) {
+            CompletableFuture<R> call =
+                    startCall(getGroupName.apply(key), createRequest.apply(key), MAX_BATCH_DURATION);
             call.whenComplete((_, _) -> completions.release());
-            calls.put(groupName, call);
+            calls.put(key, call);
         }
         awaitCompletions(completions, calls.size(), idleTimeout);
-        Map<String, R> replies = new HashMap<>();
-        calls.forEach((groupName, call) -> {
+        Map<K, R> replies = new HashMap<>();
+        calls.forEach((key, call) -> {
             call.cancel(false);
             if (call.state() == Future.State.SUCCESS) {
-                replies.put(groupName, call.resultNow());
+                replies.put(key, call.resultNow());
             }
         });
         return replies;

@@ -63,6 +63,9 @@ final class GroupFinder {
     private static final StatusQuery JOB_SELECTION =
             new StatusQuery(new GroupRequest.GetQuickStatus(), GroupCalls.COMMAND_TIMEOUT);
 
+    private static final String SPLIT_EXPLANATION =
+            "split selects by this region's own flags, and it learns of the other region's takeover only while the link is up; ";
+
     private final Region region;
     private final GroupCalls calls;
 
@@ -187,8 +190,12 @@ final class GroupFinder {
         if (matches.isEmpty()) {
             throw new ApiException(
                     ApiError.Code.EMPTY_SELECTION,
-                    "no group in region %s matches the selection (selector=%s, split=%s); see `custody group list`"
-                            .formatted(region.getName(), selection.selector(), selection.split()));
+                    "no group in region %s matches the selection (selector=%s, split=%s); %ssee `custody group list`"
+                            .formatted(
+                                    region.getName(),
+                                    selection.selector(),
+                                    selection.split(),
+                                    selection.split() ? SPLIT_EXPLANATION : ""));
         }
         return matches;
     }

@@ -48,6 +48,6 @@ final class JobDryRun {
                     groupIndex,
                     new GroupProgress(job.attempt(), 0, 0, false, reply == null ? NO_ANSWER : reply.result()));
         });
-        return new Job(job.definition(), job.eventCount(), job.attempt(), groups, job.priority());
+        return job.withGroups(groups);
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.GroupFileValidator;
 import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.JobPriorityRequest;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.PlanRow;
@@ -54,7 +55,20 @@ final class JobRequests {
         }
     }
 
-    static void checkPriority(JobAction action, int priority) {
+    static void checkPriorityRequest(JobAction action, JobPriorityRequest request) {
+        checkHasTransfers(action, "priority");
+        if (request.reset() == (request.priority() != null)) {
+            throw ApiException.createInvalidRequest("request body: expected either priority or reset");
+        }
+        if (request.priority() != null) {
+            checkPriority(action, request.priority());
+        }
+        if (request.groups() != null) {
+            GroupFinder.checkSelection(GroupSelection.selectNames(request.groups()));
+        }
+    }
+
+    private static void checkPriority(JobAction action, int priority) {
         checkHasTransfers(action, "priority");
         if (priority < 1 || priority > GroupFileValidator.MAX_RANK) {
             throw ApiException.createInvalidRequest(
@@ -63,7 +77,7 @@ final class JobRequests {
     }
 
     static void checkHasTransfers(JobAction action, String subject) {
-        if (action != JobAction.RESYNC && action != JobAction.RESEED) {
+        if (!action.isStandDown()) {
             throw ApiException.createInvalidRequest(subject + " applies only to actions resync and reseed");
         }
     }

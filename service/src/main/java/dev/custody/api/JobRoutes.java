@@ -39,6 +39,7 @@ final class JobRoutes {
     private final JobSubmitter submitter;
     private final JobDryRun dryRun;
     private final ResyncTransfers transfers;
+    private final ResyncPriorities priorities;
 
     JobRoutes(Region region, GroupFinder finder, GroupCalls calls, JobStore store) {
         this.region = region;
@@ -47,6 +48,7 @@ final class JobRoutes {
         submitter = new JobSubmitter(store);
         dryRun = new JobDryRun(calls);
         transfers = new ResyncTransfers(calls, new ProgressCache());
+        priorities = new ResyncPriorities(calls, submitter);
     }
 
     List<Route> listRoutes() {
@@ -71,13 +73,17 @@ final class JobRoutes {
         JobRequests.checkRequest(request);
         JobParameters parameters = JobRequests.deriveParameters(request);
         Supplier<JobDefinition> resolveDefinition = () -> new JobDefinition(
-                request.requestId(), parameters, operator, System.currentTimeMillis(), resolveGroups(request));
+                request.requestId(),
+                parameters,
+                operator,
+                System.currentTimeMillis(),
+                resolveGroups(request),
+                request.plan() == null ? null : request.plan().size());
         Job job = request.dryRun()
                 ? dryRun.evaluateJob(submitter.previewJob(request.requestId(), parameters, resolveDefinition))
                 : submitter.submitJob(request.requestId(), parameters, request.attempt(), resolveDefinition);
         if (!request.dryRun()) {
-            Integer priority = request.priority();
-            transfers.startApplyingPriority(priority == null ? job : submitter.setInitialPriority(job, priority));
+            priorities.applyAtSubmission(job, request.priority());
         }
         return JobViews.describeJob(region.getName(), job, request.dryRun());
     }
@@ -89,20 +95,20 @@ final class JobRoutes {
     }
 
     private JobProgress setPriority(ApiCall call) {
-        Integer priority = call.readBody(JobPriorityRequest.class).priority();
-        ApiCall.checkPresent("priority", priority);
-        Job job = getJob(call.getPathParameter("request_id"));
-        JobRequests.checkPriority(job.definition().parameters().action(), priority);
-        if (!call.getFlag("dry_run")) {
-            job = submitter.setPriority(job, priority);
-            transfers.applyPriority(job);
-        }
+        JobPriorityRequest request = call.readBody(JobPriorityRequest.class);
+        Job job = priorities.changePriority(
+                getJob(call.getPathParameter("request_id")), request, call.getFlag("dry_run"));
         return transfers.readProgress(job, System.currentTimeMillis());
     }
 
+    /** A long poll asks no group, so that an unavailable one does not delay the others' results. */
     private JobView showJob(ApiCall call) {
-        Job job = awaitJob(call.getPathParameter("request_id"), call.getSeconds("wait_seconds", MAX_WAIT_SECONDS));
-        return JobViews.describeJob(region.getName(), job, false);
+        Duration timeout = call.getSeconds("wait_seconds", MAX_WAIT_SECONDS);
+        Job job = awaitJob(call.getPathParameter("request_id"), timeout);
+        return JobViews.describeJob(
+                region.getName(),
+                timeout.isZero() ? transfers.readReprotection(List.of(job)).getFirst() : job,
+                false);
     }
 
     private JobView cancelJob(ApiCall call) {
@@ -166,11 +172,13 @@ final class JobRoutes {
     }
 
     private JobList listJobs(int limit) {
+        List<Job> jobs = store.listNewestJobs(limit).stream()
+                .map(store::findJob)
+                .filter(Objects::nonNull)
+                .toList();
         return new JobList(
                 region.getName(),
-                store.listNewestJobs(limit).stream()
-                        .map(store::findJob)
-                        .filter(Objects::nonNull)
+                transfers.readReprotection(jobs).stream()
                         .map(JobViews::summarizeJob)
                         .toList());
     }

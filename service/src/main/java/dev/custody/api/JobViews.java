@@ -2,6 +2,7 @@ package dev.custody.api;
 
 import dev.custody.api.model.Counts;
 import dev.custody.api.model.JobList;
+import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.control.jobs.GroupProgress;
 import dev.custody.control.jobs.Job;
@@ -9,6 +10,8 @@ import dev.custody.control.jobs.JobDefinition;
 import dev.custody.model.CommandResult;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Converts stored jobs to API responses. */
@@ -31,7 +34,11 @@ final class JobViews {
                 definition.submitTimeMillis(),
                 job.attempt(),
                 job.isFinished(),
-                results);
+                results,
+                deriveState(job),
+                definition.planGroupCount(),
+                mapByGroupName(job, job.unprotectedGroups()),
+                definition.parameters().target().newGroup());
     }
 
     static JobList.Summary summarizeJob(Job job) {
@@ -43,7 +50,22 @@ final class JobViews {
                 definition.submitTimeMillis(),
                 job.isFinished(),
                 job.groups().size(),
-                Counts.countByName(job.groups().stream().map(GroupProgress::getOutcome)));
+                Counts.countByName(job.groups().stream().map(GroupProgress::getOutcome)),
+                deriveState(job),
+                definition.planGroupCount(),
+                Counts.countByName(job.unprotectedGroups().values().stream()));
+    }
+
+    static <T> Map<String, T> mapByGroupName(Job job, Map<Integer, T> valuesByGroupIndex) {
+        Map<String, T> values = new TreeMap<>();
+        valuesByGroupIndex.forEach((groupIndex, value) -> values.put(job.getGroupName(groupIndex), value));
+        return values;
+    }
+
+    private static JobState deriveState(Job job) {
+        return JobState.deriveState(
+                job.groups().stream().map(GroupProgress::getOutcome).toList(),
+                job.unprotectedGroups().values());
     }
 
     private static JobView.Result describeResult(Job job, int groupIndex) {
@@ -53,7 +75,7 @@ final class JobViews {
                 group.name(),
                 result.outcome(),
                 result.reason(),
-                result.backupId(),
+                result.backupId() == null ? job.findTargetBackup(groupIndex) : result.backupId(),
                 group.epoch() == null ? null : result.epoch(),
                 result.message(),
                 result.downtimeMillis() == null ? null : result.downtimeMillis() / 1000.0);

@@ -1,48 +1,42 @@
 package dev.custody.api;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.custody.api.model.JobProgress;
 import dev.custody.control.jobs.Job;
 import dev.custody.group.GroupReply.ResyncProgress;
-import dev.custody.group.GroupRequest;
 import dev.custody.group.GroupRequest.GetResyncProgress;
 import dev.custody.mirror.link.CompletionForecast;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Outcome;
-import java.time.Duration;
+import dev.custody.model.Reprotection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The transfers that a resync job has caused, which outlast the job: their priority and their progress. */
+/** The transfers that follow a resync job's stand-downs: their progress, and whether their groups are protected. */
 record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
-    private static final Set<Outcome> TRANSFER_OUTCOMES = Set.of(Outcome.QUEUED, Outcome.RUNNING, Outcome.DONE);
-    private static final Duration BACKGROUND_TIMEOUT = Duration.ofMinutes(10);
     private static final long MIN_RATE_INTERVAL_MILLIS = 1_000;
 
-    /** Like {@link #applyPriority}, without waiting, so that an unavailable group does not delay a submission. */
-    void startApplyingPriority(Job job) {
-        GroupRequest.PrioritizeResync request = job.createPriorityRequest();
-        if (request != null) {
-            listOutcomes(job).keySet().forEach(groupName -> calls.startCall(groupName, request, BACKGROUND_TIMEOUT));
-        }
-    }
+    private record AwaitedGroup(String requestId, String name) {}
 
-    /** Returns once every group has committed the job's priority. */
-    void applyPriority(Job job) {
-        GroupRequest.PrioritizeResync request = job.createPriorityRequest();
-        if (request == null) {
-            return;
-        }
-        Set<String> groupNames = listOutcomes(job).keySet();
-        groupNames.removeAll(calls.callGroups(groupNames, _ -> request, GroupCalls.COMMAND_TIMEOUT)
-                .keySet());
-        if (!groupNames.isEmpty()) {
-            throw ApiException.createUnavailable(groupNames.iterator().next());
-        }
+    /** Returns {@code jobs} with the present state of their awaited groups, all of which are asked at once. */
+    List<Job> readReprotection(List<Job> jobs) {
+        List<AwaitedGroup> groups = jobs.stream()
+                .flatMap(job -> job.listAwaitedGroups().stream()
+                        .map(groupIndex -> new AwaitedGroup(job.getRequestId(), job.getGroupName(groupIndex))))
+                .toList();
+        Map<AwaitedGroup, ResyncProgress> replies = calls.callGroups(
+                groups,
+                AwaitedGroup::name,
+                group -> new GetResyncProgress(group.requestId()),
+                GroupCalls.QUERY_TIMEOUT);
+        return jobs.stream().map(job -> applyReplies(job, replies)).toList();
     }
 
     JobProgress readProgress(Job job, long nowMillis) {
@@ -51,7 +45,10 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
         int intervalSeconds =
                 (int) Math.clamp(ageMillis / 2, MIN_RATE_INTERVAL_MILLIS, GetResyncProgress.MAX_INTERVAL_MILLIS) / 1000;
         var request = new GetResyncProgress(job.getRequestId(), intervalSeconds * 1000L);
-        Map<String, Outcome> outcomes = listOutcomes(job);
+        Map<String, Outcome> outcomes = new HashMap<>();
+        listTransfers(job)
+                .forEach((name, groupIndex) ->
+                        outcomes.put(name, job.groups().get(groupIndex).getOutcome()));
         long startMillis = readMonotonicMillis();
         Map<String, ResyncProgress> replies =
                 calls.callGroups(outcomes.keySet(), _ -> request, GroupCalls.QUERY_TIMEOUT);
@@ -69,12 +66,12 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
                 .mapToLong(ResyncProgress::ceilingBytesPerSecond)
                 .max()
                 .orElse(1);
-        Double remainingSeconds = completedCount == outcomes.size()
+        Double remainingSeconds = completedCount > 0 && completedCount == outcomes.size()
                 ? Double.valueOf(0)
                 : estimateSeconds(groups, intervalSeconds, ageMillis, readMonotonicMillis() - startMillis);
         return new JobProgress(
                 job.getRequestId(),
-                job.priority() == null ? null : job.priority().value(),
+                job.priorities().jobPriority(),
                 outcomes.size(),
                 completedCount,
                 outcomes.size() - replies.size(),
@@ -85,14 +82,23 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
                         .computeTypicalBytesPerSecond(intervalSeconds),
                 linkBytesPerSecond,
                 (double) linkBytesPerSecond / ceilingBytesPerSecond,
-                remainingSeconds);
+                remainingSeconds,
+                job.groups().size() - outcomes.size(),
+                countPeerUnreachable(groups),
+                JobViews.mapByGroupName(job, job.priorities().byGroupIndex()));
+    }
+
+    private static int countPeerUnreachable(List<ResyncProgress> groups) {
+        return (int) groups.stream()
+                .filter(group -> group.reprotection() == Reprotection.PEER_UNREACHABLE)
+                .count();
     }
 
     /** The replies are up to {@code queryMillis} old, which is seconds if the query waited for an unavailable group. */
     private static @Nullable Double estimateSeconds(
             List<ResyncProgress> groups, int intervalSeconds, long ageMillis, long queryMillis) {
-        if (groups.stream().allMatch(ResyncProgress::complete)) {
-            // Nothing is known of the groups that remain.
+        if (groups.stream().allMatch(ResyncProgress::complete) || countPeerUnreachable(groups) > 0) {
+            // The groups that remain have not answered, or cannot proceed.
             return null;
         }
         Double seconds = CompletionForecast.predictSeconds(
@@ -114,14 +120,21 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
         return groups.stream().mapToLong(getBytes).sum();
     }
 
-    /** Returns, by name, the groups that have a transfer or may get one. */
-    private static Map<String, Outcome> listOutcomes(Job job) {
-        Map<String, Outcome> outcomes = new LinkedHashMap<>();
-        for (int groupIndex = 0; groupIndex < job.groups().size(); groupIndex++) {
-            outcomes.put(
-                    job.getGroupName(groupIndex), job.groups().get(groupIndex).getOutcome());
-        }
-        outcomes.values().retainAll(TRANSFER_OUTCOMES);
-        return outcomes;
+    private static Job applyReplies(Job job, Map<AwaitedGroup, ResyncProgress> replies) {
+        Map<Integer, Reprotection> unprotected = new HashMap<>(job.unprotectedGroups());
+        unprotected.replaceAll((groupIndex, recorded) -> {
+            ResyncProgress reply = replies.get(new AwaitedGroup(job.getRequestId(), job.getGroupName(groupIndex)));
+            return reply == null ? recorded : reply.reprotection();
+        });
+        unprotected.values().removeIf(Reprotection.PROTECTED::equals);
+        return job.withUnprotectedGroups(unprotected);
+    }
+
+    /** Returns, by name, the index of each group that has a transfer or may get one. */
+    static Map<String, Integer> listTransfers(Job job) {
+        return IntStream.range(0, job.groups().size())
+                .filter(groupIndex -> job.groups().get(groupIndex).getOutcome().mayTakeEffect())
+                .boxed()
+                .collect(toMap(job::getGroupName, groupIndex -> groupIndex, (first, _) -> first, LinkedHashMap::new));
     }
 }

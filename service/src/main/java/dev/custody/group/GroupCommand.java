@@ -198,8 +198,9 @@ sealed interface GroupCommand {
     @Stored("SetResyncPriority")
     record SetResyncPriority(
             @Stored("requestId") String requestId,
-            @Stored("priority") int priority,
-            @Stored("version") int version) implements GroupCommand {}
+            @Stored("priority") @Nullable Integer priority,
+            @Stored("version") int version)
+            implements GroupCommand {}
 
     @Stored("SetEnforcement")
     record SetEnforcement(@Stored("enforcing") boolean enforcing) implements GroupCommand {}

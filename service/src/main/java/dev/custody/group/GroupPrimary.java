@@ -165,6 +165,7 @@ final class GroupPrimary {
         failoverSource.advance();
         failoverTarget.advance();
         commands.advance();
+        resyncs.advance();
         automaticTakeover.advance(nowMillis);
         audit.advance();
         cloneSource.advance();

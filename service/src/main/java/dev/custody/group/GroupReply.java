@@ -8,6 +8,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Protection;
+import dev.custody.model.Reprotection;
 import dev.custody.model.Stall;
 import dev.custody.model.Stored;
 import dev.custody.model.Wire;
@@ -126,6 +127,7 @@ public sealed interface GroupReply {
      * The delta of one resync. Only {@code recentLinkBytes} counts bytes after compression.
      *
      * @param begun whether the request is the group's latest resync; if not, {@code totalBytes} is that of a future one
+     * @param reprotection meaningful only once the request has stood the group down
      */
     @Wire(7)
     record ResyncProgress(
@@ -136,7 +138,8 @@ public sealed interface GroupReply {
             @Wire(5) RateHistory dataHistory,
             @Wire(6) long recentLinkBytes,
             @Wire(7) long ceilingBytesPerSecond,
-            @Wire(8) int peerNodeCount)
+            @Wire(8) int peerNodeCount,
+            @Wire(9) Reprotection reprotection)
             implements GroupReply {
         /** Returns this progress as it is {@code elapsedMillis} later, if nothing has arrived. */
         public ResyncProgress addSilence(long elapsedMillis) {
@@ -148,7 +151,8 @@ public sealed interface GroupReply {
                     dataHistory.addSilence(elapsedMillis),
                     recentLinkBytes,
                     ceilingBytesPerSecond,
-                    peerNodeCount);
+                    peerNodeCount,
+                    reprotection);
         }
     }
 

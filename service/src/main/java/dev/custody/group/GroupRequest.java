@@ -140,12 +140,13 @@ public sealed interface GroupRequest<R extends GroupReply> {
     /**
      * Gives a job's resync a link priority in place of the group's own, before or after its stand-down.
      *
+     * @param priority null to return to the group's own
      * @param version rises with each change of the job's priority, so that a delayed request does not undo a later one
      */
-    @Wire(15)
+    @Wire(24)
     record PrioritizeResync(
             @Wire(1) String requestId,
-            @Wire(2) int priority,
+            @Wire(2) @Nullable Integer priority,
             @Wire(3) int version) implements GroupRequest<GroupReply.Acknowledged> {}
 
     /** Asks the losing side how much of a resync's delta it has received, in all and in the last {@code intervalMillis}. */
@@ -154,6 +155,10 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(1) String requestId, @Wire(2) long intervalMillis)
             implements GroupRequest<GroupReply.ResyncProgress> {
         public static final long MAX_INTERVAL_MILLIS = 30_000;
+
+        public GetResyncProgress(String requestId) {
+            this(requestId, MAX_INTERVAL_MILLIS);
+        }
     }
 
     /** Attaches to a live disk or, with {@code backupId}, a backup's. The components are the export name's. */

@@ -3,10 +3,33 @@ package dev.custody.group;
 import dev.custody.custody.RegionCustody;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.mirror.link.SlidingSum;
+import dev.custody.model.Reprotection;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Changes the priority of a resync, and reports its progress, on the losing side. */
-record ResyncRequests(PrimaryContext context, GroupMirror mirror, SlidingSum resyncDataBytes) {
+final class ResyncRequests {
+    private final PrimaryContext context;
+    private final GroupMirror mirror;
+    private final SlidingSum resyncDataBytes;
+
+    /** The last resync after which this primary has seen the group protected. The job's log records it durably. */
+    private @Nullable String protectedRequestId;
+
+    ResyncRequests(PrimaryContext context, GroupMirror mirror, SlidingSum resyncDataBytes) {
+        this.context = context;
+        this.mirror = mirror;
+        this.resyncDataBytes = resyncDataBytes;
+    }
+
+    /** Notices protection that ends again before the job's next poll. */
+    void advance() {
+        String requestId = context.getCommitted().getResync().findRequestId();
+        if (requestId != null && computeReprotection(requestId) == Reprotection.PROTECTED) {
+            protectedRequestId = requestId;
+        }
+    }
+
     /** The survivor learns of the change from the next report, which its commit triggers. */
     void setPriority(GroupRequest.PrioritizeResync request, Consumer<GroupReply> respond) {
         GroupState state = context.getProposed();
@@ -37,7 +60,8 @@ record ResyncRequests(PrimaryContext context, GroupMirror mirror, SlidingSum res
                     RateHistory.EMPTY,
                     0,
                     ceilingBytesPerSecond,
-                    peerNodeCount);
+                    peerNodeCount,
+                    computeReprotection(request.requestId()));
         }
         boolean isComplete = !isResyncing(state);
         long receivedBytes = state.getResync().getReceivedBytes();
@@ -49,7 +73,30 @@ record ResyncRequests(PrimaryContext context, GroupMirror mirror, SlidingSum res
                 resyncDataBytes.computeHistory(context.getLoop().getMonotonicMillis()),
                 mirror.getReceiver().countResyncLinkBytes(request.intervalMillis()),
                 ceilingBytesPerSecond,
-                peerNodeCount);
+                peerNodeCount,
+                computeReprotection(request.requestId()));
+    }
+
+    /** Only the survivor can judge protection, so this follows its last report. */
+    private Reprotection computeReprotection(String requestId) {
+        if (requestId.equals(protectedRequestId)) {
+            return Reprotection.PROTECTED;
+        }
+        GroupState state = context.getCommitted();
+        if (!state.getResync().isLatest(requestId)
+                || !state.getCustody().current().isStandby()) {
+            return Reprotection.SUPERSEDED;
+        }
+        GroupReply.PeerStatus peer = mirror.describePeer();
+        if (peer == null || !peer.reachable()) {
+            return Reprotection.PEER_UNREACHABLE;
+        }
+        boolean isAtFork = state.getCustody().atFork();
+        return switch (peer.protection()) {
+            case PAUSED, STANDBY_FULL, SOURCE_DAMAGED, NO_COMMON_SNAPSHOT -> Reprotection.BLOCKED;
+            case PROTECTED -> isAtFork ? Reprotection.RESYNCING : Reprotection.PROTECTED;
+            default -> isAtFork ? Reprotection.RESYNCING : Reprotection.CATCHING_UP;
+        };
     }
 
     static boolean isResyncing(GroupState state) {

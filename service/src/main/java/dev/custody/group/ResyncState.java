@@ -22,6 +22,11 @@ final class ResyncState {
     @Stored("priority")
     private GroupCommand.@Nullable SetResyncPriority priority;
 
+    @Nullable
+    String findRequestId() {
+        return requestId;
+    }
+
     boolean isLatest(String otherRequestId) {
         return otherRequestId.equals(requestId);
     }

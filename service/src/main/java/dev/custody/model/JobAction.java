@@ -58,6 +58,10 @@ public enum JobAction {
     @Stored("RESTORE_AS_GROUP")
     RESTORE_AS_GROUP;
 
+    public boolean isStandDown() {
+        return this == RESYNC || this == RESEED;
+    }
+
     public boolean needsBackup() {
         return switch (this) {
             case HOLD_BACKUP, UNHOLD_BACKUP, DELETE_BACKUP, COPY_BACKUP, RESTORE_IN_PLACE, RESTORE_AS_GROUP -> true;

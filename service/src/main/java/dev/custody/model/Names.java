@@ -27,9 +27,13 @@ public final class Names {
         return name;
     }
 
+    public static boolean isValidId(String id) {
+        return VALID_ID.matcher(id).matches();
+    }
+
     /** Returns {@code id} if it is a well-formed request or backup ID, and therefore a single path segment. */
     public static String checkId(String kind, String id) {
-        if (!VALID_ID.matcher(id).matches()) {
+        if (!isValidId(id)) {
             throw new IllegalArgumentException(
                     "%s ID \"%s\" is invalid: use 1 to 128 letters, digits, '.', '_', ':' or '-', starting with a letter or digit"
                             .formatted(kind, id));

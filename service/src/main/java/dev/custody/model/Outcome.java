@@ -22,5 +22,10 @@ public enum Outcome {
     CANCELLED,
     @Wire(7)
     @Stored("FAILED")
-    FAILED
+    FAILED;
+
+    /** Returns whether the request has taken effect, or is still under way. */
+    public boolean mayTakeEffect() {
+        return this == QUEUED || this == RUNNING || this == DONE;
+    }
 }

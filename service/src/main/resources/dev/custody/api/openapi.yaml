@@ -813,6 +813,22 @@ components:
         finished: {type: boolean}
         group_count: {type: integer}
         group_count_by_outcome: {type: object, additionalProperties: {type: integer}}
+        state: {$ref: '#/components/schemas/JobState'}
+        plan_group_count: {type: [integer, 'null']}
+        unprotected_group_count_by_reason: {type: object, additionalProperties: {type: integer}}
+    JobState:
+      description: >-
+        A job is running while a group is queued or running, or has stood down and is not yet protected. It is done if
+        every group is done and, in a resync, has been protected since. Otherwise it has ended incomplete
+      type: string
+      enum: [running, done, incomplete]
+    Reprotection:
+      description: >-
+        How far a group is from protection after its stand-down. Blocked: the mirror is paused, the standby is full or the
+        source is damaged. Unknown: the primary did not answer, or was not asked, as in a POST or a long poll. Superseded:
+        custody changed again before the region had recorded protection
+      type: string
+      enum: [resyncing, catching_up, peer_unreachable, blocked, unknown, protected, superseded]
     JobRequest:
       type: object
       additionalProperties: false
@@ -862,9 +878,14 @@ components:
     JobPriorityRequest:
       type: object
       additionalProperties: false
-      required: [priority]
+      description: Either priority or reset
       properties:
-        priority: {type: integer, minimum: 1, maximum: 1000000, description: 1 goes first}
+        priority: {type: [integer, 'null'], minimum: 1, maximum: 1000000, description: 1 goes first}
+        reset: {type: boolean, description: Removes the priorities of the given groups or else all that the job has}
+        groups:
+          description: Groups of this region's job, whose priority overrides the job's. Absent for the whole job
+          type: [array, 'null']
+          items: {$ref: '#/components/schemas/Name'}
     JobProgress:
       type: object
       description: Covers the groups that are queued, running or done. Rates cover the last 1 to 30 seconds
@@ -879,7 +900,10 @@ components:
         bytes_per_second: {type: integer, format: int64}
         link_bytes_per_second: {type: integer, format: int64, description: After compression}
         link_utilization: {type: number, description: That rate as a fraction of link_rate}
-        remaining_seconds: {type: [number, 'null'], description: Null while nothing arrives}
+        remaining_seconds: {type: [number, 'null'], description: Null while nothing arrives or if group_count is 0}
+        excluded_group_count: {type: integer, description: The job's other groups; they ended without standing down}
+        peer_unreachable_group_count: {type: integer, description: The unprotected groups that cannot reach the survivor}
+        priority_by_group: {type: object, additionalProperties: {type: integer}}
     JobView:
       type: object
       properties:
@@ -895,6 +919,15 @@ components:
           description: No group is queued or running
           type: boolean
         results: {type: array, items: {$ref: '#/components/schemas/JobView.Result'}}
+        state: {$ref: '#/components/schemas/JobState'}
+        plan_group_count:
+          description: The rows of the whole plan, in both regions. Null unless the job applies a plan
+          type: [integer, 'null']
+        unprotected_groups:
+          description: The groups that the job has stood down and that have not been protected since
+          type: object
+          additionalProperties: {$ref: '#/components/schemas/Reprotection'}
+        new_group: {type: [string, 'null'], description: The group that restore_as_group creates}
     JobView.Result:
       type: object
       properties:

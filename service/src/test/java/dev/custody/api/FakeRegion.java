@@ -11,6 +11,7 @@ import dev.custody.group.Attachment;
 import dev.custody.group.GroupClient;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
+import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
@@ -22,6 +23,7 @@ import dev.custody.model.Placement;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
+import dev.custody.model.Reprotection;
 import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
 import java.time.Duration;
@@ -43,6 +45,7 @@ final class FakeRegion implements Region, GroupClient {
         volatile GroupSpec spec;
         volatile CustodyState state = CustodyState.STANDBY;
         volatile boolean split;
+        volatile Reprotection reprotection = Reprotection.RESYNCING;
         volatile Protection protection = Protection.PROTECTED;
         volatile Stall stall;
         volatile long divergedBytes;
@@ -124,6 +127,12 @@ final class FakeRegion implements Region, GroupClient {
                         .as("only a controller sends real commands")
                         .isTrue();
                 yield createReply(group.split ? null : RefusalReason.NO_NEWER_CUSTODY);
+            }
+            case GroupRequest.GetResyncProgress _ ->
+                new GroupReply.ResyncProgress(true, false, 1, 0, RateHistory.EMPTY, 0, 1, 1, group.reprotection);
+            case GroupRequest.PrioritizeResync priority -> {
+                changes.add(priority);
+                yield new GroupReply.Acknowledged();
             }
             case GroupRequest.DiffWithFork _ ->
                 new GroupReply.Diff(

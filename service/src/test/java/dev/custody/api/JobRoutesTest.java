@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.JobList;
+import dev.custody.api.model.JobProgress;
+import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
+import dev.custody.control.jobs.JobEvent;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.Reprotection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -151,6 +157,89 @@ class JobRoutesTest {
         api.expectError("POST", "/v1/jobs", RESYNC.replace("r1", requestId).formatted(groupsAndOptions), expectedCode);
 
         assertThat(api.jobStore.listNewestJobs(1)).isEmpty();
+    }
+
+    @Test
+    void resyncRunsUntilItsLastGroupIsProtected() {
+        standDownGroups(true);
+        api.region.getGroup("a").reprotection = Reprotection.PROTECTED;
+        api.region.getGroup("b").reprotection = Reprotection.PEER_UNREACHABLE;
+
+        assertThat(api.get("/v1/jobs/r1", JobView.class).unprotectedGroups())
+                .isEqualTo(Map.of("b", Reprotection.PEER_UNREACHABLE));
+        assertThat(api.get("/v1/jobs", JobList.class).jobs())
+                .extracting(
+                        JobList.Summary::finished,
+                        JobList.Summary::state,
+                        JobList.Summary::unprotectedGroupCountByReason)
+                .containsExactly(tuple(true, JobState.RUNNING, Map.of("peer_unreachable", 1)));
+        assertThat(api.get("/v1/jobs/r1/progress", JobProgress.class).peerUnreachableGroupCount())
+                .isOne();
+
+        api.region.getGroup("b").reprotection = Reprotection.PROTECTED;
+        assertThat(api.get("/v1/jobs/r1", JobView.class).state()).isEqualTo(JobState.DONE);
+    }
+
+    @Test
+    void resyncStoredWithoutProtectionWaitIsDone() {
+        standDownGroups(false);
+
+        assertThat(api.get("/v1/jobs/r1", JobView.class).state()).isEqualTo(JobState.DONE);
+    }
+
+    @Test
+    void groupPriorityOverridesJobPriorityUntilItIsReset() {
+        standDownGroups(true);
+
+        assertThat(changePriority("{'priority': 1, 'groups': ['b']}")).containsExactly(1);
+        assertThat(changePriority("{'priority': 7}")).containsExactly(7, 1);
+        assertThat(api.get("/v1/jobs/r1/progress", JobProgress.class).priorityByGroup())
+                .isEqualTo(Map.of("b", 1));
+        assertThat(changePriority("{'reset': true, 'groups': ['b']}")).containsExactly(7);
+        assertThat(changePriority("{'priority': 2, 'groups': ['a']}")).containsExactly(2);
+        assertThat(changePriority("{'reset': true}")).containsExactly(null, null);
+
+        api.post("/v1/jobs", RESYNC.formatted("{'all': true}, 'priority': 3"), JobView.class);
+        assertThat(api.get("/v1/jobs/r1/progress", JobProgress.class).priority())
+                .as("after a resent submission")
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {}                                    | INVALID_REQUEST
+            {'priority': 1, 'reset': true}        | INVALID_REQUEST
+            {'priority': 1, 'groups': []}         | INVALID_REQUEST
+            {'priority': 1, 'groups': ['a', 'x']} | UNKNOWN_GROUP
+            """)
+    void badPriorityRequestChangesNothing(String body, ApiError.Code expectedCode) {
+        standDownGroups(true);
+
+        api.expectError("POST", "/v1/jobs/r1/priority", body, expectedCode);
+
+        assertThat(api.jobStore.getJob("r1").priorities().wasEverSet()).isFalse();
+    }
+
+    /** Returns the priority that each group was sent, in the order of the job. */
+    private List<Integer> changePriority(String body) {
+        api.region.changes.clear();
+        api.post("/v1/jobs/r1/priority", body, JobProgress.class);
+        return api.region.changes.stream()
+                .map(request -> ((GroupRequest.PrioritizeResync) request).priority())
+                .toList();
+    }
+
+    private void standDownGroups(boolean awaitsProtection) {
+        api.post("/v1/jobs", RESYNC.formatted("{'all': true}"), JobView.class);
+        var result = new CommandResult(Outcome.DONE, null, "", 2, null, null);
+        api.jobStore.appendEvent(
+                api.jobStore.getJob("r1"),
+                new JobEvent.Progress(
+                        0,
+                        List.of(new JobEvent.Dispatch(0, 1), new JobEvent.Dispatch(1, 1)),
+                        List.of(
+                                new JobEvent.Completion(0, result, awaitsProtection),
+                                new JobEvent.Completion(1, result, awaitsProtection))));
     }
 
     @Test

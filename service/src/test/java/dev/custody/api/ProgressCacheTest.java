@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.GroupReply.ResyncProgress;
 import dev.custody.mirror.link.RateHistory;
+import dev.custody.model.Reprotection;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,7 @@ class ProgressCacheTest {
     }
 
     private static ResyncProgress createProgress(Long... buckets) {
-        return new ResyncProgress(true, false, 100, 10, new RateHistory(List.of(buckets)), 0, 1, 3);
+        return new ResyncProgress(
+                true, false, 100, 10, new RateHistory(List.of(buckets)), 0, 1, 3, Reprotection.RESYNCING);
     }
 }

@@ -132,7 +132,9 @@ final class Operator {
     }
 
     boolean isIdle() {
-        return region.getJobStore().listUnfinishedJobs().isEmpty();
+        return region.getJobStore().listUnfinishedJobs().stream()
+                .map(region.getJobStore()::findJob)
+                .allMatch(Job::isFinished);
     }
 
     /**

@@ -19,6 +19,7 @@ import dev.custody.model.Extent;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.Reprotection;
 import dev.custody.model.ServerSpec;
 import dev.custody.node.NodeMessages;
 import dev.custody.replication.ReplicationMessage;
@@ -126,7 +127,15 @@ final class MessageFuzzTest {
                         new GroupMessage.Response(
                                 1,
                                 new GroupReply.ResyncProgress(
-                                        true, false, 2, 1, new RateHistory(List.of(1L)), 1, 1, 3)),
+                                        true,
+                                        false,
+                                        2,
+                                        1,
+                                        new RateHistory(List.of(1L)),
+                                        1,
+                                        1,
+                                        3,
+                                        Reprotection.RESYNCING)),
                         new ReplicationMessage.RepairRequest(id, range),
                         new ReplicationMessage.RepairRefusal(id, range),
                         new ReplicationMessage.RepairBlocks(id, range, 1, blocks),

@@ -176,9 +176,9 @@ public final class ApiClient {
         return sendRequest(formatJobPath(requestId) + "/progress", null, JobProgress.class);
     }
 
-    public JobProgress setJobPriority(String requestId, int priority, boolean dryRun) {
+    public JobProgress setJobPriority(String requestId, JobPriorityRequest request, boolean dryRun) {
         String path = formatJobPath(requestId) + "/priority?dry_run=" + dryRun;
-        return retryDuringElection(() -> sendRequest(path, new JobPriorityRequest(priority), JobProgress.class));
+        return retryDuringElection(() -> sendRequest(path, request, JobProgress.class));
     }
 
     public JobView cancelJob(String requestId) {

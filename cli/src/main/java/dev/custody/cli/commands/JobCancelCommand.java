@@ -1,10 +1,11 @@
 package dev.custody.cli.commands;
 
+import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.ExitCode;
-import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
-import dev.custody.cli.client.JobRunner;
+import dev.custody.cli.client.RequestJobs;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -18,10 +19,14 @@ final class JobCancelCommand extends ClusterCommand {
 
     @Override
     int runCommand(ClusterClient cluster) {
-        JobView job = jobReference.findJob(cluster);
+        RequestJobs jobs = jobReference.findJobs(cluster, output);
+        JobView job = jobs.mergeParts();
         if (job.finished()) {
             output.printWarning(
-                    "job %s has already finished; no group is queued or running".formatted(job.requestId()));
+                    job.state() == JobState.RUNNING
+                            ? "job %s has no group before its point of no return; its transfers continue"
+                                    .formatted(job.requestId())
+                            : "job %s has already finished; no group is queued or running".formatted(job.requestId()));
         } else if (changeOptions.dryRun) {
             output.printProgress(
                     "dry run: the queued groups would be cancelled, and the running ones if still possible");
@@ -30,13 +35,27 @@ final class JobCancelCommand extends ClusterCommand {
             new JobReport(job).printResult(output);
             return ExitCode.DONE;
         }
-        ApiClient region = cluster.getRegion(job.region());
-        job = region.cancelJob(job.requestId());
-        if (!changeOptions.noWait) {
-            job = new JobRunner(region, changeOptions.startDeadline(), output::printWarning)
-                    .awaitJob(job, JobReport.createProgressListener(output));
-        }
+        job = cancelJobs(cluster, jobs).mergeParts();
         new JobReport(job).printResult(output);
-        return job.finished() || changeOptions.noWait ? ExitCode.DONE : ExitCode.INCOMPLETE;
+        // `resync apply` submits no stand-down after a cancelled takeover.
+        boolean mayMissGroups = jobs.missingGroupCount() > 0
+                && !(jobs.failures().isEmpty() && ResyncApplyCommand.isCancelledTakeover(job));
+        return (job.finished() || changeOptions.noWait) && !mayMissGroups ? ExitCode.DONE : ExitCode.INCOMPLETE;
+    }
+
+    private RequestJobs cancelJobs(ClusterClient cluster, RequestJobs jobs) {
+        List<JobView> parts = jobs.parts().stream()
+                .map(job -> cluster.getRegion(job.region()).cancelJob(job.requestId()))
+                .toList();
+        if (parts.getFirst().planGroupCount() != null) {
+            RequestJobs.findPlanTakeovers(jobReference.restrictClient(cluster), jobs.requestId()).stream()
+                    .filter(takeover -> !takeover.finished())
+                    .forEach(takeover -> cluster.getRegion(takeover.region()).cancelJob(takeover.requestId()));
+        }
+        return jobs.withParts(
+                changeOptions.noWait
+                        ? parts
+                        : JobReport.createWaiter(cluster, changeOptions.startDeadline(), output)
+                                .awaitResults(parts));
     }
 }

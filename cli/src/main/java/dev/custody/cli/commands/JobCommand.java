@@ -16,10 +16,8 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import picocli.CommandLine.Mixin;
 
@@ -77,33 +75,43 @@ abstract class JobCommand extends ClusterCommand {
 
     /** Submits to every region before it waits for any, and returns their jobs as one. */
     final JobView submitJobs(List<ApiClient> regions, JobRunner.Order order, Deadline deadline, boolean shouldWait) {
-        List<JobRunner> runners = regions.stream()
-                .map(region -> new JobRunner(region, deadline, output::printWarning))
+        List<JobView> jobs = regions.stream()
+                .map(region -> new JobRunner(region, deadline, output::printWarning).submitJob(order))
                 .toList();
-        List<JobView> jobs = new ArrayList<>();
-        runners.forEach(runner -> jobs.add(runner.submitJob(order)));
-        Consumer<JobView> progressListener = JobReport.createProgressListener(output);
-        while (shouldWait && !jobs.stream().allMatch(JobView::finished) && !deadline.hasExpired()) {
-            progressListener.accept(JobView.mergeJobs(jobs));
-            for (int index = 0; index < jobs.size(); index++) {
-                jobs.set(index, runners.get(index).pollJob(jobs.get(index)));
-            }
-        }
-        return JobView.mergeJobs(jobs);
+        return JobView.mergeJobs(
+                shouldWait
+                        ? JobReport.createWaiter(new ClusterClient(regions), deadline, output)
+                                .awaitResults(jobs)
+                        : jobs);
     }
 
     final int runAndReport(List<ApiClient> regions, JobRunner.Order order, Deadline deadline, FollowUp followUp) {
         JobView job = submitJobs(regions, order, deadline, !changeOptions.noWait);
         JobReport report = new JobReport(job);
-        report.printResult(output);
         int exitCode = report.computeExitCode();
-        if (changeOptions.noWait && !job.finished()) {
-            return exitCode == ExitCode.INCOMPLETE ? ExitCode.DONE : exitCode;
-        } else if (changeOptions.noWait || job.dryRun() || !job.finished()) {
-            return exitCode;
+        if (changeOptions.noWait || job.dryRun() || !job.finished() || followUp.equals(FollowUp.NONE)) {
+            report.printResult(output);
+            return changeOptions.noWait && !job.finished() && exitCode == ExitCode.INCOMPLETE
+                    ? ExitCode.DONE
+                    : exitCode;
         }
-        int followUpExitCode = followUp.awaitEffect(job, deadline);
+        int followUpExitCode = runFollowUp(job, deadline, followUp);
         return exitCode == ExitCode.DONE ? followUpExitCode : exitCode;
+    }
+
+    /** A person gets the results before the wait. The JSON document follows it, because it includes the job's state. */
+    private int runFollowUp(JobView job, Deadline deadline, FollowUp followUp) {
+        if (!output.isJson()) {
+            new JobReport(job).printResult(output);
+            return followUp.awaitEffect(job, deadline);
+        }
+        int exitCode = ExitCode.INCOMPLETE;
+        try {
+            exitCode = followUp.awaitEffect(job, deadline);
+            return exitCode;
+        } finally {
+            new JobReport(exitCode == ExitCode.DONE ? job.withoutAwaitedGroups() : job).printResult(output);
+        }
     }
 
     /** The API rejects the whole request; scripts see it as a refusal of each selected group. Rethrows other errors. */

@@ -36,14 +36,17 @@ final class JobListCommand extends ClusterCommand {
     }
 
     private static String formatRows(List<Entry> entries) {
-        Table table = new Table("REQUEST ID", "REGION", "ACTION", "SUBMITTED", "OPERATOR", "GROUPS");
+        Table table = new Table(
+                "REQUEST ID", "REGION", "ACTION", "SUBMITTED", "OPERATOR", "STATE", "GROUPS", "NOT PROTECTED");
         entries.forEach(entry -> table.addRow(
                 entry.job().requestId(),
                 entry.region(),
                 Formats.formatEnum(entry.job().action()),
                 Formats.formatTime(entry.job().submitTimeMillis()),
                 entry.job().operator(),
-                Formats.formatCounts(entry.job().groupCountByOutcome())));
+                Formats.formatEnum(entry.job().state()),
+                Formats.formatCounts(entry.job().groupCountByOutcome()),
+                Formats.formatCounts(entry.job().unprotectedGroupCountByReason())));
         return table.formatRows();
     }
 }

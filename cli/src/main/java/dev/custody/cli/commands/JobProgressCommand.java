@@ -1,7 +1,5 @@
 package dev.custody.cli.commands;
 
-import dev.custody.api.model.JobProgress;
-import dev.custody.api.model.JobView;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ClusterClient;
 import picocli.CommandLine.Command;
@@ -14,9 +12,10 @@ final class JobProgressCommand extends ClusterCommand {
 
     @Override
     int runCommand(ClusterClient cluster) {
-        JobView job = jobReference.findJob(cluster);
-        JobProgress progress = cluster.getRegion(job.region()).getJobProgress(job.requestId());
-        output.printResult(progress, new TransferReport(progress)::formatText);
+        TransferReport.queryJobs(
+                        jobReference.findJobs(cluster, output).parts(),
+                        job -> cluster.getRegion(job.region()).getJobProgress(job.requestId()))
+                .printResult(output);
         return ExitCode.DONE;
     }
 }

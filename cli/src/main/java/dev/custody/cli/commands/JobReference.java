@@ -1,14 +1,17 @@
 package dev.custody.cli.commands;
 
+import static dev.custody.cli.commands.Formats.formatCount;
+
 import dev.custody.api.model.JobView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.Output;
 import dev.custody.cli.client.ClusterClient;
-import java.util.Map;
+import dev.custody.cli.client.RequestJobs;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** The arguments that identify a job. Each region has its own jobs, so one request ID can name two. */
+/** The arguments that identify a request, whose jobs in both regions count as one. */
 final class JobReference {
     @Parameters(index = "0", paramLabel = "REQUEST_ID", description = "The job's request ID.")
     private String requestId;
@@ -16,15 +19,26 @@ final class JobReference {
     @Mixin
     private RegionFilter regionFilter;
 
-    JobView findJob(ClusterClient cluster) {
-        Map<String, JobView> jobs = regionFilter
-                .restrictClient(cluster)
-                .findInRegions("job " + requestId, region -> region.findJob(requestId))
-                .responses();
-        if (jobs.size() > 1) {
+    ClusterClient restrictClient(ClusterClient cluster) {
+        return regionFilter.restrictClient(cluster);
+    }
+
+    RequestJobs findJobs(ClusterClient cluster, Output output) {
+        RequestJobs jobs = RequestJobs.findJobs(restrictClient(cluster), requestId);
+        if (jobs.parts().stream().map(JobView::action).distinct().count() > 1) {
             throw new CommandException(
-                    ExitCode.USAGE, "both regions have a job %s; choose one with --region".formatted(requestId));
+                    ExitCode.USAGE,
+                    "the regions have different jobs named %s; choose one with --region".formatted(requestId));
         }
-        return jobs.values().iterator().next();
+        jobs.failures().values().forEach(output::printWarning);
+        if (jobs.missingGroupCount() > 0) {
+            output.printWarning("the plan's stand-down of %s %s"
+                    .formatted(
+                            formatCount(jobs.missingGroupCount(), "group"),
+                            jobs.failures().isEmpty()
+                                    ? "has not been submitted; unless `custody resync apply` is still running, repeat it"
+                                    : "is left out, because a region did not answer"));
+        }
+        return jobs;
     }
 }

@@ -1,14 +1,20 @@
 package dev.custody.cli.commands;
 
 import static dev.custody.api.model.Counts.countByName;
+import static dev.custody.cli.commands.Formats.formatCount;
 import static dev.custody.cli.commands.Formats.formatCounts;
 import static dev.custody.cli.commands.Formats.formatEnum;
 
 import dev.custody.api.model.JobView;
 import dev.custody.cli.Output;
 import dev.custody.cli.Table;
-import dev.custody.model.JobAction;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.Deadline;
+import dev.custody.cli.client.JobWaiter;
 import dev.custody.model.Outcome;
+import dev.custody.model.Reprotection;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -17,7 +23,12 @@ import java.util.function.Consumer;
 record JobReport(JobView job) {
     static Consumer<JobView> createProgressListener(Output output) {
         ProgressPrinter progress = new ProgressPrinter(output);
-        return job -> progress.printProgress(new JobReport(job).formatSummary());
+        return job -> progress.printProgress(new JobReport(job).formatSummary()
+                + (job.finished() ? "; " + new JobReport(job).formatProtection() : ""));
+    }
+
+    static JobWaiter createWaiter(ClusterClient cluster, Deadline deadline, Output output) {
+        return new JobWaiter(cluster, deadline, output::printWarning, createProgressListener(output));
     }
 
     int computeExitCode() {
@@ -26,6 +37,39 @@ record JobReport(JobView job) {
 
     void printResult(Output output) {
         output.printResult(job, this::formatText);
+    }
+
+    /** Like {@link #printResult}, but a resync's rows also show its protection, with the unprotected groups first. */
+    void printStatus(Output output) {
+        output.printResult(
+                job,
+                () -> job.action().isStandDown()
+                        ? formatProtectionRows() + formatOutcomes() + "\n" + formatProtection() + "\n"
+                                + formatNextStep()
+                        : formatText());
+    }
+
+    private String formatProtectionRows() {
+        Table table = new Table("GROUP", "EPOCH", "BACKUP", "PROTECTION");
+        listDoneResults().stream()
+                .sorted(Comparator.comparing(result -> !job.unprotectedGroups().containsKey(result.group())))
+                .forEach(result -> table.addRow(
+                        result.group(),
+                        result.epoch(),
+                        result.backupId(),
+                        formatEnum(job.unprotectedGroups().getOrDefault(result.group(), Reprotection.PROTECTED))));
+        return listDoneResults().isEmpty() ? "" : table.formatFirstRows();
+    }
+
+    /** Returns text such as {@code running: 598 of 600 groups protected by this job, 2 resyncing}. */
+    private String formatProtection() {
+        Collection<Reprotection> reasons = job.unprotectedGroups().values();
+        return "%s: %d of %s protected by this job%s"
+                .formatted(
+                        formatEnum(job.state()),
+                        listDoneResults().size() - reasons.size(),
+                        formatCount(job.results().size(), "group"),
+                        reasons.isEmpty() ? "" : ", " + formatCounts(countByName(reasons.stream())));
     }
 
     /** Returns text such as {@code resync in north: 598 done, 2 running}. */
@@ -75,7 +119,7 @@ record JobReport(JobView job) {
         results.forEach(result -> table.addRow(
                 result.group(),
                 result.epoch(),
-                result.backupId() == null || (job.action() != JobAction.RESYNC && job.action() != JobAction.RESEED)
+                result.backupId() == null || !job.action().isStandDown()
                         ? result.message()
                         : "stood down, backup " + result.backupId()));
         return table.formatFirstRows();

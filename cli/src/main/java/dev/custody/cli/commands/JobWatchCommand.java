@@ -1,17 +1,24 @@
 package dev.custody.cli.commands;
 
+import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
+import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
-import dev.custody.cli.client.JobRunner;
+import dev.custody.cli.client.RequestJobs;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "watch", description = "Wait for a job to finish, and exit with its outcome.")
+@Command(
+        name = "watch",
+        description = "Wait for a job, and for a resync's groups to be protected. Exit with its outcome.")
 final class JobWatchCommand extends ClusterCommand {
+    /** Exceeds the time that {@code resync apply} waits for its takeovers before it submits the stand-downs. */
+    private static final Duration MISSING_GROUPS_TIMEOUT = Duration.ofMinutes(1);
+
     @Mixin
     private JobReference jobReference;
 
@@ -20,10 +27,16 @@ final class JobWatchCommand extends ClusterCommand {
 
     @Override
     int runCommand(ClusterClient cluster) {
-        JobView job = jobReference.findJob(cluster);
-        JobRunner runner = new JobRunner(cluster.getRegion(job.region()), new Deadline(timeout), output::printWarning);
-        JobReport report = new JobReport(runner.awaitJob(job, JobReport.createProgressListener(output)));
-        report.printResult(output);
-        return report.computeExitCode();
+        Deadline deadline = new Deadline(timeout);
+        RequestJobs jobs = jobReference
+                .findJobs(cluster, output)
+                .awaitMissingGroups(jobReference.restrictClient(cluster), deadline.limitTo(MISSING_GROUPS_TIMEOUT));
+        JobView job = jobs.withParts(
+                        JobReport.createWaiter(cluster, deadline, output).awaitProtection(jobs.parts()))
+                .mergeParts();
+        JobReport report = new JobReport(job);
+        report.printStatus(output);
+        int exitCode = report.computeExitCode();
+        return exitCode == ExitCode.DONE && job.state() != JobState.DONE ? ExitCode.INCOMPLETE : exitCode;
     }
 }

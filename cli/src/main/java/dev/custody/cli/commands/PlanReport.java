@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A resync plan as the commands print it. {@code choices} is not empty. */
 record PlanReport(PlanEstimate estimate, List<Choice> choices) {
-    record Document(List<Row> groups, Map<String, Cost> totals, double estimatedSeconds) {}
+    record Document(
+            List<Row> groups,
+            Map<String, Cost> totals,
+            double estimatedSeconds,
+            List<String> unwrittenSurvivorGroups) {}
 
     /** {@code keep} and {@code cost} are null for a skipped group. */
     record Row(
@@ -32,7 +36,17 @@ record PlanReport(PlanEstimate estimate, List<Choice> choices) {
 
     Document createDocument() {
         return new Document(
-                choices.stream().map(this::describeChoice).toList(), estimate.sumCosts(choices), estimateSeconds());
+                choices.stream().map(this::describeChoice).toList(),
+                estimate.sumCosts(choices),
+                estimateSeconds(),
+                findUnwrittenSurvivors().groupNames());
+    }
+
+    UnwrittenSurvivors findUnwrittenSurvivors() {
+        return new UnwrittenSurvivors(choices.stream()
+                .filter(Choice::keepsUnwrittenSide)
+                .map(choice -> choice.group().name())
+                .toList());
     }
 
     String formatText() {

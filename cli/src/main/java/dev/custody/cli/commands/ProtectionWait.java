@@ -73,7 +73,7 @@ record ProtectionWait(
     private String readTransfersTo(ApiClient region) {
         try {
             return "; " + (jobRegions.size() > 1 ? "to " + region.getRegionName() + ": " : "")
-                    + new TransferReport(region.getJobProgress(requestId)).formatSummary();
+                    + TransferReport.formatSummary(region.getJobProgress(requestId));
         } catch (ApiException _) {
             return "; no progress from " + region.getRegionName();
         }

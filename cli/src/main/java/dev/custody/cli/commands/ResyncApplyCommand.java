@@ -6,6 +6,8 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.PlanRow;
+import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
@@ -17,6 +19,7 @@ import dev.custody.cli.plan.ResyncPlan;
 import dev.custody.cli.plan.SplitGroup;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
+import dev.custody.model.Outcome;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,9 +50,8 @@ final class ResyncApplyCommand extends JobCommand {
         List<PlanRow> rows = plan.rows();
         rows.forEach(row -> row.regions().keySet().forEach(cluster::getRegion));
         if (changeOptions.needsPreview(output)) {
-            printPreview(cluster, plan);
+            previewAndConfirm(cluster, plan);
         }
-        confirmChange("Apply the plan to %s?".formatted(formatCount(rows.size(), "group")));
 
         List<ApiClient> losingRegions = listRegions(cluster, rows.stream().map(PlanRow::findLosingRegion));
         List<ApiClient> raisedRegions = listRegions(
@@ -73,11 +75,21 @@ final class ResyncApplyCommand extends JobCommand {
         if (!regions.isEmpty()) {
             JobView job = submitJobs(regions, order, deadline.limitTo(TAKEOVER_TIMEOUT), true);
             output.printProgress(new JobReport(job).formatOutcomes());
+            if (isCancelledTakeover(job)) {
+                throw new CommandException(
+                        ExitCode.INCOMPLETE,
+                        "the plan was cancelled during its takeovers; to continue, make a new plan");
+            }
         }
     }
 
+    static boolean isCancelledTakeover(JobView job) {
+        return job.action() == JobAction.TAKEOVER
+                && job.results().stream().anyMatch(result -> result.outcome() == Outcome.CANCELLED);
+    }
+
     /** The figures are those of now, which may exceed the file's. */
-    private void printPreview(ClusterClient cluster, ResyncPlan plan) {
+    private void previewAndConfirm(ClusterClient cluster, ResyncPlan plan) {
         ClusterClient.GroupListing listing = cluster.queryGroups(PlanRow.selectGroups(plan.rows()));
         reportFailures(listing.source());
         Map<String, String> survivors = mapRows(plan.rows(), PlanRow::keep);
@@ -86,9 +98,13 @@ final class ResyncApplyCommand extends JobCommand {
                 .toList();
         output.printProgress("%s: %s to resync, %d of them split now; %d skipped."
                 .formatted(file, formatCount(survivors.size(), "group"), choices.size(), plan.skippedRowCount()));
+        PlanReport report = new PlanReport(PlanEstimate.createEstimate(listing.source()), choices);
         if (!choices.isEmpty()) {
-            output.printProgress(new PlanReport(PlanEstimate.createEstimate(listing.source()), choices).formatTotals());
+            output.printProgress(report.formatTotals());
         }
+        UnwrittenSurvivors unwritten = report.findUnwrittenSurvivors();
+        unwritten.printWarning(output);
+        confirmChange(unwritten.formatQuestion("Apply the plan to " + formatCount(survivors.size(), "group")));
     }
 
     private static Map<String, String> mapRows(List<PlanRow> rows, Function<PlanRow, String> getRegion) {

@@ -6,7 +6,10 @@ import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.JobRunner;
+import dev.custody.cli.client.MergedGroup;
+import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
+import dev.custody.model.NameLists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,8 +58,10 @@ final class ResyncCommand extends JobSubmitCommand {
         if (!preview.groups().isEmpty()) {
             output.printProgress(reseed ? preview.formatReseedText() : preview.formatText());
         }
+        preview.findUnwrittenSurvivors().printWarning(output);
         if (!changeOptions.confirmed && !changeOptions.dryRun) {
-            Confirmation.askForConfirmation("Stand down %s?".formatted(regionName));
+            Confirmation.askForConfirmation(
+                    preview.findUnwrittenSurvivors().formatQuestion("Stand down " + regionName));
             if (!preview.hasSameCustody(readPreview(cluster, regionName, order.groups()))) {
                 throw new CommandException(
                         "the selected groups or their custody changed after they were shown; nothing was changed. Run the command again");
@@ -68,6 +73,25 @@ final class ResyncCommand extends JobSubmitCommand {
     private ResyncPreview readPreview(ClusterClient cluster, String regionName, GroupSelection selection) {
         ClusterClient.GroupListing listing = cluster.queryGroups(selection);
         reportFailures(listing.source());
+        if (selection.split()) {
+            reportUnknownSplits(
+                    listing.groups(), regionName, cluster.getPeerOf(regionName).getRegionName());
+        }
         return ResyncPreview.createPreview(cluster, regionName, selection, listing.groups());
+    }
+
+    private void reportUnknownSplits(List<MergedGroup> flaggedGroups, String regionName, String peerName) {
+        List<String> groupNames = flaggedGroups.stream()
+                .filter(group -> {
+                    MergedGroup.Side side = group.regions().get(regionName);
+                    return side != null && side.state() != CustodyState.STANDBY && !side.splitBrainRisk();
+                })
+                .map(MergedGroup::name)
+                .toList();
+        if (!groupNames.isEmpty()) {
+            output.printWarning(
+                    "--split leaves out %s: %s has flagged the split, but %s has not learnt of it across the link. Repeat the command once the link is up"
+                            .formatted(NameLists.abbreviateNames(groupNames), peerName, regionName));
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.custody.cli.commands;
 
 import static dev.custody.cli.commands.Formats.formatCount;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
@@ -33,6 +34,11 @@ final class ResyncPlanCommand extends ClusterCommand {
 
     @Option(names = "--keep", required = true, paramLabel = "REGION", description = "The default survivor.")
     private String defaultSurvivor;
+
+    @Option(
+            names = "--prefer-written",
+            description = "Where only one side has written since the fork, keep that side. --override still wins.")
+    private boolean preferWritten;
 
     @Option(
             names = "--override",
@@ -80,12 +86,15 @@ final class ResyncPlanCommand extends ClusterCommand {
         }
         PlanReport report = new PlanReport(estimate, choices);
         output.printResult(report.createDocument(), () -> report.formatText() + formatNextStep(choices.size()));
+        report.findUnwrittenSurvivors().printWarning(output);
         return isComplete ? ExitCode.DONE : ExitCode.INCOMPLETE;
     }
 
     private List<Choice> chooseSurvivors(List<SplitGroup> groups, List<String> regionNames) {
         List<Choice> choices = new ArrayList<>();
-        groups.forEach(group -> choices.add(new Choice(group, defaultSurvivor)));
+        groups.forEach(group -> choices.add(new Choice(
+                group,
+                preferWritten ? requireNonNullElse(group.findOnlyWrittenRegion(), defaultSurvivor) : defaultSurvivor)));
         for (String text : overrideTexts) {
             SurvivorOverride override = parseOverride(text, regionNames);
             if (groups.stream().noneMatch(override.condition())) {

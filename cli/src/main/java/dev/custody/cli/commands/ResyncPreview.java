@@ -9,6 +9,7 @@ import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MergedGroup;
 import dev.custody.model.CustodyState;
 import dev.custody.model.NameLists;
+import dev.custody.model.Protection;
 import java.util.Comparator;
 import java.util.List;
 
@@ -28,6 +29,23 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
     /** Returns whether both previews hold the same groups under the same custody, whatever was written meanwhile. */
     boolean hasSameCustody(ResyncPreview other) {
         return listCustody().equals(other.listCustody());
+    }
+
+    UnwrittenSurvivors findUnwrittenSurvivors() {
+        return new UnwrittenSurvivors(groups.stream()
+                .filter(this::keepsUnwrittenSide)
+                .map(MergedGroup::name)
+                .toList());
+    }
+
+    private boolean keepsUnwrittenSide(MergedGroup group) {
+        MergedGroup.Side survivor = group.regions().get(survivingRegion);
+        MergedGroup.Side loser = group.regions().get(losingRegion);
+        return group.protection() == Protection.SPLIT
+                && survivor != null
+                && survivor.divergedBytes() == 0
+                && loser != null
+                && loser.divergedBytes() > 0;
     }
 
     String formatText() {

@@ -40,7 +40,13 @@ public record PlanEstimate(Map<String, Long> linkBytesPerSecondByRegion) {
     }
 
     /** A group with its survivor, which is null if the group is skipped. */
-    public record Choice(SplitGroup group, @Nullable String survivor) {}
+    public record Choice(SplitGroup group, @Nullable String survivor) {
+        /** Returns whether only the losing side has written since the fork, which suggests a mistake. */
+        public boolean keepsUnwrittenSide() {
+            String writtenRegion = group.findOnlyWrittenRegion();
+            return survivor != null && writtenRegion != null && !writtenRegion.equals(survivor);
+        }
+    }
 
     public static PlanEstimate createEstimate(RegionResponses<GroupList> source) {
         Map<String, Long> rates = new TreeMap<>();

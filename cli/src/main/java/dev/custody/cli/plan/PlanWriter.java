@@ -55,6 +55,8 @@ public final class PlanWriter {
         SequencedMap<String, String> cells = new LinkedHashMap<>();
         cells.put(GROUP, NameCells.formatName(group.name()));
         cells.put(KEEP, choice.survivor() == null ? Survivors.SKIP : NameCells.formatName(choice.survivor()));
+        String writtenRegion = group.findOnlyWrittenRegion();
+        cells.put("written_only_in", writtenRegion == null ? "" : NameCells.formatName(writtenRegion));
         cells.put("labels", formatLabels(group));
         group.regions().forEach((region, status) -> addStatus(cells, region + "_", status));
         cells.put("fork_time", formatTime(group.findForkTimeMillis()));

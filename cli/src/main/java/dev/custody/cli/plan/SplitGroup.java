@@ -48,6 +48,14 @@ public record SplitGroup(String name, SortedMap<String, GroupView.Status> region
                 .anyMatch(status -> value.equals(status.labels().get(key)));
     }
 
+    /** Returns the region that has written since the fork, or null if both have or neither has. A discard is a write. */
+    public @Nullable String findOnlyWrittenRegion() {
+        List<String> writtenRegions = regions.keySet().stream()
+                .filter(region -> findStatus(region).divergedBytes() > 0)
+                .toList();
+        return writtenRegions.size() == 1 ? writtenRegions.getFirst() : null;
+    }
+
     public PlanRow chooseSurvivor(String region) {
         return new PlanRow(name, region, describeCustody());
     }

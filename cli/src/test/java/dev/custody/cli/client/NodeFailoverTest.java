@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(120)
 class NodeFailoverTest {
-    private static final JobView INTERRUPTED_JOB = createJob(1, List.of(createResult("orders", Outcome.INTERRUPTED)));
+    private static final JobView INTERRUPTED_JOB = createJob(List.of(createResult("orders", Outcome.INTERRUPTED)));
 
     enum Fault {
         CRASH,

@@ -89,7 +89,7 @@ class JobCommandsTest {
     @CsvSource({"RUNNING, 4", "DONE, 0"})
     void stopsWaitingForGroupThatHasSplitAgain(Outcome outcomeBeforeCommand, int expectedExitCode) {
         cluster.north.setHandler(
-                "/v1/jobs/" + REQUEST_ID, _ -> createJob(1, List.of(createResult("orders", outcomeBeforeCommand))));
+                "/v1/jobs/" + REQUEST_ID, _ -> createJob(List.of(createResult("orders", outcomeBeforeCommand))));
         setResults(List.of(createResult("orders", Outcome.DONE)));
 
         FakeCluster.Result result = cluster.runCommand(RESYNC, "--yes");
@@ -166,7 +166,7 @@ class JobCommandsTest {
     }
 
     private void setResults(List<JobView.Result> results) {
-        cluster.north.setHandler("/v1/jobs", _ -> createJob(1, results));
+        cluster.north.setHandler("/v1/jobs", _ -> createJob(results));
     }
 
     private void setSides(CustodyState northState, Protection protection) {

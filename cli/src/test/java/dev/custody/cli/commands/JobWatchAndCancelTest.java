@@ -6,11 +6,14 @@ import static dev.custody.cli.ApiSamples.createResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.JobView;
+import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
+import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,9 +81,12 @@ class JobWatchAndCancelTest {
     }
 
     @Test
-    void cancelsNothingIfBothRegionsHaveTheRequestId() {
+    void cancelsNothingIfTheRegionsHaveDifferentJobsWithTheRequestId() {
         cluster.north.setHandler(JOB_PATH, _ -> describeJob(Outcome.RUNNING));
-        cluster.south.setHandler(JOB_PATH, _ -> describeJob(Outcome.RUNNING));
+        cluster.south.setHandler(
+                JOB_PATH,
+                _ -> ApiSamples.createJob(
+                        "south", JobAction.TAKEOVER, null, Map.of(), createResult("orders", Outcome.RUNNING)));
 
         FakeCluster.Result result = cluster.runCommand("job cancel", REQUEST_ID);
 
@@ -91,6 +97,6 @@ class JobWatchAndCancelTest {
     }
 
     private static JobView describeJob(Outcome outcome) {
-        return createJob(1, List.of(createResult("orders", outcome)));
+        return createJob(List.of(createResult("orders", outcome)));
     }
 }

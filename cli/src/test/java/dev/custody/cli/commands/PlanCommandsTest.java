@@ -10,10 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.GroupView;
 import dev.custody.cli.ExitCode;
+import dev.custody.model.Protection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,62 @@ final class PlanCommandsTest {
 
         assertThat(file).hasContent(text);
         assertThat(cluster.north.listRequests("/v1/jobs")).isEmpty();
+    }
+
+    @Test
+    void namesGroupsWhoseSurvivorHasWrittenNothingInPlanAndBeforeApplying() throws IOException {
+        setOneSidedWrites();
+        String expectedWarning =
+                "in 1 group, only the side that would be stood down has written since the fork: north-only\n";
+
+        FakeCluster.Result plan = cluster.runCommand("resync plan --split --keep south --json -o", file);
+
+        assertThat(plan.parseJson().required("unwritten_survivor_groups")).hasToString("[\"north-only\"]");
+        assertThat(plan.stderr()).contains(expectedWarning);
+        assertThat(Files.readString(file))
+                .contains("group,keep,written_only_in,", "north-only,south,north,", "both,south,,");
+        assertThat(cluster.runCommand("resync apply", file).stderr()).contains(expectedWarning);
+        assertThat(cluster.runCommand("resync apply --dry-run", file).stderr()).contains(expectedWarning);
+        assertThat(cluster.runCommand("resync --split --stand-down north").stderr())
+                .contains(expectedWarning);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        # options                                | both, neither, north-only, south-only | expectedWarningCount
+        --keep south                             | south south north south | 0
+        --keep north                             | north north north south | 0
+        --keep north --override south:north-only | north north south south | 1
+        """)
+    void prefersTheOnlyWrittenSideUnlessOverridden(String options, String expectedSurvivors, int expectedWarningCount)
+            throws IOException {
+        setOneSidedWrites();
+
+        JsonNode plan = cluster.runCommand("resync plan --split --prefer-written --json " + options)
+                .parseJson();
+
+        assertThat(plan.findValuesAsText("keep")).containsExactly(expectedSurvivors.split(" "));
+        assertThat(plan.required("unwritten_survivor_groups")).hasSize(expectedWarningCount);
+    }
+
+    @Test
+    void explainsASplitThatTheLosingRegionHasNotLearntOf() {
+        cluster.setGroups(
+                List.of(createView("a", ACTIVE, 1, Protection.PEER_UNREACHABLE, 1.0)), List.of(createSplit("a", 2)));
+
+        assertThat(cluster.runCommand("resync --split --stand-down north --yes").stderr())
+                .contains("--split leaves out a: south has flagged the split, but north has not learnt of it");
+    }
+
+    private void setOneSidedWrites() {
+        cluster.setGroups(createWrittenSides("north", 1), createWrittenSides("south", 2));
+    }
+
+    private static List<GroupView> createWrittenSides(String region, long epoch) {
+        return Stream.of("both", "neither", "north-only", "south-only")
+                .map(name -> createView(
+                        name, ACTIVE, epoch, SPLIT, 1.0, name.equals("both") || name.startsWith(region) ? 4096 : 0))
+                .toList();
     }
 
     private static GroupView createSplit(String name, long epoch) {

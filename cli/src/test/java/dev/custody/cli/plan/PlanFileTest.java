@@ -95,7 +95,7 @@ final class PlanFileTest {
                 arguments("[007],south", "7,south", "plan.csv:3: the group is \"7\", but the key belongs to \"007\""),
                 arguments("orders/north/active/1", "orders/north/active/3", "plan.csv:2: the key is missing or has"),
                 arguments("orders,south,", "orders,south,\"", "plan.csv:2: a quotation mark is not closed"),
-                arguments("group,keep,labels", "group,keep,keep", "two columns are named keep"),
+                arguments("group,keep,written_only_in", "group,keep,keep", "two columns are named keep"),
                 arguments(",key\r", ",identifier\r", "no header row has the columns"),
                 arguments(",south,", ",skip,", "no row names a region to keep"));
     }

@@ -3,6 +3,7 @@ package dev.custody.api.model;
 import dev.custody.model.JobAction;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The response of {@code GET /v1/jobs[?limit=N]}: the newest jobs first, 100 by default. */
 public record JobList(String region, List<Summary> jobs) {
@@ -13,5 +14,8 @@ public record JobList(String region, List<Summary> jobs) {
             long submitTimeMillis,
             boolean finished,
             int groupCount,
-            Map<String, Integer> groupCountByOutcome) {}
+            Map<String, Integer> groupCountByOutcome,
+            JobState state,
+            @Nullable Integer planGroupCount,
+            Map<String, Integer> unprotectedGroupCountByReason) {}
 }

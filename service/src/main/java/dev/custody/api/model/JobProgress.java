@@ -1,5 +1,9 @@
 package dev.custody.api.model;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param totalBytes uncompressed; an upper bound for a group whose delta is not complete
  * @param linkBytesPerSecond after compression
  * @param linkUtilization that rate as a fraction of the configured link rate
- * @param remainingSeconds null while nothing arrives
+ * @param remainingSeconds null while nothing arrives, and if no group has a transfer
+ * @param excludedGroupCount the job's groups that have no transfer, because they ended without standing down
+ * @param peerUnreachableGroupCount the unprotected groups that cannot reach the survivor
+ * @param priorityByGroup the groups that have a priority of their own within the job
  */
 public record JobProgress(
         String requestId,
@@ -24,4 +31,41 @@ public record JobProgress(
         long bytesPerSecond,
         long linkBytesPerSecond,
         double linkUtilization,
-        @Nullable Double remainingSeconds) {}
+        @Nullable Double remainingSeconds,
+        int excludedGroupCount,
+        int peerUnreachableGroupCount,
+        Map<String, Integer> priorityByGroup) {
+    /** Sums one request's transfers to both regions. They run side by side, so the time and the link's use are the larger ones. */
+    public static JobProgress mergeDirections(List<JobProgress> directions) {
+        return directions.stream().reduce(JobProgress::addDirection).orElseThrow();
+    }
+
+    private JobProgress addDirection(JobProgress other) {
+        Map<String, Integer> priorities = new TreeMap<>(priorityByGroup);
+        priorities.putAll(other.priorityByGroup);
+        return new JobProgress(
+                requestId,
+                Objects.equals(priority, other.priority) ? priority : null,
+                groupCount + other.groupCount,
+                completedGroupCount + other.completedGroupCount,
+                unavailableGroupCount + other.unavailableGroupCount,
+                totalBytes + other.totalBytes,
+                transferredBytes + other.transferredBytes,
+                bytesPerSecond + other.bytesPerSecond,
+                linkBytesPerSecond + other.linkBytesPerSecond,
+                Math.max(linkUtilization, other.linkUtilization),
+                findLongerTime(other),
+                excludedGroupCount + other.excludedGroupCount,
+                peerUnreachableGroupCount + other.peerUnreachableGroupCount,
+                priorities);
+    }
+
+    private @Nullable Double findLongerTime(JobProgress other) {
+        if (groupCount == 0 || other.groupCount == 0) {
+            return groupCount == 0 ? other.remainingSeconds : remainingSeconds;
+        }
+        return remainingSeconds == null || other.remainingSeconds == null
+                ? null
+                : Double.valueOf(Math.max(remainingSeconds, other.remainingSeconds));
+    }
+}

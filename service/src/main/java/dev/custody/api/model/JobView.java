@@ -3,8 +3,11 @@ package dev.custody.api.model;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.Reprotection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * which is at most 60 and may be a fraction.
  *
  * @param finished no group is queued or running
+ * @param planGroupCount the number of rows of the whole plan, in both regions; null unless the job applies a plan
+ * @param unprotectedGroups the groups that the job has stood down and that have not been protected since, with the reason
+ * @param newGroup the group that a restore creates
  */
 public record JobView(
         String requestId,
@@ -25,7 +31,11 @@ public record JobView(
         long submitTimeMillis,
         int attempt,
         boolean finished,
-        List<Result> results) {
+        List<Result> results,
+        JobState state,
+        @Nullable Integer planGroupCount,
+        Map<String, Reprotection> unprotectedGroups,
+        @Nullable String newGroup) {
     /** Returns one request's jobs in both regions as one. A job without groups is left out. */
     public static JobView mergeJobs(List<JobView> jobs) {
         List<JobView> usedJobs =
@@ -33,24 +43,35 @@ public record JobView(
         if (usedJobs.size() < 2) {
             return usedJobs.isEmpty() ? jobs.getFirst() : usedJobs.getFirst();
         }
-        JobView first = usedJobs.getFirst();
-        return new JobView(
-                first.requestId,
-                usedJobs.stream().map(JobView::region).collect(Collectors.joining(",")),
-                first.action,
-                first.force,
-                first.dryRun,
-                first.operator,
-                first.submitTimeMillis,
-                first.attempt,
-                usedJobs.stream().allMatch(JobView::finished),
-                usedJobs.stream()
-                        .flatMap(job -> job.results.stream())
-                        .sorted(Comparator.comparing(Result::group))
-                        .toList());
+        Map<String, Reprotection> unprotected = new TreeMap<>();
+        usedJobs.forEach(job -> unprotected.putAll(job.unprotectedGroups));
+        return usedJobs.getFirst()
+                .withResults(
+                        usedJobs.stream().map(JobView::region).collect(Collectors.joining(",")),
+                        usedJobs.stream()
+                                .flatMap(job -> job.results.stream())
+                                .sorted(Comparator.comparing(Result::group))
+                                .toList(),
+                        unprotected);
     }
 
     public JobView withoutDoneResults() {
+        return withResults(
+                region,
+                results.stream()
+                        .filter(result -> result.outcome() != Outcome.DONE)
+                        .toList(),
+                Map.of());
+    }
+
+    /** Returns the job as it is once every group that it waits for is protected. */
+    public JobView withoutAwaitedGroups() {
+        Map<String, Reprotection> unprotected = new TreeMap<>(unprotectedGroups);
+        unprotected.values().removeIf(reason -> !reason.isFinal());
+        return withResults(region, results, unprotected);
+    }
+
+    public JobView withState(JobState newState) {
         return new JobView(
                 requestId,
                 region,
@@ -61,9 +82,30 @@ public record JobView(
                 submitTimeMillis,
                 attempt,
                 finished,
-                results.stream()
-                        .filter(result -> result.outcome() != Outcome.DONE)
-                        .toList());
+                results,
+                newState,
+                planGroupCount,
+                unprotectedGroups,
+                newGroup);
+    }
+
+    private JobView withResults(String newRegion, List<Result> newResults, Map<String, Reprotection> unprotected) {
+        List<Outcome> outcomes = newResults.stream().map(Result::outcome).toList();
+        return new JobView(
+                requestId,
+                newRegion,
+                action,
+                force,
+                dryRun,
+                operator,
+                submitTimeMillis,
+                attempt,
+                JobState.deriveState(outcomes, List.of()) != JobState.RUNNING,
+                newResults,
+                JobState.deriveState(outcomes, unprotected.values()),
+                planGroupCount,
+                unprotected,
+                newGroup);
     }
 
     /** {@code epoch} is the local epoch after the command or, until then, at submission; null if it is unknown. {@code downtimeSeconds} is set when a failover is done. */

@@ -4,9 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
+import dev.custody.model.JobAction;
+import dev.custody.model.Reprotection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,23 +18,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param attempt 1, or the number of the last retry
  * @param groups in the order of {@link JobDefinition#groups}
+ * @param unprotectedGroups by index, the groups that have stood down and are not recorded as protected; each is
+ *     {@code UNKNOWN} or {@code SUPERSEDED}
  */
 public record Job(
         JobDefinition definition,
         int eventCount,
         int attempt,
         List<GroupProgress> groups,
-        @Nullable Priority priority) {
-    /** {@code version} is the index of the event that set it. */
-    public record Priority(int value, int version) {}
-
+        JobPriorities priorities,
+        Map<Integer, Reprotection> unprotectedGroups) {
     public static Job createInitial(JobDefinition definition) {
         return new Job(
                 definition,
                 0,
                 1,
                 definition.groups().stream().map(GroupProgress::createInitial).toList(),
-                null);
+                JobPriorities.NEVER_SET,
+                Map.of());
     }
 
     public String getRequestId() {
@@ -41,24 +46,63 @@ public record Job(
         return definition.groups().get(groupIndex).name();
     }
 
+    /** Returns the backup that a row acts on. A restore in place has none, because its result names the backup that it makes. */
+    public @Nullable String findTargetBackup(int groupIndex) {
+        return definition.parameters().action() == JobAction.RESTORE_IN_PLACE
+                ? null
+                : definition.parameters().target().backupId();
+    }
+
     public boolean isFinished() {
         return groups.stream().allMatch(GroupProgress::isFinished);
+    }
+
+    /** Returns whether the controller has nothing left to do: no command to run and no protection to wait for. */
+    public boolean isSettled() {
+        return isFinished() && unprotectedGroups.values().stream().allMatch(Reprotection::isFinal);
+    }
+
+    /** Returns the indexes of the groups whose protection is still awaited. */
+    public List<Integer> listAwaitedGroups() {
+        return unprotectedGroups.entrySet().stream()
+                .filter(entry -> !entry.getValue().isFinal())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    public Job withGroups(List<GroupProgress> newGroups) {
+        return new Job(definition, eventCount, attempt, newGroups, priorities, unprotectedGroups);
+    }
+
+    public Job withUnprotectedGroups(Map<Integer, Reprotection> newUnprotectedGroups) {
+        return new Job(definition, eventCount, attempt, groups, priorities, newUnprotectedGroups);
     }
 
     public Job applyEvent(JobEvent event) {
         List<GroupProgress> updated = new ArrayList<>(groups);
         int nextAttempt = attempt;
-        Priority nextPriority = priority;
+        JobPriorities nextPriorities = priorities;
+        Map<Integer, Reprotection> unprotected = new TreeMap<>(unprotectedGroups);
         switch (event) {
-            case JobEvent.SetPriority change -> nextPriority = new Priority(change.priority(), eventCount);
-            case JobEvent.Progress progress -> applyProgress(progress, updated);
+            case JobEvent.SetPriority change -> nextPriorities = priorities.applyChange(change, eventCount);
+            case JobEvent.EndReprotection end -> {
+                end.protectedIndexes().forEach(unprotected::remove);
+                end.supersededIndexes().forEach(groupIndex -> unprotected.replace(groupIndex, Reprotection.SUPERSEDED));
+            }
+            case JobEvent.Progress progress -> applyProgress(progress, updated, unprotected);
             case JobEvent.Cancel _ -> updated.replaceAll(GroupProgress::applyCancel);
             case JobEvent.Retry retry -> {
                 nextAttempt = retry.attempt();
                 updated.replaceAll(group -> group.applyRetry(retry.attempt()));
             }
         }
-        return new Job(definition, eventCount + 1, nextAttempt, Collections.unmodifiableList(updated), nextPriority);
+        return new Job(
+                definition,
+                eventCount + 1,
+                nextAttempt,
+                Collections.unmodifiableList(updated),
+                nextPriorities,
+                Collections.unmodifiableMap(unprotected));
     }
 
     /** Creates the command for the group's current attempt, which carries the custody that the job has recorded. */
@@ -88,11 +132,9 @@ public record Job(
         };
     }
 
-    /** Returns null if the job has no priority of its own. */
-    public GroupRequest.@Nullable PrioritizeResync createPriorityRequest() {
-        return priority == null
-                ? null
-                : new GroupRequest.PrioritizeResync(getRequestId(), priority.value(), priority.version());
+    public GroupRequest.PrioritizeResync createPriorityRequest(int groupIndex) {
+        return new GroupRequest.PrioritizeResync(
+                getRequestId(), priorities.findPriority(groupIndex), priorities.version());
     }
 
     GroupRequest.AbortAttempt createAbort(int groupIndex) {
@@ -103,7 +145,8 @@ public record Job(
                 definition.groups().get(groupIndex).requestRecordCount());
     }
 
-    private static void applyProgress(JobEvent.Progress progress, List<GroupProgress> groups) {
+    private static void applyProgress(
+            JobEvent.Progress progress, List<GroupProgress> groups, Map<Integer, Reprotection> unprotected) {
         for (JobEvent.Dispatch dispatch : progress.dispatches()) {
             int groupIndex = dispatch.groupIndex();
             groups.set(groupIndex, groups.get(groupIndex).applyDispatch(progress.generation(), dispatch.term()));
@@ -111,6 +154,9 @@ public record Job(
         for (JobEvent.Completion completion : progress.completions()) {
             int groupIndex = completion.groupIndex();
             groups.set(groupIndex, groups.get(groupIndex).applyCompletion(completion.result()));
+            if (completion.awaitsProtection()) {
+                unprotected.put(groupIndex, Reprotection.UNKNOWN);
+            }
         }
     }
 }

@@ -5,13 +5,23 @@ import dev.custody.model.Stored;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a job that is fixed at its first submission. */
+/**
+ * The part of a job that is fixed at its first submission.
+ *
+ * @param planGroupCount the number of rows of the whole plan, in both regions; null unless the job applies a plan
+ */
 public record JobDefinition(
         @Stored("requestId") String requestId,
         @Stored("parameters") JobParameters parameters,
         @Stored("operator") String operator,
         @Stored("submitTimeMillis") long submitTimeMillis,
-        @Stored("groups") List<Group> groups) {
+        @Stored("groups") List<Group> groups,
+        @Stored("planGroupCount") @Nullable Integer planGroupCount) {
+    public JobDefinition(
+            String requestId, JobParameters parameters, String operator, long submitTimeMillis, List<Group> groups) {
+        this(requestId, parameters, operator, submitTimeMillis, groups, null);
+    }
+
     /**
      * The group's status at submission.
      *

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Stored;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One entry of a job's append-only log. A {@code groupIndex} refers to {@link JobDefinition#groups}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
@@ -24,15 +25,32 @@ public sealed interface JobEvent {
     @Stored("Cancel")
     record Cancel() implements JobEvent {}
 
-    /** Gives the transfers of a resync one priority in place of their groups' own. */
+    /**
+     * Changes the link priority of a resync's transfers.
+     *
+     * @param priority null to reset it
+     * @param groupIndexes null for the whole job
+     */
     @Stored("SetPriority")
-    record SetPriority(@Stored("priority") int priority) implements JobEvent {}
+    record SetPriority(
+            @Stored("priority") @Nullable Integer priority,
+            @Stored("groupIndexes") @Nullable List<Integer> groupIndexes)
+            implements JobEvent {}
+
+    /** Ends the wait of groups that have stood down. */
+    @Stored("EndReprotection")
+    record EndReprotection(
+            @Stored("protectedIndexes") List<Integer> protectedIndexes,
+            @Stored("supersededIndexes") List<Integer> supersededIndexes)
+            implements JobEvent {}
 
     record Dispatch(
             @Stored("groupIndex") int groupIndex,
             @Stored("term") long term) {}
 
+    /** {@code awaitsProtection} is true if an {@link EndReprotection} is to follow for the group. */
     record Completion(
             @Stored("groupIndex") int groupIndex,
-            @Stored("result") CommandResult result) {}
+            @Stored("result") CommandResult result,
+            @Stored("awaitsProtection") boolean awaitsProtection) {}
 }

@@ -68,7 +68,7 @@ public final class JobPruner implements ControllerListener {
         byte[] header = curator.getData().forPath(recordPath);
         Job job = store.findJob(requestId);
         if (job != null) {
-            if (!job.isFinished() || clock.millis() - job.definition().submitTimeMillis() < MIN_RETENTION.toMillis()) {
+            if (!job.isSettled() || clock.millis() - job.definition().submitTimeMillis() < MIN_RETENTION.toMillis()) {
                 return false;
             }
             expireJob(job, header);

@@ -111,6 +111,7 @@ final class JobRunner {
     private final GroupClient groupClient;
     private final EventLoop loop;
     private final Map<Integer, Task> tasks = new TreeMap<>();
+    private final ReprotectionPoller poller;
     private @Nullable Job job;
     private boolean syncing;
 
@@ -120,6 +121,7 @@ final class JobRunner {
         this.owner = owner;
         this.groupClient = groupClient;
         this.loop = loop;
+        poller = new ReprotectionPoller(groupClient, loop);
     }
 
     /** Writes the buffered answers, if any, and reads what other nodes have appended. */
@@ -136,14 +138,12 @@ final class JobRunner {
 
     private void syncWithStore() {
         Job knownJob = job;
-        JobEvent.Progress progress = collectProgress();
-        boolean writing =
-                !progress.dispatches().isEmpty() || !progress.completions().isEmpty();
+        JobEvent event = knownJob == null ? null : collectEvent(knownJob);
         owner.<Optional<Job>>callStore(
-                store ->
-                        writing && store.appendEvent(requireNonNull(knownJob), progress) == JobStore.AppendResult.FENCED
-                                ? Optional.empty()
-                                : Optional.ofNullable(store.findJob(requestId)),
+                store -> event != null
+                                && store.appendEvent(requireNonNull(knownJob), event) == JobStore.AppendResult.FENCED
+                        ? Optional.empty()
+                        : Optional.ofNullable(store.findJob(requestId)),
                 storedJob -> storedJob.ifPresentOrElse(this::reconcile, owner::handleFencing),
                 this::handleStoreFailure);
     }
@@ -154,7 +154,15 @@ final class JobRunner {
         syncing = false;
     }
 
-    private JobEvent.Progress collectProgress() {
+    private @Nullable JobEvent collectEvent(Job knownJob) {
+        JobEvent.Progress progress =
+                collectProgress(knownJob.definition().parameters().action());
+        return progress.dispatches().isEmpty() && progress.completions().isEmpty()
+                ? poller.collectAnswers(knownJob)
+                : progress;
+    }
+
+    private JobEvent.Progress collectProgress(JobAction action) {
         List<JobEvent.Dispatch> dispatches = new ArrayList<>();
         List<JobEvent.Completion> completions = new ArrayList<>();
         int messageLength = 0;
@@ -165,7 +173,8 @@ final class JobRunner {
             } else if (task.answer != null
                     && completions.size() < MAX_BATCH_SIZE
                     && messageLength < MAX_BATCH_MESSAGE_LENGTH) {
-                completions.add(new JobEvent.Completion(entry.getKey(), task.answer));
+                boolean awaitsProtection = action.isStandDown() && task.answer.outcome() == Outcome.DONE;
+                completions.add(new JobEvent.Completion(entry.getKey(), task.answer, awaitsProtection));
                 messageLength += task.answer.message().length();
             }
         }
@@ -179,12 +188,13 @@ final class JobRunner {
         }
         job = storedJob;
         removeEndedTasks(storedJob);
-        if (storedJob.isFinished()) {
+        if (storedJob.isSettled()) {
             // Since syncing stays set, this runner never acts again.
             owner.removeRunner(requestId);
             return;
         }
         advanceGroups(storedJob);
+        poller.pollIfDue(storedJob);
         syncing = false;
         if (tasks.values().stream().anyMatch(task -> task.phase == Phase.TERM_KNOWN || task.phase == Phase.ANSWERED)) {
             requestSync();

@@ -57,16 +57,16 @@ public final class JobSubmitter {
                         current.groups().stream().anyMatch(group -> !group.isFinished() && !group.cancelRequested()));
     }
 
-    /** Does nothing if the job has a priority, so that a resent submission does not undo a later change. */
+    /** Does nothing once a priority has been set, so that a resent submission does not undo a later change. */
     public Job setInitialPriority(Job job, int priority) {
-        return appendWhile(job, new JobEvent.SetPriority(priority), current -> current.priority() == null);
-    }
-
-    public Job setPriority(Job job, int priority) {
         return appendWhile(
                 job,
-                new JobEvent.SetPriority(priority),
-                current -> current.priority() == null || current.priority().value() != priority);
+                new JobEvent.SetPriority(priority, null),
+                current -> !current.priorities().wasEverSet());
+    }
+
+    public Job setPriority(Job job, JobEvent.SetPriority change) {
+        return appendWhile(job, change, current -> current.priorities().isChangedBy(change));
     }
 
     private Job createJob(String requestId, JobParameters parameters, Supplier<JobDefinition> resolveDefinition) {

@@ -29,7 +29,7 @@ public final class SampleJob {
                 1,
                 indexes.stream().map(index -> new JobEvent.Dispatch(index, 1)).toList(),
                 indexes.stream()
-                        .map(index -> new JobEvent.Completion(index, result))
+                        .map(index -> new JobEvent.Completion(index, result, true))
                         .toList());
         byte[] storedDefinition = JobCodec.decode(JobCodec.encode(header), JobZnodes.DefinitionHeader.class)
                 .firstPart();

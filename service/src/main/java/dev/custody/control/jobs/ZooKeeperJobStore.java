@@ -96,7 +96,7 @@ public final class ZooKeeperJobStore implements JobStore {
 
     @Override
     public AppendResult appendEvent(Job job, JobEvent event) {
-        boolean finishedAfterEvent = job.applyEvent(event).isFinished();
+        boolean settledAfterEvent = job.applyEvent(event).isSettled();
         return callZooKeeper(() -> {
             TransactionOp operation = curator.transactionOp();
             List<CuratorOp> operations = new ArrayList<>();
@@ -109,10 +109,10 @@ public final class ZooKeeperJobStore implements JobStore {
                     .withVersion(JobZnodes.LIVE_RECORD_VERSION)
                     .forPath(getRecordPath(job.getRequestId())));
             operations.add(operation.create().forPath(getNextEventPath(job), JobCodec.encode(event)));
-            if (finishedAfterEvent != job.isFinished()) {
+            if (settledAfterEvent != job.isSettled()) {
                 String markerPath = UNFINISHED_PATH + "/" + job.getRequestId();
                 operations.add(
-                        finishedAfterEvent
+                        settledAfterEvent
                                 ? operation.delete().forPath(markerPath)
                                 : operation.create().forPath(markerPath, NO_DATA));
             }

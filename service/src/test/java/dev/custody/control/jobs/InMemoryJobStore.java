@@ -58,7 +58,7 @@ public final class InMemoryJobStore implements JobStore {
             return AppendResult.CONFLICT;
         }
         jobs.put(job.getRequestId(), stored.applyEvent(event));
-        if (stored.isFinished()) {
+        if (stored.isSettled()) {
             changeListener.run();
         }
         checkAvailable();
@@ -77,7 +77,7 @@ public final class InMemoryJobStore implements JobStore {
     public synchronized List<String> listUnfinishedJobs() {
         checkAvailable();
         return jobs.values().stream()
-                .filter(job -> !job.isFinished())
+                .filter(job -> !job.isSettled())
                 .map(Job::getRequestId)
                 .toList();
     }

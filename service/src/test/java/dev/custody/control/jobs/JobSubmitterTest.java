@@ -98,7 +98,7 @@ class JobSubmitterTest {
         simulation.store.appendEvent(
                 simulation.getJob(),
                 new JobEvent.Progress(
-                        0, List.of(new JobEvent.Dispatch(0, 1)), List.of(new JobEvent.Completion(0, result))));
+                        0, List.of(new JobEvent.Dispatch(0, 1)), List.of(new JobEvent.Completion(0, result, false))));
         return simulation.getJob();
     }
 }

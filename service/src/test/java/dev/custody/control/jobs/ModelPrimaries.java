@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.group.GroupClient;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
+import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.Reprotection;
 import dev.custody.model.WriteRestriction;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
@@ -132,6 +134,8 @@ final class ModelPrimaries implements GroupClient {
                         null,
                         null,
                         1);
+            case GroupRequest.GetResyncProgress _ ->
+                new GroupReply.ResyncProgress(true, true, 0, 0, RateHistory.EMPTY, 0, 1, 1, Reprotection.PROTECTED);
             case GroupRequest.StandDown command -> standDown(primary, command);
             case GroupRequest.AbortAttempt abort -> {
                 primary.abortedAttempt = Math.max(primary.abortedAttempt, abort.attemptNumber());

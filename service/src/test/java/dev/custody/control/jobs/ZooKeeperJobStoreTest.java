@@ -180,7 +180,7 @@ class ZooKeeperJobStoreTest {
     private static JobEvent createInterruption(int generation) {
         CommandResult result = new CommandResult(Outcome.INTERRUPTED, null, "aborted", 3, new UUID(1, 2), null);
         return new JobEvent.Progress(
-                generation, List.of(new JobEvent.Dispatch(0, 7)), List.of(new JobEvent.Completion(0, result)));
+                generation, List.of(new JobEvent.Dispatch(0, 7)), List.of(new JobEvent.Completion(0, result, false)));
     }
 
     private static JobDefinition createDefinition(String requestId, int groupCount) {

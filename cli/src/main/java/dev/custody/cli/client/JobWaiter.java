@@ -1,0 +1,45 @@
+package dev.custody.cli.client;
+
+import dev.custody.api.model.JobState;
+import dev.custody.api.model.JobView;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Waits for the jobs that one request has in the regions of {@code cluster}. Each method returns them as they are at {@code deadline}, at the latest. */
+public record JobWaiter(
+        ClusterClient cluster,
+        Deadline deadline,
+        Consumer<String> warningListener,
+        Consumer<JobView> progressListener) {
+    private static final Duration PROTECTION_POLL_INTERVAL = Duration.ofMillis(500);
+
+    /** Returns once no group is queued or running. */
+    public List<JobView> awaitResults(List<JobView> submittedJobs) {
+        List<JobView> jobs = submittedJobs;
+        while (!jobs.stream().allMatch(JobView::finished) && !deadline.hasExpired()) {
+            progressListener.accept(JobView.mergeJobs(jobs));
+            jobs = jobs.stream()
+                    .map(job -> new JobRunner(cluster.getRegion(job.region()), deadline, warningListener).pollJob(job))
+                    .toList();
+        }
+        return jobs;
+    }
+
+    /** Also waits until each group that has stood down is protected, or superseded. */
+    public List<JobView> awaitProtection(List<JobView> submittedJobs) {
+        OutageRetrier retrier = new OutageRetrier(deadline, warningListener);
+        List<JobView> jobs = awaitResults(submittedJobs);
+        while (JobView.mergeJobs(jobs).state() == JobState.RUNNING && !deadline.hasExpired()) {
+            deadline.sleepFor(PROTECTION_POLL_INTERVAL);
+            jobs = jobs.stream()
+                    .map(job -> job.state() == JobState.RUNNING
+                            ? retrier.retryRequest(
+                                    () -> cluster.getRegion(job.region()).pollJob(job.requestId(), Duration.ZERO))
+                            : job)
+                    .toList();
+            progressListener.accept(JobView.mergeJobs(jobs));
+        }
+        return jobs;
+    }
+}

@@ -1,0 +1,77 @@
+package dev.custody.cli.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.JobState;
+import dev.custody.api.model.JobView;
+import dev.custody.api.model.PlanRow;
+import dev.custody.model.Names;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The jobs of one request ID, which an operator handles as one. A plan with mixed survivors has a job in each region.
+ *
+ * @param parts not empty; the plan's takeovers, if no region has received its stand-downs
+ * @param missingGroupCount the plan's rows that no part stands down, because a region has not received the plan or did not answer
+ * @param failures why each region that was asked did not answer
+ */
+public record RequestJobs(String requestId, List<JobView> parts, int missingGroupCount, Map<String, String> failures) {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    /** Throws an {@link ApiException} if no region that answers has a part. */
+    public static RequestJobs findJobs(ClusterClient cluster, String requestId) {
+        RegionResponses<Optional<JobView>> answers = cluster.queryRegions(region -> region.findJob(requestId));
+        List<JobView> jobs =
+                answers.responses().values().stream().flatMap(Optional::stream).toList();
+        if (jobs.isEmpty()) {
+            List<JobView> takeovers = findPlanTakeovers(cluster.restrictToAnsweredRegions(answers), requestId);
+            if (takeovers.isEmpty()) {
+                throw answers.createNotFoundError(ApiError.Code.NOT_FOUND, "job " + requestId);
+            }
+            return new RequestJobs(
+                    requestId, takeovers, requireNonNull(takeovers.getFirst().planGroupCount()), answers.failures());
+        }
+        JobView merged = JobView.mergeJobs(jobs);
+        int missingGroupCount = merged.planGroupCount() != null
+                        && merged.action().isStandDown()
+                        && answers.regionNames().size() > 1
+                ? Math.max(0, merged.planGroupCount() - merged.results().size())
+                : 0;
+        return new RequestJobs(requestId, jobs, missingGroupCount, answers.failures());
+    }
+
+    /** Returns the jobs that raise the survivors' epochs for the plan with {@code requestId}. */
+    public static List<JobView> findPlanTakeovers(ClusterClient cluster, String requestId) {
+        String takeoverRequestId = requestId + PlanRow.TAKEOVER_SUFFIX;
+        if (!Names.isValidId(takeoverRequestId)) {
+            return List.of();
+        }
+        return cluster.queryRegions(region -> region.findJob(takeoverRequestId)).responses().values().stream()
+                .flatMap(Optional::stream)
+                .filter(job -> job.planGroupCount() != null)
+                .toList();
+    }
+
+    /** Returns once no row of the plan is missing, or at {@code deadline}. */
+    public RequestJobs awaitMissingGroups(ClusterClient cluster, Deadline deadline) {
+        RequestJobs jobs = this;
+        while (jobs.missingGroupCount > 0 && !deadline.hasExpired()) {
+            deadline.sleepFor(POLL_INTERVAL);
+            jobs = findJobs(cluster, requestId);
+        }
+        return jobs;
+    }
+
+    public RequestJobs withParts(List<JobView> newParts) {
+        return new RequestJobs(requestId, newParts, missingGroupCount, failures);
+    }
+
+    public JobView mergeParts() {
+        JobView job = JobView.mergeJobs(parts);
+        return missingGroupCount > 0 && job.state() == JobState.DONE ? job.withState(JobState.INCOMPLETE) : job;
+    }
+}

@@ -1,0 +1,87 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.control.jobs.Job;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.Blocks;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
+import dev.custody.model.Reprotection;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A resync's job waits for its group's protection, and records how that wait ended. */
+class ReprotectionTest {
+    private static final Duration OBSERVATION_TIME = Duration.ofSeconds(30);
+
+    private final PairFixture pair = new PairFixture();
+
+    @BeforeEach
+    void standDownWithPausedMirror() {
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.writeBytes(pair.south, Blocks.BLOCK_BYTES);
+        pair.runJob(pair.south, JobAction.PAUSE_MIRROR);
+        pair.runJob(pair.north, JobAction.RESYNC);
+        pair.scheduler.runFor(OBSERVATION_TIME);
+        assertThat(pair.north.operator().getLatestResult().outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void awaitsProtectionThroughPauseCutAndRestart() {
+        assertThat(readReprotection()).isEqualTo(Reprotection.BLOCKED);
+        pair.cutLink();
+        pair.runJob(pair.south, JobAction.RESUME_MIRROR);
+        pair.restartRegion(pair.north, _ -> {});
+        pair.scheduler.runFor(OBSERVATION_TIME);
+        assertThat(readReprotection()).isEqualTo(Reprotection.PEER_UNREACHABLE);
+        assertThat(getResyncJob().isSettled()).isFalse();
+
+        pair.link.healPartitions();
+        awaitSettledJob();
+
+        assertThat(pair.south.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.PROTECTED);
+        assertThat(getResyncJob().unprotectedGroups()).isEmpty();
+    }
+
+    @Test
+    void recordsTakeoverBeforeProtectionAsSuperseded() {
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+
+        awaitSettledJob();
+
+        assertThat(getResyncJob().unprotectedGroups()).isEqualTo(Map.of(0, Reprotection.SUPERSEDED));
+    }
+
+    @Test
+    void recordsProtectionThatEndsBetweenTwoPolls() {
+        pair.runJob(pair.south, JobAction.RESUME_MIRROR);
+        pair.awaitStatus(pair.north, status -> status.peer().protection() == Protection.PROTECTED);
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        assertThat(readReprotection()).isEqualTo(Reprotection.PROTECTED);
+
+        awaitSettledJob();
+
+        assertThat(getResyncJob().unprotectedGroups()).isEmpty();
+    }
+
+    private void awaitSettledJob() {
+        pair.scheduler.runUntil("the job is settled", () -> getResyncJob().isSettled(), Site.RECOVERY_TIMEOUT);
+    }
+
+    private Reprotection readReprotection() {
+        return pair.north
+                .awaitReply(
+                        GROUP_NAME,
+                        new GroupRequest.GetResyncProgress(getResyncJob().getRequestId()))
+                .reprotection();
+    }
+
+    private Job getResyncJob() {
+        return pair.north.operator().listJobs().getFirst();
+    }
+}
