@@ -68,6 +68,11 @@ public final class DiskHandle {
         return revocation != null;
     }
 
+    /** Returns whether the handle was revoked only for its age, so that its client should attach again and resend. */
+    public boolean isStale() {
+        return revocation == DiskError.STALE_ATTACHMENT;
+    }
+
     /** {@code listener} runs once the handle is revoked. All later requests fail, so the connection should close. */
     public void setRevocationListener(Runnable listener) {
         revocationListener = listener;

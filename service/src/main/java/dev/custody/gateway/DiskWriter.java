@@ -13,18 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the writes of all of a gateway's handles on one disk, through one session that opens at the first write. Once
- * another gateway has replaced that session, the handles are revoked and nothing is resent.
+ * another gateway has replaced that session, the handles are revoked and nothing is resent. A handle that attached before
+ * another gateway's last write is revoked at its next write, because its client may have moved to that gateway.
  */
 final class DiskWriter {
-    /**
-     * A first write that has waited longer than this may not replace a session opened meanwhile: its client may have
-     * given up, moved to the other gateway and written newer data there.
-     */
-    static final long MAX_REPLACEMENT_DELAY_MILLIS = 3000;
-
     private final GroupCaller group;
-    private final Attachment attachment;
-    private final PauseDetector pauses;
+    private final long gatewayId;
     private final Consumer<DiskWriter> onFinished;
     private final Set<DiskHandle> handles = new LinkedHashSet<>();
     private final List<PendingWrite> unsentWrites = new ArrayList<>();
@@ -37,22 +31,16 @@ final class DiskWriter {
     private boolean finished;
 
     /** {@code onFinished} runs when the writer must accept no more handles. */
-    DiskWriter(GroupCaller group, Attachment attachment, PauseDetector pauses, Consumer<DiskWriter> onFinished) {
+    DiskWriter(GroupCaller group, long gatewayId, Consumer<DiskWriter> onFinished) {
         this.group = group;
-        this.attachment = attachment;
-        this.pauses = pauses;
+        this.gatewayId = gatewayId;
         this.onFinished = onFinished;
     }
 
-    /** Returns the ID of the open session, or 0. */
-    long getSessionId() {
-        return session == null ? 0 : session.getId();
-    }
-
-    /** Returns whether this writer has opened a session, and {@code reportedSessionId} is not its own. */
-    boolean isContradictedBy(long reportedSessionId) {
+    /** Returns whether this writer's session has been replaced, given the disk's session at {@code logIndex}. */
+    boolean isSuperseded(long reportedSessionId, long logIndex) {
         boolean isProposed = proposedSessionId != 0 && reportedSessionId == proposedSessionId;
-        return session != null && reportedSessionId != session.getId() && !isProposed;
+        return session != null && session.wasOpenedBy(logIndex) && reportedSessionId != session.getId() && !isProposed;
     }
 
     void addHandle(DiskHandle handle, long reportedSessionId) {
@@ -74,7 +62,7 @@ final class DiskWriter {
 
     void submitWrite(PendingWrite write) {
         if (session != null && session.findError() == null) {
-            session.sendWrite(write);
+            sendWrite(session, write);
             return;
         }
         unsentWrites.add(write);
@@ -88,21 +76,33 @@ final class DiskWriter {
         revokeHandles(DiskError.WRITER_FENCED);
     }
 
-    /** The first write through a gateway fences the previous one, even if that opened its session after the attach. */
+    /** The primary makes the same check, but its error would end the session that current handles share. */
+    private void sendWrite(WriterSession openSession, PendingWrite write) {
+        if (openSession.acceptsAttachment(write.handle().getAttachment())) {
+            openSession.sendWrite(write);
+        } else {
+            write.handle().revokeHandle(DiskError.STALE_ATTACHMENT);
+            failWrites(List.of(write), DiskError.STALE_ATTACHMENT);
+        }
+    }
+
+    /** Fences the previous gateway on behalf of the oldest unsent write whose attachment is not stale. */
     private void openFirstSession() {
-        long arrivalMillis = pauses.estimateArrivalMillis();
-        proposeSession(lastSeenSessionId, reply -> {
-            boolean isRecent = group.loop().getMonotonicMillis() - arrivalMillis <= MAX_REPLACEMENT_DELAY_MILLIS;
-            if (reply.error() != null || reply.currentSessionId() == proposedSessionId) {
-                finishProposal(reply);
-            } else if (unsentWrites.isEmpty()) {
-                proposedSessionId = 0;
+        if (unsentWrites.isEmpty()) {
+            proposedSessionId = 0;
+            finishIfUnused();
+            return;
+        }
+        DiskHandle handle = unsentWrites.getFirst().handle();
+        proposeSession(handle.getAttachment(), lastSeenSessionId, reply -> {
+            if (reply.error() == DiskError.STALE_ATTACHMENT) {
+                handle.revokeHandle(DiskError.STALE_ATTACHMENT);
+                openFirstSession();
+            } else if (reply.error() == null && reply.currentSessionId() != proposedSessionId) {
                 lastSeenSessionId = reply.currentSessionId();
-                finishIfUnused();
-            } else if (isRecent) {
-                proposeSession(reply.currentSessionId(), this::finishProposal);
+                openFirstSession();
             } else {
-                finishProposal(reply);
+                finishProposal(handle.getAttachment(), reply);
             }
         });
     }
@@ -120,18 +120,21 @@ final class DiskWriter {
             return;
         }
         // A delayed copy of a failed write could still succeed. Report the failures only once its session is fenced.
-        proposeSession(session.getId(), reply -> {
+        Attachment attachment = session.getAttachment();
+        proposeSession(attachment, session.getId(), reply -> {
             failWrites(failedWrites, error);
-            finishProposal(reply);
+            finishProposal(attachment, reply);
         });
     }
 
-    private void proposeSession(long expectedSessionId, Consumer<GroupReply.WriterOpened> onReply) {
+    private void proposeSession(
+            Attachment attachment, long expectedSessionId, Consumer<GroupReply.WriterOpened> onReply) {
         proposedSessionId = group.loop().getRandom().nextLong(1, Long.MAX_VALUE);
-        group.callUntilAnswered(new GroupRequest.OpenWriter(attachment, proposedSessionId, expectedSessionId), onReply);
+        group.callUntilAnswered(
+                new GroupRequest.OpenWriter(attachment, gatewayId, proposedSessionId, expectedSessionId), onReply);
     }
 
-    private void finishProposal(GroupReply.WriterOpened reply) {
+    private void finishProposal(Attachment attachment, GroupReply.WriterOpened reply) {
         boolean opened = reply.currentSessionId() == proposedSessionId;
         proposedSessionId = 0;
         if (reply.error() != null) {
@@ -139,9 +142,10 @@ final class DiskWriter {
         } else if (!opened) {
             revokeHandles(DiskError.WRITER_FENCED);
         } else {
-            session = new WriterSession(group, reply.currentSessionId(), this::handleSessionIdle);
-            unsentWrites.forEach(session::sendWrite);
+            session = new WriterSession(group, attachment, reply, this::handleSessionIdle);
+            List<PendingWrite> writes = List.copyOf(unsentWrites);
             unsentWrites.clear();
+            writes.forEach(this::submitWrite);
             finishIfUnused();
         }
     }

@@ -27,7 +27,10 @@ public final class Gateway {
     private final EventLoop loop;
     private final GroupClient client;
     private final Catalog catalog;
-    private final PauseDetector pauses;
+
+    /** Random, so it identifies this node and boot. */
+    private final long gatewayId;
+
     private final Map<WriterKey, DiskWriter> writers = new HashMap<>();
 
     /** A handle from an earlier custody or of a fenced instance must not fail the writes of a current one. */
@@ -41,17 +44,17 @@ public final class Gateway {
         this.loop = loop;
         this.client = client;
         this.catalog = catalog;
-        this.pauses = new PauseDetector(loop);
+        this.gatewayId = loop.getRandom().nextLong();
     }
 
     public void attachDisk(ExportName export, Consumer<AttachResult> callback) {
         if (isKnownGroup(export)) {
-            sendAttach(export, 0, callback);
+            sendAttach(export, callback);
             return;
         }
         loop.schedule(CATALOG_LAG_ALLOWANCE, () -> {
             if (isKnownGroup(export)) {
-                sendAttach(export, 0, callback);
+                sendAttach(export, callback);
             } else {
                 callback.accept(new AttachResult.Refused(
                         "group \"%s\" does not exist in this region".formatted(export.groupName())));
@@ -71,23 +74,18 @@ public final class Gateway {
         return catalog.findPlacement(export.getGroupId()) != null;
     }
 
-    /** {@code suspectSessionId} is a session of this gateway that was open before this call, or 0. */
-    private void sendAttach(ExportName export, long suspectSessionId, Consumer<AttachResult> callback) {
+    private void sendAttach(ExportName export, Consumer<AttachResult> callback) {
         var group = new GroupCaller(loop, client, export.getGroupId());
         group.callWithTimeout(
                 new GroupRequest.Attach(export.diskName(), export.epoch(), export.backupId(), export.instanceId()),
                 ATTACH_TIMEOUT,
-                reply -> finishAttach(export, group, reply, suspectSessionId, callback),
+                reply -> finishAttach(export, group, reply, callback),
                 () -> callback.accept(new AttachResult.Refused("group \"%s\" did not answer within %d s"
                         .formatted(export.groupName(), ATTACH_TIMEOUT.toSeconds()))));
     }
 
     private void finishAttach(
-            ExportName export,
-            GroupCaller group,
-            GroupReply.Attached reply,
-            long suspectSessionId,
-            Consumer<AttachResult> callback) {
+            ExportName export, GroupCaller group, GroupReply.Attached reply, Consumer<AttachResult> callback) {
         Attachment attachment = reply.attachment();
         if (reply.error() != null || attachment == null) {
             callback.accept(new AttachResult.Refused(reply.message()));
@@ -100,16 +98,14 @@ public final class Gateway {
         var key = new WriterKey(
                 group.groupId(), attachment.diskNumber(), attachment.activeSinceEpoch(), export.instanceId());
         DiskWriter existing = writers.get(key);
-        if (existing != null && existing.isContradictedBy(reply.writerSessionId())) {
-            // The reply may predate the session. Only an attach sent after it opened proves that it was replaced.
-            if (existing.getSessionId() != suspectSessionId) {
-                sendAttach(export, existing.getSessionId(), callback);
-                return;
-            }
+        if (existing != null && existing.isSuperseded(reply.writerSessionId(), attachment.logIndex())) {
             existing.handleFence();
         }
+        // Each server instance has its own session, so it needs the same ordering as another gateway.
+        long writerGatewayId = gatewayId
+                ^ (export.instanceId() == null ? 0 : export.instanceId().getLeastSignificantBits());
         DiskWriter writer = writers.computeIfAbsent(
-                key, _ -> new DiskWriter(group, attachment, pauses, finished -> writers.remove(key, finished)));
+                key, _ -> new DiskWriter(group, writerGatewayId, finished -> writers.remove(key, finished)));
         var handle = new DiskHandle(group, attachment, writer);
         writer.addHandle(handle, reply.writerSessionId());
         callback.accept(new AttachResult.Attached(handle));

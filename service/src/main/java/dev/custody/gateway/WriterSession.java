@@ -1,6 +1,8 @@
 package dev.custody.gateway;
 
+import dev.custody.group.Attachment;
 import dev.custody.group.DiskError;
+import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriterSession {
     private final GroupCaller group;
-    private final long id;
+    private final Attachment attachment;
+    private final GroupReply.WriterOpened opening;
     private final Runnable onIdle;
     private final NavigableMap<Long, SentWrite> sentWrites = new TreeMap<>();
     private final List<PendingWrite> failedWrites = new ArrayList<>();
@@ -24,14 +27,28 @@ final class WriterSession {
     private record SentWrite(PendingWrite write, GroupCaller.Call call) {}
 
     /** {@code onIdle} runs whenever the last write in flight has been answered. */
-    WriterSession(GroupCaller group, long id, Runnable onIdle) {
+    WriterSession(GroupCaller group, Attachment attachment, GroupReply.WriterOpened opening, Runnable onIdle) {
         this.group = group;
-        this.id = id;
+        this.attachment = attachment;
+        this.opening = opening;
         this.onIdle = onIdle;
     }
 
     long getId() {
-        return id;
+        return opening.currentSessionId();
+    }
+
+    /** Returns the attachment with which the session was opened. */
+    Attachment getAttachment() {
+        return attachment;
+    }
+
+    boolean wasOpenedBy(long logIndex) {
+        return opening.logIndex() <= logIndex;
+    }
+
+    boolean acceptsAttachment(Attachment candidate) {
+        return candidate.logIndex() >= opening.fenceIndex();
     }
 
     boolean isIdle() {
@@ -52,7 +69,7 @@ final class WriterSession {
     void sendWrite(PendingWrite write) {
         long sequence = nextSequence++;
         var request = new GroupRequest.Write(
-                write.handle().getAttachment(), id, sequence, write.offset(), write.length(), write.data());
+                write.handle().getAttachment(), getId(), sequence, write.offset(), write.length(), write.data());
         GroupCaller.Call call = group.callUntilAnswered(request, reply -> handleReply(sequence, write, reply.error()));
         sentWrites.put(sequence, new SentWrite(write, call));
     }

@@ -24,5 +24,8 @@ public enum DiskError {
     @Wire(8)
     NO_SPACE,
     @Wire(9)
-    CORRUPT_DATA
+    CORRUPT_DATA,
+    /** Another gateway has written the disk since the attachment was granted. */
+    @Wire(10)
+    STALE_ATTACHMENT
 }

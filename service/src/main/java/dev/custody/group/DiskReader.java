@@ -93,7 +93,8 @@ final class DiskReader {
                 disk.sizeBytes(),
                 custody.activeSinceEpoch(),
                 request.backupId(),
-                request.epoch() == null ? null : new Attachment.ServerIdentity(request.instanceId()));
+                request.epoch() == null ? null : new Attachment.ServerIdentity(request.instanceId()),
+                state.getLogIndex());
         if (request.instanceId() != null && state.getOwners().isFenced(attachment)) {
             return refuseAttach(
                     DiskError.WRITER_FENCED,

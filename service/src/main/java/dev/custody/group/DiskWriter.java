@@ -4,7 +4,6 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.group.GroupReply.WriterOpened;
 import dev.custody.group.GroupReply.Written;
-import dev.custody.group.GroupState.Writer;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.storage.CorruptDataException;
@@ -39,11 +38,15 @@ final class DiskWriter {
     void openWriter(GroupRequest.OpenWriter request, Consumer<GroupReply> respond) {
         int diskNumber = request.attachment().diskNumber();
         DiskError error = checkWritable(request.attachment(), 0, 0);
-        if (error == null && context.getProposed().getWriter(diskNumber).sessionId() == request.expectedSessionId()) {
-            context.propose(new GroupCommand.ReplaceWriter(diskNumber, request.sessionId()));
+        GroupState state = context.getProposed();
+        if (error == null && state.getWriter(diskNumber).isStale(request.attachment(), request.gatewayId())) {
+            error = DiskError.STALE_ATTACHMENT;
         }
-        WriterOpened reply = new WriterOpened(
-                error, context.getProposed().getWriter(diskNumber).sessionId());
+        if (error == null && state.getWriter(diskNumber).sessionId() == request.expectedSessionId()) {
+            context.propose(new GroupCommand.ReplaceWriter(diskNumber, request.sessionId(), request.gatewayId()));
+        }
+        WriterState writer = state.getWriter(diskNumber);
+        var reply = new WriterOpened(error, writer.sessionId(), state.getLogIndex(), writer.fenceIndex());
         context.publish(() -> respond.accept(reply));
     }
 
@@ -57,10 +60,11 @@ final class DiskWriter {
     }
 
     private void writeAdmitted(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {
-        Writer writer = context.getProposed().getWriter(request.attachment().diskNumber());
+        WriterState writer =
+                context.getProposed().getWriter(request.attachment().diskNumber());
         boolean isCurrentSession = writer.sessionId() == request.sessionId();
         boolean isDuplicate = isCurrentSession && request.sequence() <= writer.sequence();
-        DiskError error = isDuplicate ? null : checkWrite(request, isCurrentSession);
+        DiskError error = isDuplicate ? null : checkWrite(request, writer);
         if (error == null && request.sequence() > writer.sequence() + 1) {
             retryLater.run();
             return;
@@ -100,12 +104,18 @@ final class DiskWriter {
         return error == null && state.getOwners().isFenced(attachment) ? DiskError.WRITER_FENCED : error;
     }
 
-    private @Nullable DiskError checkWrite(GroupRequest.Write request, boolean isCurrentSession) {
+    private @Nullable DiskError checkWrite(GroupRequest.Write request, WriterState writer) {
         if (request.data() != null && request.data().length != request.length()) {
             return DiskError.OUT_OF_RANGE;
         }
         DiskError error = checkWritable(request.attachment(), request.offset(), request.length());
-        return error == null && !isCurrentSession ? DiskError.WRITER_FENCED : error;
+        if (error != null) {
+            return error;
+        }
+        if (writer.sessionId() != request.sessionId()) {
+            return DiskError.WRITER_FENCED;
+        }
+        return writer.isStale(request.attachment(), writer.gatewayId()) ? DiskError.STALE_ATTACHMENT : null;
     }
 
     private @Nullable DiskError proposeWrite(GroupRequest.Write request) {

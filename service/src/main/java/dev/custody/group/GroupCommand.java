@@ -39,7 +39,9 @@ sealed interface GroupCommand {
     @Stored("ReplaceWriter")
     record ReplaceWriter(
             @Stored("diskNumber") int diskNumber,
-            @Stored("sessionId") long sessionId) implements GroupCommand {}
+            @Stored("sessionId") long sessionId,
+            @Stored("gatewayId") long gatewayId)
+            implements GroupCommand {}
 
     /** Fences the disks' earlier owners. A null {@code owner} leaves the disks to externally managed servers. */
     @Stored("AssignDisks")

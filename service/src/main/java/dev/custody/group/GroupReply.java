@@ -168,9 +168,14 @@ public sealed interface GroupReply {
             @Wire(4) long writerSessionId)
             implements GroupReply {}
 
-    @Wire(10)
+    /** The disk's session at {@code logIndex}. It accepts no attachment that was granted before {@code fenceIndex}. */
+    @Wire(15)
     record WriterOpened(
-            @Wire(1) @Nullable DiskError error, @Wire(2) long currentSessionId) implements GroupReply {}
+            @Wire(1) @Nullable DiskError error,
+            @Wire(2) long currentSessionId,
+            @Wire(3) long logIndex,
+            @Wire(4) long fenceIndex)
+            implements GroupReply {}
 
     @Wire(11)
     record Written(@Wire(1) @Nullable DiskError error) implements GroupReply {}

@@ -176,13 +176,16 @@ public sealed interface GroupRequest<R extends GroupReply> {
 
     /**
      * Makes {@code sessionId}, which is random, the disk's only writer if {@code expectedSessionId} is the current one.
-     * The previous session is fenced. The reply names the current session either way.
+     * The previous session is fenced. The reply names the current session either way. It fails with
+     * {@link DiskError#STALE_ATTACHMENT} if a gateway other than {@code gatewayId} has written since the attach.
      */
-    @Wire(18)
+    @Wire(24)
     record OpenWriter(
             @Wire(1) Attachment attachment,
-            @Wire(2) long sessionId,
-            @Wire(3) long expectedSessionId) implements GroupRequest<GroupReply.WriterOpened> {}
+            @Wire(2) long gatewayId,
+            @Wire(3) long sessionId,
+            @Wire(4) long expectedSessionId)
+            implements GroupRequest<GroupReply.WriterOpened> {}
 
     /**
      * Writes {@code data}, or {@code length} zeroes if it is null, atomically and at any alignment. A session's writes

@@ -40,13 +40,6 @@ final class GroupState {
     static final Cbor CODEC = new Cbor(List.of(GroupCommand.class));
     private static final int FORMAT_VERSION = 4;
 
-    /** A disk's only writing session, and the sequence number of its last write. */
-    record Writer(
-            @Stored("sessionId") long sessionId,
-            @Stored("sequence") long sequence) {
-        static final Writer NONE = new Writer(0, 0);
-    }
-
     @Stored("formatVersion")
     private int formatVersion = FORMAT_VERSION;
 
@@ -87,7 +80,7 @@ final class GroupState {
     private final RequestTable requests = new RequestTable();
 
     @Stored("writers")
-    private final Map<Integer, Writer> writers = new TreeMap<>();
+    private final Map<Integer, WriterState> writers = new TreeMap<>();
 
     @Stored("owners")
     private final DiskOwners owners = new DiskOwners();
@@ -185,8 +178,8 @@ final class GroupState {
         return requests;
     }
 
-    Writer getWriter(int diskNumber) {
-        return writers.getOrDefault(diskNumber, Writer.NONE);
+    WriterState getWriter(int diskNumber) {
+        return writers.getOrDefault(diskNumber, WriterState.NONE);
     }
 
     DiskOwners getOwners() {
@@ -284,12 +277,12 @@ final class GroupState {
         logIndex = index;
         switch (command) {
             case GroupCommand.WriteBlocks(int diskNumber, long sequence, long timeMillis) -> {
-                writers.put(diskNumber, new Writer(getWriter(diskNumber).sessionId(), sequence));
+                writers.put(diskNumber, getWriter(diskNumber).recordWrite(index, sequence));
                 lastWriteMillis = timeMillis;
                 chain.writeHead(timeMillis, editor);
             }
-            case GroupCommand.ReplaceWriter(int diskNumber, long sessionId) ->
-                writers.put(diskNumber, new Writer(sessionId, 0));
+            case GroupCommand.ReplaceWriter(int diskNumber, long sessionId, long gatewayId) ->
+                writers.put(diskNumber, getWriter(diskNumber).openSession(index, sessionId, gatewayId));
             case GroupCommand.AssignDisks assignment -> owners.apply(index, assignment);
             case GroupCommand.Create create -> {
                 creations.add(new HistoryEvent("create", create.epoch(), create.timeMillis(), "", ""));

@@ -216,6 +216,10 @@ final class Transmission implements Phase, MemoryBudget.Client {
     }
 
     private void sendReply(Request request, ByteBuf reply) {
+        if (disk.isStale()) {
+            // QEMU passes an error reply on to its guest, but reconnects and resends after a closed connection.
+            channel.close();
+        }
         progressCount += unsentReplyCount == 0 ? 1 : 0;
         unsentReplyCount++;
         channel.write(reply).addListener(_ -> {

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class GatewayTest {
     private static final int DISK_BYTES = 8192;
@@ -149,7 +149,7 @@ final class GatewayTest {
         assertThat(read.resultNow().data()).containsExactly(1);
         assertThat(first.writeByte(early, 0, 2)).isNull();
 
-        assertThat(second.writeByte(late, 0, 3)).isNull();
+        second.attachAndWrite(3);
 
         assertThat(first.writeByte(early, 0, 4)).isEqualTo(DiskError.WRITER_FENCED);
     }
@@ -159,18 +159,16 @@ final class GatewayTest {
         CompletableFuture<DiskError> delayed = startWrite(first.attachDisk(EXPORT_NAME), 0, 1);
         DiskHandle current = second.attachAndWrite(2);
 
-        scheduler.runFor(Duration.ofMillis(DiskWriter.MAX_REPLACEMENT_DELAY_MILLIS + 1));
         first.deliverCalls();
 
-        assertThat(delayed.resultNow()).isEqualTo(DiskError.WRITER_FENCED);
+        assertThat(delayed.resultNow()).isEqualTo(DiskError.STALE_ATTACHMENT);
         assertThat(group.readContent(0, 1)).containsExactly(2);
         assertThat(second.writeByte(current, 0, 3)).isNull();
     }
 
     @ParameterizedTest
-    @CsvSource({"0, WRITER_FENCED, 2", "2999, WRITER_FENCED, 2", "3001, , 1"})
-    void dropsAFirstWriteThatMayHaveWaitedInTheSocketOfAPausedNode(
-            long millisAfterResume, DiskError expectedError, int expectedValue) {
+    @ValueSource(longs = {0, 2999, 3001, 3_600_000})
+    void dropsAFirstWriteThatMayHaveWaitedInTheSocketOfAPausedNode(long millisAfterResume) {
         DiskHandle abandoned = first.attachDisk(EXPORT_NAME);
         first.loop.pause();
         second.attachAndWrite(2);
@@ -178,8 +176,25 @@ final class GatewayTest {
         first.loop.resume();
         scheduler.runFor(Duration.ofMillis(millisAfterResume));
 
-        assertThat(first.writeByte(abandoned, 0, 1)).isEqualTo(expectedError);
-        assertThat(group.readContent(0, 1)).containsExactly(expectedValue);
+        assertThat(first.writeByte(abandoned, 0, 1)).isEqualTo(DiskError.STALE_ATTACHMENT);
+        assertThat(group.readContent(0, 1)).containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsOnlyTheStaleOneOfTwoWritesThatWaitForASession(boolean isStaleWriteFirst) {
+        DiskHandle stale = first.attachDisk(EXPORT_NAME);
+        second.attachAndWrite(2);
+        DiskHandle current = first.attachDisk(EXPORT_NAME);
+
+        CompletableFuture<DiskError> staleWrite = isStaleWriteFirst ? startWrite(stale, 0, 1) : null;
+        CompletableFuture<DiskError> currentWrite = startWrite(current, 1, 3);
+        staleWrite = isStaleWriteFirst ? staleWrite : startWrite(stale, 0, 1);
+        first.deliverCalls();
+
+        assertThat(staleWrite.resultNow()).isEqualTo(DiskError.STALE_ATTACHMENT);
+        assertThat(currentWrite.resultNow()).isNull();
+        assertThat(group.readContent(0, 2)).containsExactly(2, 3);
     }
 
     @Test

@@ -34,6 +34,9 @@ public final class InMemoryGroup {
     private long activeSinceEpoch = 1;
     private long sessionId;
     private long nextSequence;
+    private long gatewayId;
+    private long logIndex;
+    private long fenceIndex;
     private boolean full;
 
     public InMemoryGroup(int sizeBytes) {
@@ -89,6 +92,11 @@ public final class InMemoryGroup {
         this.full = full;
     }
 
+    public synchronized void openSessionOfAnotherGateway() {
+        var attachment = new Attachment(0, content.length, activeSinceEpoch, null, null, logIndex);
+        openWriter(new GroupRequest.OpenWriter(attachment, gatewayId + 1, sessionId + 1, sessionId));
+    }
+
     /** Stands the region down and makes it active again, which invalidates all attachments. */
     public synchronized void startNewCustody() {
         activeSinceEpoch += 2;
@@ -115,17 +123,24 @@ public final class InMemoryGroup {
         if (attach.epoch() != null && attach.epoch() != activeSinceEpoch) {
             return new GroupReply.Attached(DiskError.NOT_ACTIVE, "not active since " + attach.epoch(), null, 0);
         }
-        var attachment = new Attachment(0, content.length, activeSinceEpoch, attach.backupId());
+        var attachment = new Attachment(0, content.length, activeSinceEpoch, attach.backupId(), null, logIndex);
         return new GroupReply.Attached(null, "", attachment, sessionId);
     }
 
     private GroupReply.WriterOpened openWriter(GroupRequest.OpenWriter open) {
         DiskError error = findError(open.attachment());
+        long newFenceIndex = open.gatewayId() == gatewayId ? fenceIndex : logIndex;
+        if (error == null && open.attachment().logIndex() < newFenceIndex) {
+            error = DiskError.STALE_ATTACHMENT;
+        }
         if (error == null && open.expectedSessionId() == sessionId) {
+            gatewayId = open.gatewayId();
+            fenceIndex = newFenceIndex;
+            logIndex++;
             sessionId = open.sessionId();
             nextSequence = 1;
         }
-        return new GroupReply.WriterOpened(error, sessionId);
+        return new GroupReply.WriterOpened(error, sessionId, logIndex, fenceIndex);
     }
 
     private GroupReply.Written applyWrite(GroupRequest.Write write) {
@@ -140,6 +155,7 @@ public final class InMemoryGroup {
             return new GroupReply.Written(DiskError.NO_SPACE);
         }
         nextSequence++;
+        logIndex++;
         int start = (int) write.offset();
         int end = (int) (start + write.length());
         if (write.data() == null) {

@@ -58,6 +58,19 @@ final class AbandonedConnectionTest {
     }
 
     @Test
+    void closesWithoutAnErrorReplyIfAnotherGatewayHasWrittenSinceTheAttach() throws IOException {
+        RawClient stale = server.attachClient(EXPORT_NAME, false);
+        server.group.openSessionOfAnotherGateway();
+
+        stale.sendBytes(WRITE_HEADER, OLD_DATA);
+
+        assertThat(stale.isClosedByServer()).isTrue();
+        assertThat(server.group.readContent(0, 2)).containsOnly(0);
+        assertThat(server.attachClient(EXPORT_NAME, false).writeData(0, NEW_DATA))
+                .isZero();
+    }
+
+    @Test
     void keepsAllConnectionsOfAMultiConnectionClientWritable() throws IOException {
         RawClient first = server.attachClient(EXPORT_NAME, false);
         assertThat(first.writeData(0, OLD_DATA)).isZero();

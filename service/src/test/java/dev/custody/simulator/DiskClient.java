@@ -33,6 +33,7 @@ final class DiskClient {
     private final GroupOracle oracle;
     private final String groupName;
     private final ClientChecks checks;
+    private final AbandonedConnections abandoned;
     private final List<Version> unanswered = new ArrayList<>();
     private Version acknowledged;
 
@@ -51,6 +52,7 @@ final class DiskClient {
         this.oracle = oracle;
         this.groupName = groupName;
         this.checks = checks;
+        this.abandoned = new AbandonedConnections(scheduler);
         this.acknowledged = oracle.getInitialVersion();
         runWatchdog();
     }
@@ -82,7 +84,7 @@ final class DiskClient {
     /** Abandons the connection with whatever it has in flight, as after a client's timeout. */
     void disconnect() {
         if (disks != null) {
-            disks.close();
+            abandoned.abandonOrClose(disks, 0.5);
             disks = null;
         }
     }
@@ -151,12 +153,11 @@ final class DiskClient {
             Version version = oracle.addVersion(parent, image);
             if (version != null) {
                 unanswered.add(version);
-                current.write(
-                        diskIndex,
-                        offset,
-                        length,
-                        isZeroing ? null : data,
-                        () -> handleAcknowledgement(current, version, sendMillis));
+                Runnable scheduleLateWrites = abandoned.prepareLateWrites(current, diskIndex);
+                current.write(diskIndex, offset, length, isZeroing ? null : data, () -> {
+                    scheduleLateWrites.run();
+                    handleAcknowledgement(current, version, sendMillis);
+                });
             }
         }
     }
@@ -187,7 +188,7 @@ final class DiskClient {
                 attachedEpoch,
                 null,
                 () -> reader.readImage(image -> {
-                    reader.close();
+                    abandoned.abandonOrClose(reader, 0.1);
                     oracle.checkNotStale(image, acknowledgedBefore);
                 }));
     }

@@ -39,6 +39,9 @@ final class DiskSet {
                 .execute(() -> process.gateway().attachDisk(export, result -> {
                     if (result instanceof AttachResult.Attached(DiskHandle handle)) {
                         handles.add(handle);
+                        if (closed) {
+                            handle.closeHandle();
+                        }
                     }
                     continueIf(
                             result instanceof AttachResult.Attached,
@@ -53,7 +56,11 @@ final class DiskSet {
 
     /** Writes {@code data}, or {@code length} zeroes if it is null. */
     void write(int diskIndex, int offset, int length, byte[] data, Runnable onAcknowledged) {
-        Consumer<DiskError> callback = error -> continueUnlessFailed(error, onAcknowledged);
+        sendWrite(diskIndex, offset, length, data, error -> continueUnlessFailed(error, onAcknowledged));
+    }
+
+    /** Like {@link #write}, but {@code callback} receives any result, also after {@link #ignoreReplies}. */
+    void sendWrite(int diskIndex, int offset, int length, byte[] data, Consumer<DiskError> callback) {
         process.loop().execute(() -> {
             if (data == null) {
                 handles.get(diskIndex).writeZeroes(offset, length, callback);
@@ -67,6 +74,15 @@ final class DiskSet {
         readDisk(0, new byte[DISK_NAMES.size() * CHECKED_BYTES], callback);
     }
 
+    boolean isAttached() {
+        return handles.size() == DISK_NAMES.size();
+    }
+
+    /** The client leaves, and the gateway keeps the handles open. */
+    void ignoreReplies() {
+        closed = true;
+    }
+
     void close() {
         closed = true;
         process.loop().execute(() -> handles.forEach(DiskHandle::closeHandle));
@@ -74,7 +90,14 @@ final class DiskSet {
 
     private void fenceDisk(int diskIndex, Runnable onFenced) {
         Runnable next = diskIndex + 1 < handles.size() ? () -> fenceDisk(diskIndex + 1, onFenced) : onFenced;
-        write(diskIndex, CHECKED_BYTES, 1, new byte[] {1}, next);
+        sendWrite(diskIndex, CHECKED_BYTES, 1, new byte[] {1}, error -> {
+            // An unanswered write of the previous attachment can commit after this attach, but not after this write.
+            if (error == DiskError.STALE_ATTACHMENT) {
+                continueIf(false, next);
+            } else {
+                continueUnlessFailed(error, next);
+            }
+        });
     }
 
     private void readDisk(int diskIndex, byte[] image, Consumer<byte[]> callback) {

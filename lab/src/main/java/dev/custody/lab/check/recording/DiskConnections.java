@@ -23,9 +23,15 @@ final class DiskConnections implements Closeable {
 
     private final List<NbdClient> clients = new ArrayList<>();
     private final CellCodec codec;
+    private final String gatewayName;
 
-    private DiskConnections(String group) {
+    private DiskConnections(String group, String gatewayName) {
         codec = new CellCodec(group);
+        this.gatewayName = gatewayName;
+    }
+
+    String getGatewayName() {
+        return gatewayName;
     }
 
     static DiskConnections connectGroup(Gateway gateway, String group, long epoch) throws IOException {
@@ -42,7 +48,7 @@ final class DiskConnections implements Closeable {
 
     private static DiskConnections connectExports(Gateway gateway, String group, Function<String, String> formatExport)
             throws IOException {
-        var connections = new DiskConnections(group);
+        var connections = new DiskConnections(group, gateway.name());
         try {
             for (int diskIndex = 0; diskIndex < CellCodec.DISK_COUNT; diskIndex++) {
                 String export = formatExport.apply(CellCodec.formatDiskName(diskIndex));

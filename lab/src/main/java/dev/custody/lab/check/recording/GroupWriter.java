@@ -34,6 +34,12 @@ final class GroupWriter {
     private final AtomicInteger lastId;
     private volatile CellRun latestWrite = new CellRun(0, 1, CellRun.ZERO);
 
+    /**
+     * The gateway of each write that is unanswered and not yet fenced. Each can commit after one later attach through
+     * another gateway, whose first write must then be rejected.
+     */
+    private final List<String> unansweredWriteGateways = new ArrayList<>();
+
     /** {@code lastId} numbers the group's sessions and writes in both regions. */
     GroupWriter(RecordingContext context, String group, String region, Random random, AtomicInteger lastId) {
         this.context = context;
@@ -63,7 +69,9 @@ final class GroupWriter {
             return;
         }
         try (disks) {
-            disks.fenceEarlierWriters();
+            if (!tryFenceEarlierWriters(gateway, disks)) {
+                return;
+            }
             List<CellRun> image = disks.readImage();
             Interval time = context.history.getIntervalSince(connectMicros);
             runSession(new Session(group, lastId.incrementAndGet(), region, epoch, time, image), disks);
@@ -74,6 +82,24 @@ final class GroupWriter {
             context.history.appendEvent(
                     new ConnectionFailure(group, region, gateway.name(), time, "write: " + failure));
         }
+    }
+
+    /** Returns false after a failure that an unanswered write through another gateway explains. */
+    private boolean tryFenceEarlierWriters(Gateway gateway, DiskConnections disks) throws IOException {
+        unansweredWriteGateways.add(gateway.name());
+        try {
+            disks.fenceEarlierWriters();
+        } catch (SocketTimeoutException timeout) {
+            throw timeout;
+        } catch (IOException failure) {
+            unansweredWriteGateways.remove(unansweredWriteGateways.stream()
+                    .filter(name -> !name.equals(gateway.name()))
+                    .findFirst()
+                    .orElseThrow(() -> failure));
+            return false;
+        }
+        unansweredWriteGateways.clear();
+        return true;
     }
 
     private void runSession(Session session, DiskConnections disks) throws IOException {
@@ -119,6 +145,9 @@ final class GroupWriter {
                 CompletableFuture<Interval> reply = replies.get(index);
                 boolean acknowledged = reply.state() == Future.State.SUCCESS;
                 Interval time = acknowledged ? reply.resultNow() : context.history.getIntervalSince(startMicros);
+                if (!acknowledged) {
+                    unansweredWriteGateways.add(disks.getGatewayName());
+                }
                 writes.add(new Write(round.get(index).id(), round.get(index).cells(), time, acknowledged));
             }
             context.history.appendEvent(new Round(group, session.sessionId(), writes));
