@@ -47,7 +47,11 @@ final class BackupRoutes {
                         call -> BackupView.describeBackup(getBackup(call.getPathParameter("id")), region.getName())),
                 Route.createGet("/v1/backups/{id}/disks/{disk}/changes", this::listChanges, "offset"),
                 Route.createRawGet(
-                        "/v1/backups/{id}/disks/{disk}/content", Role.OPERATOR, this::serveContent, "offset"));
+                        "/v1/backups/{id}/disks/{disk}/content",
+                        Role.OPERATOR,
+                        this::serveContent,
+                        "offset",
+                        "skip_lost"));
     }
 
     private BackupList listBackups(List<GroupFinder.FoundGroup> groups) {
@@ -112,10 +116,11 @@ final class BackupRoutes {
         Backup backup = getBackup(call.getPathParameter("id"));
         Attachment attachment = attachDisk(backup, call.getPathParameter("disk"));
         long offset = call.getInteger("offset", 0, attachment.sizeBytes());
+        boolean skipsLostBlocks = call.getFlag("skip_lost");
         context.contentType(SparseStreamWriter.CONTENT_TYPE);
         // This avoids chunked encoding, which slows the JDK's client by a quarter. The stream has its own end marker.
         context.header("Connection", "close");
-        new DiskStreamer(calls, backup.group(), attachment)
+        new DiskStreamer(calls, backup.group(), attachment, skipsLostBlocks)
                 .writeContent(offset, context.res().getOutputStream());
     }
 

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Streams the allocated ranges of one disk. The next batches are read while the current one is sent. */
@@ -29,12 +30,15 @@ final class DiskStreamer {
     private final GroupCalls calls;
     private final String groupName;
     private final Attachment attachment;
+    private final boolean skipsLostBlocks;
     private final Map<Long, CompletableFuture<GroupReply.AllocatedData>> reads = new HashMap<>();
 
-    DiskStreamer(GroupCalls calls, String groupName, Attachment attachment) {
+    /** Unless {@code skipsLostBlocks}, the stream ends with an error at the first lost block. */
+    DiskStreamer(GroupCalls calls, String groupName, Attachment attachment, boolean skipsLostBlocks) {
         this.calls = calls;
         this.groupName = groupName;
         this.attachment = attachment;
+        this.skipsLostBlocks = skipsLostBlocks;
     }
 
     void writeContent(long startOffset, OutputStream output) throws IOException {
@@ -90,19 +94,40 @@ final class DiskStreamer {
     private void writeBlocks(BlockBatch blocks, long startOffset, SparseStreamWriter writer) throws IOException {
         int dataBlockIndex = 0;
         for (Extent extent : blocks.listExtents()) {
-            if (extent.zero()) {
-                continue;
+            for (long address = extent.startAddress(); !extent.zero() && address < extent.endAddress(); ) {
+                int intactCount = countIntactBlocks(blocks, dataBlockIndex, (int) (extent.endAddress() - address));
+                long blockOffset = Blocks.toOffset(attachment.diskNumber(), address);
+                if (intactCount == 0) {
+                    writeLostBlock(blockOffset, writer);
+                } else {
+                    long fromOffset = Math.max(blockOffset, startOffset);
+                    long toOffset =
+                            Math.min(blockOffset + (long) intactCount * Blocks.BLOCK_BYTES, attachment.sizeBytes());
+                    writer.writeData(
+                            fromOffset,
+                            blocks.getBytes(),
+                            blocks.getDataOffset(dataBlockIndex) + (int) (fromOffset - blockOffset),
+                            (int) (toOffset - fromOffset));
+                }
+                address += Math.max(1, intactCount);
+                dataBlockIndex += Math.max(1, intactCount);
             }
-            long extentOffset = Blocks.toOffset(attachment.diskNumber(), extent.startAddress());
-            long fromOffset = Math.max(extentOffset, startOffset);
-            long toOffset =
-                    Math.min(Blocks.toOffset(attachment.diskNumber(), extent.endAddress()), attachment.sizeBytes());
-            writer.writeData(
-                    fromOffset,
-                    blocks.getBytes(),
-                    blocks.getDataOffset(dataBlockIndex) + (int) (fromOffset - extentOffset),
-                    (int) (toOffset - fromOffset));
-            dataBlockIndex += (int) extent.countBlocks();
         }
+    }
+
+    private static int countIntactBlocks(BlockBatch blocks, int firstIndex, int maxCount) {
+        return (int) IntStream.range(firstIndex, firstIndex + maxCount)
+                .takeWhile(index -> !blocks.isLostBlock(index))
+                .count();
+    }
+
+    private void writeLostBlock(long offset, SparseStreamWriter writer) throws IOException {
+        if (!skipsLostBlocks) {
+            throw new ApiException(
+                    ApiError.Code.INTERNAL_ERROR,
+                    "backup \"%s\" has lost the block at offset=%d; skip_lost=true continues past it"
+                            .formatted(attachment.backupId(), offset));
+        }
+        writer.writeLostBlock(offset);
     }
 }

@@ -7,6 +7,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.Backup;
 import dev.custody.model.Stored;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A backup's label and the layers that it pins: its own and, to list what changed, the fork's, if any. */
@@ -38,7 +39,9 @@ record StoredBackup(
                 0,
                 null,
                 order.cause(),
-                false);
+                false,
+                null,
+                List.of());
         return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId());
     }
 

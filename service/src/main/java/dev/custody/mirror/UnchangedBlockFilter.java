@@ -60,8 +60,14 @@ final class UnchangedBlockFilter {
         for (int offset = 0; offset < baseContent.length; offset += BLOCK_BYTES) {
             int blockIndex = firstIndex + offset / BLOCK_BYTES;
             int position = blocks.getDataOffset(blockIndex);
-            if (Arrays.equals(
-                    baseContent, offset, offset + BLOCK_BYTES, blocks.getBytes(), position, position + BLOCK_BYTES)) {
+            if (!blocks.isLostBlock(blockIndex)
+                    && Arrays.equals(
+                            baseContent,
+                            offset,
+                            offset + BLOCK_BYTES,
+                            blocks.getBytes(),
+                            position,
+                            position + BLOCK_BYTES)) {
                 changedBlocks.clear(blockIndex);
             }
         }

@@ -1,6 +1,8 @@
 package dev.custody.model;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param spannedEpochs the local epochs held since the fork, ascending; the last is {@code epoch}
  * @param divergedBytes the size of the 4 KiB blocks written since the fork
  * @param differingBytes the size of those whose content differs from the fork; null until they have been compared
- * @param held whether deletion is refused
+ * @param held whether deletion is refused, and expiry suspended
+ * @param replacedBy for a restore in place, the backup that was restored; it takes the fork's place in both sizes
+ * @param lostRanges the first ranges that this region is known to have lost
  */
 public record Backup(
         @Wire(1) @Stored("id") String id,
@@ -27,7 +31,51 @@ public record Backup(
         @Wire(12) @Stored("divergedBytes") long divergedBytes,
         @Wire(13) @Stored("differingBytes") @Nullable Long differingBytes,
         @Wire(14) @Stored("cause") Cause cause,
-        @Wire(15) @Stored("held") boolean held) {
+        @Wire(15) @Stored("held") boolean held,
+        @Wire(16) @Stored("replacedBy") @Nullable String replacedBy,
+        @Wire(17) @Stored("lostRanges") List<LostRange> lostRanges) {
+    public static final Duration DELETED_GROUP_RETENTION = Duration.ofHours(24);
+
+    public Backup {
+        lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
+    }
+
+    public Backup(
+            String id,
+            String group,
+            String region,
+            long epoch,
+            List<Long> spannedEpochs,
+            UUID forkSnapshot,
+            long forkTimeMillis,
+            long sealTimeMillis,
+            String requestId,
+            String operator,
+            GroupSpec spec,
+            long divergedBytes,
+            @Nullable Long differingBytes,
+            Cause cause,
+            boolean held) {
+        this(
+                id,
+                group,
+                region,
+                epoch,
+                spannedEpochs,
+                forkSnapshot,
+                forkTimeMillis,
+                sealTimeMillis,
+                requestId,
+                operator,
+                spec,
+                divergedBytes,
+                differingBytes,
+                cause,
+                held,
+                null,
+                List.of());
+    }
+
     /** What ended the state that the backup holds. */
     public enum Cause {
         @Wire(1)
@@ -39,10 +87,24 @@ public record Backup(
         /** Not a backup to operators: the snapshot that a running drill reads from. */
         @Wire(3)
         @Stored("DRILL")
-        DRILL
+        DRILL,
+        /** The only kind that expires. */
+        @Wire(4)
+        @Stored("DELETE_GROUP")
+        DELETE_GROUP
+    }
+
+    /** Returns null for a backup that does not expire. */
+    public @Nullable Long findExpiryTimeMillis() {
+        return cause == Cause.DELETE_GROUP && !held ? sealTimeMillis + DELETED_GROUP_RETENTION.toMillis() : null;
     }
 
     public Backup withState(long newDivergedBytes, @Nullable Long newDifferingBytes, boolean newHeld) {
+        return withState(newDivergedBytes, newDifferingBytes, newHeld, lostRanges);
+    }
+
+    private Backup withState(
+            long newDivergedBytes, @Nullable Long newDifferingBytes, boolean newHeld, List<LostRange> newLostRanges) {
         return new Backup(
                 id,
                 group,
@@ -58,6 +120,12 @@ public record Backup(
                 newDivergedBytes,
                 newDifferingBytes,
                 cause,
-                newHeld);
+                newHeld,
+                replacedBy,
+                newLostRanges);
+    }
+
+    public Backup withLostRanges(List<LostRange> newLostRanges) {
+        return withState(divergedBytes, differingBytes, held, newLostRanges);
     }
 }

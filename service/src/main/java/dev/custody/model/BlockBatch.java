@@ -8,6 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -83,6 +85,11 @@ public final class BlockBatch {
         return (int) crc.getValue();
     }
 
+    /** Returns whether the block is what was stored with {@code checksum}, which may be a {@link LostBlockMarker}. */
+    public static boolean matchesChecksum(byte[] data, int blockOffset, int checksum) {
+        return computeChecksum(data, blockOffset) == checksum || LostBlockMarker.isMarker(data, blockOffset, checksum);
+    }
+
     /** Returns the encoded form without copying. The caller must not modify it. */
     @JsonValue
     public byte[] getBytes() {
@@ -113,7 +120,37 @@ public final class BlockBatch {
     }
 
     public int getChecksum(int dataBlockIndex) {
-        return buffer.getInt(PREFIX_BYTES + getExtentCount() * EXTENT_BYTES + dataBlockIndex * Integer.BYTES);
+        return buffer.getInt(getChecksumOffset(dataBlockIndex));
+    }
+
+    public boolean isLostBlock(int dataBlockIndex) {
+        return LostBlockMarker.isMarker(bytes, getDataOffset(dataBlockIndex), getChecksum(dataBlockIndex));
+    }
+
+    /** Lists the addresses of the {@link LostBlockMarker}s, in order. */
+    public List<Long> listLostAddresses() {
+        int[] blockIndexes = IntStream.range(0, getDataBlockCount())
+                .filter(this::isLostBlock)
+                .toArray();
+        if (blockIndexes.length == 0) {
+            return List.of();
+        }
+        long[] addresses = listDataAddresses();
+        return Arrays.stream(blockIndexes)
+                .mapToObj(blockIndex -> addresses[blockIndex])
+                .toList();
+    }
+
+    /** Returns a copy with a {@link LostBlockMarker} in place of each data block at {@code lostAddresses}. */
+    public BlockBatch withLostBlocks(List<Long> lostAddresses) {
+        BlockBatch copy = new BlockBatch(bytes.clone());
+        long[] addresses = listDataAddresses();
+        for (long address : lostAddresses) {
+            int blockIndex = Arrays.binarySearch(addresses, address);
+            copy.buffer.putInt(
+                    getChecksumOffset(blockIndex), LostBlockMarker.writeMarker(copy.bytes, getDataOffset(blockIndex)));
+        }
+        return copy;
     }
 
     /** Returns the position in {@link #getBytes} of a data block. */
@@ -123,7 +160,7 @@ public final class BlockBatch {
 
     public boolean hasValidChecksums() {
         for (int blockIndex = 0; blockIndex < getDataBlockCount(); blockIndex++) {
-            if (computeChecksum(bytes, getDataOffset(blockIndex)) != getChecksum(blockIndex)) {
+            if (!matchesChecksum(bytes, getDataOffset(blockIndex), getChecksum(blockIndex))) {
                 return false;
             }
         }
@@ -151,6 +188,17 @@ public final class BlockBatch {
             }
             dataBlockIndex += (int) extent.countBlocks();
         }
+    }
+
+    private int getChecksumOffset(int dataBlockIndex) {
+        return PREFIX_BYTES + getExtentCount() * EXTENT_BYTES + dataBlockIndex * Integer.BYTES;
+    }
+
+    private long[] listDataAddresses() {
+        return listExtents().stream()
+                .filter(extent -> !extent.zero())
+                .flatMapToLong(extent -> LongStream.range(extent.startAddress(), extent.endAddress()))
+                .toArray();
     }
 
     private void checkStructure() {

@@ -8,6 +8,7 @@ import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
+import dev.custody.storage.LostBlockException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,9 +56,12 @@ final class BlockRepairer {
 
     /** Returns whether the blocks are being fetched. Otherwise they are lost, or a rebuild or a live peer is needed. */
     boolean startRepair(CorruptDataException cause) {
+        if (cause instanceof LostBlockException) {
+            return false;
+        }
         replica.markUnsettled();
         DamagedBlocks range = cause.getDamagedBlocks();
-        if (range != null && lostBlocks.containsFirstBlock(range)) {
+        if (range != null && isLost(range)) {
             recheckLostBlocks(range, cause);
             return false;
         }
@@ -68,6 +72,11 @@ final class BlockRepairer {
         repairs.putIfAbsent(range, new Repair(cause));
         reconcileState();
         return !repairs.isEmpty() && !listLivePeers().isEmpty();
+    }
+
+    /** Returns whether every current peer has answered that it cannot supply the first block of {@code range}. */
+    boolean isLost(DamagedBlocks range) {
+        return lostBlocks.containsFirstBlock(range, listCurrentPeers());
     }
 
     boolean isIdle() {
@@ -120,7 +129,8 @@ final class BlockRepairer {
             return;
         }
         repair.refusingPeers.add(sender);
-        if (repair.refusingPeers.containsAll(listCurrentPeers()) && lostBlocks.addFirstBlock(range)) {
+        if (repair.refusingPeers.containsAll(listCurrentPeers())
+                && lostBlocks.addFirstBlock(range, repair.refusingPeers)) {
             continueRepair(range, range.startAddress() + 1);
         }
     }

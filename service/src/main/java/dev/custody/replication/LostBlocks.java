@@ -1,7 +1,12 @@
 package dev.custody.replication;
 
+import dev.custody.model.NodeId;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -11,31 +16,47 @@ import java.util.TreeMap;
 final class LostBlocks {
     private static final int MAX_BLOCK_COUNT = 65_536;
 
-    private final NavigableMap<Long, Long> layerIdsByAddress = new TreeMap<>();
+    /** A comparison, a copy, a delta and the scrub may each read one block through another layer. */
+    private static final int MAX_LAYER_COUNT = 8;
+
+    private record Loss(long layerId, Set<NodeId> refusingPeers) {}
+
+    /** No list is empty. */
+    private final NavigableMap<Long, List<Loss>> lossesByAddress = new TreeMap<>();
 
     /** Returns false if there is no room for the block. */
-    boolean addFirstBlock(DamagedBlocks range) {
-        if (layerIdsByAddress.size() == MAX_BLOCK_COUNT && !containsAddress(range.startAddress())) {
+    boolean addFirstBlock(DamagedBlocks range, Set<NodeId> refusingPeers) {
+        if (lossesByAddress.size() == MAX_BLOCK_COUNT && !containsAddress(range.startAddress())) {
             return false;
         }
-        layerIdsByAddress.put(range.startAddress(), range.layerId());
+        List<Loss> losses = lossesByAddress.computeIfAbsent(range.startAddress(), _ -> new ArrayList<>());
+        losses.removeIf(loss -> loss.layerId() == range.layerId());
+        if (losses.size() == MAX_LAYER_COUNT) {
+            losses.removeFirst();
+        }
+        losses.add(new Loss(range.layerId(), Set.copyOf(refusingPeers)));
         return true;
     }
 
-    /** Another layer may read another block at the same address, which may be repairable. */
-    boolean containsFirstBlock(DamagedBlocks range) {
-        return Long.valueOf(range.layerId()).equals(layerIdsByAddress.get(range.startAddress()));
+    /**
+     * Returns whether all of {@code peers} have refused the block. Another layer may read another block at the same
+     * address, which may be repairable.
+     */
+    boolean containsFirstBlock(DamagedBlocks range, List<NodeId> peers) {
+        return lossesByAddress.getOrDefault(range.startAddress(), List.of()).stream()
+                .anyMatch(loss -> loss.layerId() == range.layerId()
+                        && loss.refusingPeers().containsAll(peers));
     }
 
     /** Ignores the layer, which may have been merged into another since. */
     boolean containsAddress(long address) {
-        return layerIdsByAddress.containsKey(address);
+        return lossesByAddress.containsKey(address);
     }
 
     void removeRange(DamagedBlocks range) {
-        layerIdsByAddress
-                .subMap(range.startAddress(), range.endAddress())
-                .values()
-                .removeIf(layerId -> layerId == range.layerId());
+        Collection<List<Loss>> lossesInRange =
+                lossesByAddress.subMap(range.startAddress(), range.endAddress()).values();
+        lossesInRange.forEach(losses -> losses.removeIf(loss -> loss.layerId() == range.layerId()));
+        lossesInRange.removeIf(List::isEmpty);
     }
 }

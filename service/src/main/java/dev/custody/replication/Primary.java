@@ -111,6 +111,11 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     @Override
+    public boolean isLost(CorruptDataException.DamagedBlocks range) {
+        return replica.getRepairer().isLost(range);
+    }
+
+    @Override
     public void reconcileState() {
         exclusive = exclusive || !context.leases().hasOutstandingGrant(getGroupId(), term);
         followers.reconcileState(exclusive);

@@ -46,4 +46,7 @@ public interface ReplicatedLog {
      * @return whether the failed request may succeed when its client resends it
      */
     boolean reportDamage(CorruptDataException cause);
+
+    /** Returns whether a repair of the first block of {@code range} has found it damaged on every running replica. */
+    boolean isLost(CorruptDataException.DamagedBlocks range);
 }

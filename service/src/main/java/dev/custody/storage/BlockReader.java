@@ -4,6 +4,7 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
+import dev.custody.model.LostBlockMarker;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ final class BlockReader {
             transfers.add(new Transfer(data, (int) (data.startAddress() - step.startAddress()) * BLOCK_BYTES));
         }
         checkUndamaged(runTransfers(transfers, content), layerId);
+        transfers.forEach(transfer -> checkNotLost(transfer, content));
         verifyHoles(step);
         return content;
     }
@@ -134,7 +136,7 @@ final class BlockReader {
             Mapping.Data data = transfer.data();
             for (int blockIndex = 0; blockIndex < data.countBlocks(); blockIndex++) {
                 int offset = transfer.offset() + blockIndex * BLOCK_BYTES;
-                if (BlockBatch.computeChecksum(target, offset) != data.getChecksum(blockIndex)) {
+                if (!BlockBatch.matchesChecksum(target, offset, data.getChecksum(blockIndex))) {
                     long address = data.startAddress() + blockIndex;
                     damagedBlocks.add(data.slice(address, address + 1));
                 }
@@ -146,6 +148,16 @@ final class BlockReader {
     private static void checkUndamaged(List<Mapping.Data> damagedBlocks, long layerId) {
         if (!damagedBlocks.isEmpty()) {
             throw describeDamage(damagedBlocks, layerId);
+        }
+    }
+
+    private static void checkNotLost(Transfer transfer, byte[] content) {
+        Mapping.Data data = transfer.data();
+        for (int blockIndex = 0; blockIndex < data.countBlocks(); blockIndex++) {
+            if (LostBlockMarker.isMarker(
+                    content, transfer.offset() + blockIndex * BLOCK_BYTES, data.getChecksum(blockIndex))) {
+                throw new LostBlockException(data.startAddress() + blockIndex);
+            }
         }
     }
 

@@ -61,7 +61,7 @@ final class BlockRepair {
         boolean changed = false;
         for (int blockIndex = 0; blockIndex < data.countBlocks(); blockIndex++) {
             int offset = blockIndex * BLOCK_BYTES;
-            if (BlockBatch.computeChecksum(content, offset) == data.getChecksum(blockIndex)) {
+            if (BlockBatch.matchesChecksum(content, offset, data.getChecksum(blockIndex))) {
                 context.volume()
                         .write(
                                 data.fileName(),

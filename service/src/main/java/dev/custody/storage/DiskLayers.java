@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +16,26 @@ final class DiskLayers implements Layers {
     /** Copying and verifying more than this on the event loop would cost its other groups more than a hand-off does. */
     private static final int MAX_INLINE_BLOCK_COUNT = 32;
 
+    private record UncheckedSlice(BlockReader.Result result, long endAddress) {}
+
     private final StorageContext context;
     private final StorageContext nonBlockingContext;
     private final DiskGroupStore group;
     private final LayerTree tree;
     private final DiskGroupLog log;
+    private final Predicate<DamagedBlocks> isLost;
 
     DiskLayers(StorageContext context, DiskGroupStore group, LayerTree tree, DiskGroupLog log) {
+        this(context, group, tree, log, _ -> false);
+    }
+
+    private DiskLayers(
+            StorageContext context,
+            DiskGroupStore group,
+            LayerTree tree,
+            DiskGroupLog log,
+            Predicate<DamagedBlocks> isLost) {
+        this.isLost = isLost;
         this.context = context;
         nonBlockingContext = context.withoutBlocking();
         this.group = group;
@@ -63,7 +77,7 @@ final class DiskLayers implements Layers {
     public BlockSlice readChanges(
             long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount) {
         MergeScan scan = new MergeScan(context, tree.listSources(baseLayerId, layerId), startAddress, endAddress);
-        return group.readStoredData(() -> readSlice(scan.advance(maxBlockCount, maxBlockCount), layerId));
+        return group.readStoredData(() -> checkSlice(readSlice(scan.advance(maxBlockCount, maxBlockCount)), layerId));
     }
 
     @Override
@@ -80,12 +94,27 @@ final class DiskLayers implements Layers {
             Consumer<BlockSlice> onSlice,
             Consumer<CorruptDataException> onDamage) {
         MergeScan scan = captureScan(query);
-        Supplier<BlockSlice> read = () -> {
+        Supplier<UncheckedSlice> read = () -> {
             MergeScan.Step step = scan.advance(query.maxExtentCount(), query.maxBlockCount());
             context.loop().execute(() -> onScanned.accept(step.endAddress()));
-            return readSlice(step, query.layerId());
+            return readSlice(step);
         };
-        group.submitRead(read, onSlice, onDamage);
+        Consumer<UncheckedSlice> deliver = unchecked -> {
+            BlockSlice slice;
+            try {
+                slice = group.readStoredData(() -> checkSlice(unchecked, query.layerId()));
+            } catch (CorruptDataException damage) {
+                onDamage.accept(damage);
+                return;
+            }
+            onSlice.accept(slice);
+        };
+        group.submitRead(read, deliver, onDamage);
+    }
+
+    @Override
+    public Layers markLostBlocks(Predicate<DamagedBlocks> isLostBlock) {
+        return new DiskLayers(context, group, tree, log, isLostBlock);
     }
 
     @Override
@@ -171,7 +200,25 @@ final class DiskLayers implements Layers {
         return new ExtentSlice(new BlockReader(context).listVerified(step), step.endAddress());
     }
 
-    private BlockSlice readSlice(MergeScan.Step step, long layerId) {
-        return new BlockSlice(new BlockReader(context).readVerified(step, layerId), step.endAddress());
+    private UncheckedSlice readSlice(MergeScan.Step step) {
+        BlockReader reader = new BlockReader(context);
+        reader.verifyHoles(step);
+        return new UncheckedSlice(reader.readBatch(step), step.endAddress());
+    }
+
+    private BlockSlice checkSlice(UncheckedSlice slice, long layerId) {
+        List<Mapping.Data> damagedBlocks = slice.result().damagedBlocks();
+        if (damagedBlocks.isEmpty()) {
+            return new BlockSlice(slice.result().blocks(), slice.endAddress());
+        }
+        List<Mapping.Data> repairableBlocks = damagedBlocks.stream()
+                .filter(block -> !isLost.test(new DamagedBlocks(layerId, block.startAddress(), block.endAddress())))
+                .toList();
+        if (!repairableBlocks.isEmpty()) {
+            throw BlockReader.describeDamage(repairableBlocks, layerId);
+        }
+        List<Long> lostAddresses =
+                damagedBlocks.stream().map(Mapping.Data::startAddress).toList();
+        return new BlockSlice(slice.result().blocks().withLostBlocks(lostAddresses), slice.endAddress());
     }
 }

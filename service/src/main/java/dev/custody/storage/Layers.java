@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
  * A group's blocks as a tree of layers. A layer's content is its parent's content with its own writes on top. Only
@@ -95,6 +96,12 @@ public interface Layers {
             int blockCount,
             Consumer<byte[]> onContent,
             Consumer<CorruptDataException> onDamage);
+
+    /**
+     * Returns a view of these layers whose reads of changes have a {@link dev.custody.model.LostBlockMarker} in place of
+     * each damaged block that {@code isLost} accepts. That runs on the event loop, for one block at a time.
+     */
+    Layers markLostBlocks(Predicate<CorruptDataException.DamagedBlocks> isLost);
 
     /** Estimates the changes without reading any index, in time independent of their number. */
     ChangeEstimate estimateChanges(long baseLayerId, long layerId);

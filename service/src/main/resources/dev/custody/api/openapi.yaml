@@ -451,11 +451,12 @@ paths:
         The ASCII bytes CSPARSE1, then big-endian frames of type (1 byte), value (8), payload length (4), payload, and
         the CRC32C of those four (4). Type 1 starts the stream, and its value is the disk size. Type 2 carries the
         data at offset value. Type 3 ends the stream, and its value is the total of the data lengths. Type 4 ends a
-        failed stream with a UTF-8 message.
+        failed stream with a UTF-8 message. Type 5 has the offset of a 4 KiB block that no replica can supply.
       parameters:
         - $ref: '#/components/parameters/BackupId'
         - $ref: '#/components/parameters/DiskName'
         - $ref: '#/components/parameters/Offset'
+        - $ref: '#/components/parameters/SkipLost'
       responses:
         '200':
           description: OK
@@ -470,6 +471,11 @@ components:
     GroupName: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     NodeName: {name: node, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     RequestId: {name: request_id, in: path, required: true, schema: {$ref: '#/components/schemas/RequestId'}}
+    SkipLost:
+      name: skip_lost
+      in: query
+      description: Sends a frame of type 5 for each lost block. Otherwise the first one ends the stream with an error
+      schema: {type: boolean}
     BackupId: {name: id, in: path, required: true, schema: {type: string}}
     DiskName: {name: disk, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     AuditGroup: {name: group, in: query, schema: {type: string}}
@@ -631,11 +637,28 @@ components:
         request_id: {type: string}
         operator: {type: string}
         spec: {$ref: '#/components/schemas/GroupSpec'}
-        cause: {type: string, enum: [stand_down, restore_in_place]}
+        cause: {type: string, enum: [stand_down, restore_in_place, delete_group]}
         held: {type: boolean}
         stored_in:
           description: The region that holds this backup or copy
           type: string
+        replaced_by:
+          description: For cause restore_in_place, the backup that was restored, with which both sizes compare this one
+          type: [string, 'null']
+        expiry_time_millis:
+          description: Null unless the cause is delete_group and the backup is not held
+          type: [integer, 'null']
+          format: int64
+        lost_ranges:
+          description: The first 32 ranges that a read has found lost in this region
+          type: array
+          items: {$ref: '#/components/schemas/LostRange'}
+    LostRange:
+      type: object
+      properties:
+        disk: {type: string}
+        offset_bytes: {type: integer, format: int64}
+        length_bytes: {type: integer, format: int64}
     GroupDetail:
       type: object
       properties:

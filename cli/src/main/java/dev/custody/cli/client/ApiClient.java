@@ -187,7 +187,7 @@ public final class ApiClient {
 
     /** Opens the sparse stream of a backup's disk, from {@code offset} on. */
     InputStream openBackupDisk(String backupId, String diskName, long offset) {
-        String path = "%s/disks/%s/content?offset=%s"
+        String path = "%s/disks/%s/content?skip_lost=true&offset=%s"
                 .formatted(formatBackupPath(backupId), Names.checkName("disk", diskName), offset);
         return endpoints.runOnAnyNode(node -> node.openResponse(path, null, STREAM_READ_TIMEOUT));
     }

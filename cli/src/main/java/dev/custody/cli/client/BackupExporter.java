@@ -4,6 +4,7 @@ import dev.custody.api.model.BackupView;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.SparseStreamReader;
 import dev.custody.model.DiskSpec;
+import dev.custody.model.LostRange;
 import dev.custody.model.Names;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -66,14 +67,17 @@ public final class BackupExporter {
 
     private ExportManifest writeFiles(ApiClient region, BackupView backup, Path directory) throws IOException {
         List<ExportManifest.Disk> disks = new ArrayList<>();
+        List<LostRange> lostRanges = new ArrayList<>();
         for (DiskSpec disk : backup.spec().listDisks()) {
             try (DiskDownload download = new DiskDownload(region, backup.id(), disk, warningListener);
                     SparseFileWriter writer = new SparseFileWriter(directory.resolve(formatFileName(disk)), disk)) {
                 copyChunks(download, writer);
                 disks.add(writer.finishFile());
+                lostRanges.addAll(download.listLostRanges());
             }
         }
-        ExportManifest manifest = new ExportManifest(ExportManifest.FORMAT_VERSION, backup, disks);
+        ExportManifest manifest =
+                new ExportManifest(ExportManifest.FORMAT_VERSION, backup.withLostRanges(lostRanges), disks);
         Path manifestFile = directory.resolve(MANIFEST_FILE_NAME);
         Files.writeString(
                 manifestFile, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(manifest) + "\n");

@@ -3,6 +3,7 @@ package dev.custody.cli.client;
 import dev.custody.api.model.BackupChanges;
 import dev.custody.api.model.SparseStreamReader;
 import dev.custody.model.DiskSpec;
+import dev.custody.model.LostRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,9 @@ import java.util.function.LongConsumer;
 
 /** Reads one region's copy of a backup without storing it. */
 public record BackupInspector(ApiClient region, String backupId) {
+    /** {@code dataBytes} counts the intact data. */
+    public record Verification(long dataBytes, List<LostRange> lostRanges) {}
+
     /** Returns the ranges of {@code disk} that were written since the fork, in order and with adjacent ones joined. */
     public List<BackupChanges.Range> listChanges(DiskSpec disk) {
         List<BackupChanges.Range> ranges = new ArrayList<>();
@@ -29,20 +33,20 @@ public record BackupInspector(ApiClient region, String backupId) {
     }
 
     /**
-     * Reads all the data of {@code disk}, and returns its size. The node checks each block against the checksum that was
+     * Reads all the data of {@code disk}. The node checks each block against the checksum that was
      * computed when it was written, and repairs a damaged one from another replica.
      *
-     * @throws IOException if a block cannot be read or repaired
+     * @throws IOException if the download fails
      */
-    public long verifyDisk(DiskSpec disk, Consumer<String> warningListener, LongConsumer progressListener)
+    public Verification verifyDisk(DiskSpec disk, Consumer<String> warningListener, LongConsumer progressListener)
             throws IOException {
         long dataBytes = 0;
         try (DiskDownload download = new DiskDownload(region, backupId, disk, warningListener)) {
             for (SparseStreamReader.Chunk chunk = download.readChunk(); chunk != null; chunk = download.readChunk()) {
-                dataBytes += chunk.data().length;
+                dataBytes += chunk.isLost() ? 0 : chunk.data().length;
                 progressListener.accept(dataBytes);
             }
+            return new Verification(dataBytes, download.listLostRanges());
         }
-        return dataBytes;
     }
 }

@@ -2,10 +2,13 @@ package dev.custody.cli.client;
 
 import dev.custody.api.model.SparseStreamReader;
 import dev.custody.model.DiskSpec;
+import dev.custody.model.LostRange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ final class DiskDownload implements Closeable {
     private final DiskSpec disk;
     private final Consumer<String> warningListener;
     private final Deadline deadline = new Deadline(null);
+    private final List<LostRange> lostRanges = new ArrayList<>();
     private @Nullable InputStream response;
     private @Nullable SparseStreamReader reader;
     private long nextOffset;
@@ -30,12 +34,20 @@ final class DiskDownload implements Closeable {
         this.warningListener = warningListener;
     }
 
+    /** Lists the lost ranges among the chunks read so far. */
+    List<LostRange> listLostRanges() {
+        return List.copyOf(lostRanges);
+    }
+
     /** Returns null after the last chunk. */
     SparseStreamReader.@Nullable Chunk readChunk() throws IOException {
         for (int failureCount = 1; nextOffset < disk.sizeBytes(); failureCount++) {
             try {
                 SparseStreamReader.Chunk chunk = getReader().readChunk();
                 nextOffset = chunk == null ? disk.sizeBytes() : chunk.offset() + chunk.data().length;
+                if (chunk != null && chunk.isLost()) {
+                    new LostRange(disk.name(), chunk.offset(), chunk.data().length).appendTo(lostRanges);
+                }
                 return chunk;
             } catch (IOException exception) {
                 String failure = "cannot read disk %s of backup %s at offset=%d: %s"

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.custody.api.model.BackupView;
 import java.util.List;
 
-/** The content of {@code manifest.json}: the backup's label, whose fields are at the top level, and its files. */
+/**
+ * The content of {@code manifest.json}: the backup's label, whose fields are at the top level, and its files. The label's
+ * {@code lostRanges} are all those where the files have zeroes in place of data that no replica could supply.
+ */
 public record ExportManifest(
         int formatVersion, @JsonUnwrapped BackupView label, List<Disk> disks) {
     static final int FORMAT_VERSION = 1;

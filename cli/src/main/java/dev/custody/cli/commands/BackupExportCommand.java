@@ -7,8 +7,10 @@ import dev.custody.cli.Table;
 import dev.custody.cli.client.BackupExporter;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.ExportManifest;
+import dev.custody.model.LostRange;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,7 +36,16 @@ final class BackupExportCommand extends ClusterCommand {
                         receivedBytes -> progress.printProgress(formatBytes(receivedBytes) + " exported"))
                 .exportBackup(reference.id, outputDirectory);
         output.printResult(manifest, () -> formatFiles(manifest));
-        return ExitCode.DONE;
+        List<LostRange> lostRanges = manifest.label().lostRanges();
+        if (!lostRanges.isEmpty()) {
+            output.printWarning(
+                    "the export is incomplete: the files have zeroes in place of %s, which %s has lost. %s lists them as lost_ranges"
+                            .formatted(
+                                    LostRange.abbreviateRanges(lostRanges),
+                                    manifest.label().storedIn(),
+                                    BackupExporter.MANIFEST_FILE_NAME));
+        }
+        return lostRanges.isEmpty() ? ExitCode.DONE : ExitCode.ERROR;
     }
 
     private String formatFiles(ExportManifest manifest) {

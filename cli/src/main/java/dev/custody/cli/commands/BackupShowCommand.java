@@ -7,6 +7,8 @@ import dev.custody.api.model.BackupView;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
+import dev.custody.model.LostRange;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -30,13 +32,18 @@ final class BackupShowCommand extends ClusterCommand {
                 .addRow("Stored in", backup.storedIn())
                 .addRow("Made by", Formats.formatEnum(backup.cause()))
                 .addRow("Held", backup.held() ? "yes" : "no")
+                .addRow("Expires", backup.expiryTimeMillis() == null ? "never" : formatTime(backup.expiryTimeMillis()))
                 .addRow("Epoch", backup.epoch())
                 .addRow("Spanned epochs", Formats.formatList(backup.spannedEpochs()))
                 .addRow("Fork snapshot", backup.forkSnapshot())
                 .addRow("Writes from", formatTime(backup.forkTimeMillis()))
                 .addRow("Writes until", formatTime(backup.sealTimeMillis()))
+                .addRow("Replaced by", Objects.requireNonNullElse(backup.replacedBy(), "-"))
                 .addRow("Diverged", formatBytes(backup.divergedBytes()))
                 .addRow("Differing", formatBytes(backup.differingBytes()))
+                .addRow(
+                        "Lost",
+                        backup.lostRanges().isEmpty() ? "none known" : LostRange.abbreviateRanges(backup.lostRanges()))
                 .addRow("Request ID", backup.requestId())
                 .addRow("Operator", backup.operator())
                 .addRow("NBD export", "backup:" + backup.id() + "/DISK")

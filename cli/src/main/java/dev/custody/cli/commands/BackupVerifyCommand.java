@@ -6,6 +6,7 @@ import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.BackupInspector;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.model.DiskSpec;
+import dev.custody.model.LostRange;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -17,12 +18,13 @@ import picocli.CommandLine.Mixin;
 final class BackupVerifyCommand extends ClusterCommand {
     record Document(String id, boolean intact, List<Disk> disks) {}
 
-    /** Exactly one of {@code dataBytes} and {@code error} is null. */
+    /** {@code error} is null for an intact disk, and {@code dataBytes} for one that could not be read to its end. */
     record Disk(
             String region,
             String name,
             @Nullable Long dataBytes,
-            @Nullable String error) {}
+            @Nullable String error,
+            List<LostRange> lostRanges) {}
 
     @Mixin
     private BackupReference reference;
@@ -52,15 +54,17 @@ final class BackupVerifyCommand extends ClusterCommand {
     private Disk verifyDisk(ApiClient region, DiskSpec disk) {
         ProgressPrinter progress = new ProgressPrinter(output);
         try {
-            long dataBytes = new BackupInspector(region, reference.id)
+            BackupInspector.Verification result = new BackupInspector(region, reference.id)
                     .verifyDisk(
                             disk,
                             output::printWarning,
                             byteCount -> progress.printProgress("%s in %s: %s verified"
                                     .formatted(disk.name(), region.getRegionName(), Formats.formatBytes(byteCount))));
-            return new Disk(region.getRegionName(), disk.name(), dataBytes, null);
+            String error =
+                    result.lostRanges().isEmpty() ? null : "lost " + LostRange.abbreviateRanges(result.lostRanges());
+            return new Disk(region.getRegionName(), disk.name(), result.dataBytes(), error, result.lostRanges());
         } catch (IOException exception) {
-            return new Disk(region.getRegionName(), disk.name(), null, exception.getMessage());
+            return new Disk(region.getRegionName(), disk.name(), null, exception.getMessage(), List.of());
         }
     }
 }

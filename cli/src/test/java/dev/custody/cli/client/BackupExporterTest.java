@@ -12,6 +12,7 @@ import dev.custody.cli.FakeNode;
 import dev.custody.model.Backup;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.LostRange;
 import dev.custody.model.ServerSpec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -74,7 +75,10 @@ class BackupExporterTest {
                         spec,
                         Backup.Cause.STAND_DOWN,
                         false,
-                        "north"));
+                        "north",
+                        null,
+                        null,
+                        List.of()));
         node.setHandler(formatContentPath("empty"), _ -> {
             ByteArrayOutputStream stream = new ByteArrayOutputStream();
             new SparseStreamWriter(stream, 1L << 30).writeEnd();
@@ -113,6 +117,31 @@ class BackupExporterTest {
     }
 
     @Test
+    void exportsIntactBlocksAndListsLostRanges() throws IOException {
+        node.setHandler(formatContentPath("data"), _ -> {
+            ByteArrayOutputStream stream = new ByteArrayOutputStream();
+            SparseStreamWriter writer = new SparseStreamWriter(stream, DISK_BYTES);
+            writer.writeLostBlock(0);
+            writer.writeLostBlock(BLOCK_BYTES);
+            writer.writeData(2 * BLOCK_BYTES, content, 2 * BLOCK_BYTES, 3 * CHUNK_BYTES - 2 * BLOCK_BYTES);
+            writer.writeLostBlock(3 * CHUNK_BYTES);
+            writer.writeEnd();
+            return stream.toByteArray();
+        });
+
+        exportBackup();
+
+        Arrays.fill(content, 0, 2 * BLOCK_BYTES, (byte) 0);
+        Arrays.fill(content, 3 * CHUNK_BYTES, DISK_BYTES, (byte) 0);
+        assertThat(outputDirectory.resolve("data.raw")).hasBinaryContent(content);
+        JsonNode manifest =
+                Json.MAPPER.readTree(outputDirectory.resolve("manifest.json").toFile());
+        assertThat(Json.MAPPER.treeToValue(manifest.required("lost_ranges"), LostRange[].class))
+                .containsExactly(
+                        new LostRange("data", 0, 2 * BLOCK_BYTES), new LostRange("data", 3 * CHUNK_BYTES, 512));
+    }
+
+    @Test
     void keepsExistingFile() throws IOException {
         Files.writeString(outputDirectory.resolve("data.raw"), "earlier export");
 
@@ -146,7 +175,7 @@ class BackupExporterTest {
     }
 
     private static int parseOffset(FakeNode.Request request) {
-        return Integer.parseInt(request.query().substring("offset=".length()));
+        return Integer.parseInt(request.query().substring("skip_lost=true&offset=".length()));
     }
 
     private static String formatContentPath(String diskName) {

@@ -3,6 +3,7 @@ package dev.custody.api.model;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.LostRange;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,36 @@ public record BackupView(
         GroupSpec spec,
         Backup.Cause cause,
         boolean held,
-        String storedIn) {
+        String storedIn,
+        @Nullable String replacedBy,
+        @Nullable Long expiryTimeMillis,
+        List<LostRange> lostRanges) {
     @JsonIgnore
     public boolean isOriginal() {
         return storedIn.equals(region);
+    }
+
+    public BackupView withLostRanges(List<LostRange> newLostRanges) {
+        return new BackupView(
+                id,
+                group,
+                region,
+                epoch,
+                spannedEpochs,
+                forkSnapshot,
+                forkTimeMillis,
+                sealTimeMillis,
+                divergedBytes,
+                differingBytes,
+                requestId,
+                operator,
+                spec,
+                cause,
+                held,
+                storedIn,
+                replacedBy,
+                expiryTimeMillis,
+                newLostRanges);
     }
 
     public static BackupView describeBackup(Backup backup, String regionName) {
@@ -53,6 +80,9 @@ public record BackupView(
                 backup.spec(),
                 backup.cause(),
                 backup.held(),
-                regionName);
+                regionName,
+                backup.replacedBy(),
+                backup.findExpiryTimeMillis(),
+                backup.lostRanges());
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.api.model;
 
+import dev.custody.model.Blocks;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * {@link IOException}; the download can then resume with {@code ?offset=} at the end of the last chunk.
  */
 public final class SparseStreamReader {
-    /** The content of the disk at {@code offset}. */
-    public record Chunk(long offset, byte[] data) {}
+    /** The content of the disk at {@code offset}. If {@code isLost}, {@code data} is zeroes in place of that content. */
+    public record Chunk(long offset, byte[] data, boolean isLost) {}
 
     private record Frame(byte type, long value, byte[] payload) {}
 
@@ -48,6 +49,10 @@ public final class SparseStreamReader {
         if (frame.type() == SparseStreamWriter.END && frame.value() == dataBytes) {
             return null;
         }
+        if (frame.type() == SparseStreamWriter.LOST && frame.value() >= endOffset && frame.value() < sizeBytes) {
+            endOffset = Math.min(sizeBytes, frame.value() + Blocks.BLOCK_BYTES);
+            return new Chunk(frame.value(), new byte[(int) (endOffset - frame.value())], true);
+        }
         if (frame.type() != SparseStreamWriter.DATA
                 || frame.value() < endOffset
                 || frame.value() > sizeBytes - frame.payload().length) {
@@ -57,7 +62,7 @@ public final class SparseStreamReader {
         }
         endOffset = frame.value() + frame.payload().length;
         dataBytes += frame.payload().length;
-        return new Chunk(frame.value(), frame.payload());
+        return new Chunk(frame.value(), frame.payload(), false);
     }
 
     private Frame readFrame() throws IOException {

@@ -32,6 +32,8 @@ public final class SparseStreamWriter {
 
     /** Its payload is a UTF-8 message. */
     static final byte ERROR = 4;
+    /** Its value is the offset of a block that no replica can supply. It is sent only to a client that asks for it. */
+    static final byte LOST = 5;
 
     static final int FRAME_HEADER_BYTES = 13;
     static final int MAX_PAYLOAD_BYTES = 4 << 20;
@@ -55,6 +57,10 @@ public final class SparseStreamWriter {
                     Math.min(MAX_PAYLOAD_BYTES, length - position));
         }
         dataBytes += length;
+    }
+
+    public void writeLostBlock(long diskOffset) throws IOException {
+        writeFrame(LOST, diskOffset, new byte[0], 0, 0);
     }
 
     public void writeEnd() throws IOException {

@@ -181,7 +181,10 @@ final class HistoryBuilder {
                 null,
                 Backup.Cause.STAND_DOWN,
                 false,
-                labelRegion);
+                labelRegion,
+                null,
+                null,
+                List.of());
         addEvent(new BackupImage(GROUP, region, label, toRuns(backupCells)));
     }
 
