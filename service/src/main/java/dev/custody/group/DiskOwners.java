@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The instance of a managed server that owns each disk, which fences every other server from it. The table is emptied
@@ -29,9 +28,14 @@ public final class DiskOwners {
         return logIndex;
     }
 
-    @Nullable
-    Owner findOwner(int diskNumber) {
-        return owners.get(diskNumber);
+    boolean isEmpty() {
+        return owners.isEmpty();
+    }
+
+    Map<String, Owner> mapOwnersByName(List<String> diskNames) {
+        Map<String, Owner> ownersByName = new TreeMap<>();
+        owners.forEach((diskNumber, owner) -> ownersByName.put(diskNames.get(diskNumber), owner));
+        return ownersByName;
     }
 
     /** A server without an instance ID may write only a disk without an owner. A tool is never fenced. */
@@ -40,14 +44,13 @@ public final class DiskOwners {
         if (server == null) {
             return false;
         }
-        Owner owner = findOwner(attachment.diskNumber());
+        Owner owner = owners.get(attachment.diskNumber());
         return !Objects.equals(server.instanceId(), owner == null ? null : owner.instanceId());
     }
 
     void apply(long index, GroupCommand.AssignDisks command) {
         logIndex = index;
-        List<Integer> diskNumbers = command.diskNumbers();
-        diskNumbers.forEach(diskNumber -> owners.compute(diskNumber, (_, _) -> command.owner()));
+        command.diskNumbers().forEach(diskNumber -> owners.compute(diskNumber, (_, _) -> command.owner()));
     }
 
     void removeOwners() {

@@ -1,6 +1,7 @@
 package dev.custody.group;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.custody.CustodyRules;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
@@ -48,8 +49,10 @@ final class PrimaryContext {
         return placement.groupName();
     }
 
+    /** The removal of the home node replaces it without a new term. */
     String getHomeNode() {
-        return placement.homeNode();
+        return requireNonNullElse(shard.context().catalog().findPlacement(getGroupId()), placement)
+                .homeNode();
     }
 
     /** Returns whether this is the primary of {@code term}, or has succeeded it through handovers alone. */

@@ -4,6 +4,7 @@ import dev.custody.custody.RegionCustody;
 import dev.custody.group.ServerSupervisor.Goal;
 import dev.custody.mirror.Layout;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ final class ServerControl {
     /** How long a new primary waits to hear of newer custody before it starts servers without an answer. */
     private static final long PEER_WAIT_MILLIS = 5_000;
 
-    private record Order(Goal goal, long epoch, List<ServerSpec> servers) {}
+    private record Order(Goal goal, long epoch, List<ServerSpec> servers, String homeNode) {}
 
     private final PrimaryContext context;
     private final ServerSupervisor supervisor;
@@ -46,13 +47,16 @@ final class ServerControl {
         }
         stopCallbacks.add(callback);
         if (stopCallbacks.size() == 1) {
-            issueOrder(new Order(Goal.STOPPED, 0, servers));
+            issueOrder(new Order(Goal.STOPPED, 0, servers, context.getHomeNode()));
         }
     }
 
     void advance(long nowMillis, boolean peerReachable) {
         List<ServerSpec> servers = listManagedServers();
-        if (!stopCallbacks.isEmpty() || (servers.isEmpty() && order == null)) {
+        boolean isUnmanaged = servers.isEmpty()
+                && order == null
+                && context.getCommitted().getOwners().isEmpty();
+        if (!stopCallbacks.isEmpty() || isUnmanaged) {
             return;
         }
         RegionCustody committed = context.getCommitted().getCustody();
@@ -60,17 +64,43 @@ final class ServerControl {
         if (!allowsServers(committed)) {
             // An earlier order to stop stays: it may list servers that the fork's spec lacks.
             if (order == null || order.goal() != Goal.STOPPED) {
-                issueOrder(new Order(Goal.STOPPED, 0, servers));
+                issueOrder(new Order(Goal.STOPPED, 0, servers, context.getHomeNode()));
             }
         } else if (allowsServers(proposed) && proposed.activeSinceEpoch() == committed.activeSinceEpoch()) {
             long epoch = committed.current().epoch();
             boolean awaitsPeer = epoch == initialEpoch && !peerReachable && nowMillis < peerWaitEndMillis;
             Goal goal = awaitsPeer || proposed.getPeerEpoch() > epoch ? Goal.UNCHANGED : Goal.RUNNING;
-            Order expectedOrder = new Order(goal, committed.activeSinceEpoch(), servers);
+            Order expectedOrder = new Order(goal, committed.activeSinceEpoch(), servers, context.getHomeNode());
             if (!expectedOrder.equals(order)) {
                 issueOrder(expectedOrder);
             }
         }
+    }
+
+    /** Lists the managed servers of an active group that are not confirmed as running, unless a command stops them. */
+    List<ServerCondition> listServersNotRunning() {
+        List<ServerSpec> servers = listManagedServers();
+        RegionCustody custody = context.getCommitted().getCustody();
+        if (servers.isEmpty() || !allowsServers(custody) || !stopCallbacks.isEmpty()) {
+            return List.of();
+        }
+        if (order == null
+                || order.epoch() != custody.activeSinceEpoch()
+                || !order.servers().equals(servers)) {
+            String region = context.getRegions().localRegion();
+            return servers.stream()
+                    .map(server -> ServerCondition.createUnreported(
+                            server.name(), server.chooseHost(region, context.getHomeNode())))
+                    .toList();
+        }
+
+        boolean hasNewerPeer = custody.getPeerEpoch() > custody.current().epoch();
+        return supervisor.listServersNotRunning(context.getGroupId()).stream()
+                .map(server -> server.state() == ServerCondition.State.STOPPED && !hasNewerPeer
+                        ? new ServerCondition(
+                                server.name(), server.host(), ServerCondition.State.PENDING, "waiting to be started")
+                        : server)
+                .toList();
     }
 
     void stop() {
@@ -95,7 +125,7 @@ final class ServerControl {
                 newOrder.goal(),
                 newOrder.servers(),
                 context.getHomeNode());
-        supervisor.applyPlan(plan, unstoppedServers -> {
+        supervisor.applyPlan(plan, new PrimaryOwnerLog(context, plan.epoch()), unstoppedServers -> {
             if (plan.sequence() == sequence) {
                 List<Consumer<List<String>>> callbacks = List.copyOf(stopCallbacks);
                 stopCallbacks.clear();

@@ -17,4 +17,12 @@ public record ServerSpec(
         @Wire(3) @Stored("driver") @Nullable String driver,
         @Wire(4) @Stored("parameters") Map<String, String> parameters,
         @Wire(5) @Stored("hosts") Map<String, String> hosts,
-        @Wire(6) @Stored("disks") List<DiskSpec> disks) {}
+        @Wire(6) @Stored("disks") List<DiskSpec> disks) {
+    public String chooseHost(String region, String homeNode) {
+        return hosts.getOrDefault(region, homeNode);
+    }
+
+    public List<String> listDiskNames() {
+        return disks.stream().map(DiskSpec::name).toList();
+    }
+}

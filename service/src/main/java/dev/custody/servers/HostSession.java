@@ -1,6 +1,9 @@
 package dev.custody.servers;
 
+import dev.custody.group.ServerSupervisor.OwnerTable;
+import dev.custody.model.ServerCondition;
 import dev.custody.runtime.EventLoop;
+import dev.custody.servers.ServerMessage.Assignment;
 import dev.custody.servers.ServerMessage.ServerDirective;
 import dev.custody.servers.ServerMessage.ServerReport;
 import dev.custody.transport.Network;
@@ -59,6 +62,22 @@ final class HostSession {
         lastSendMillis = null;
     }
 
+    /** Sends the same stage again with newer owners. The last report stays valid. */
+    void updateOwners(OwnerTable table) {
+        List<Assignment> assignments = directive.assignments().stream()
+                .map(assignment -> Assignment.create(assignment.server(), assignment.action(), table))
+                .toList();
+        directive = new ServerDirective(
+                directive.groupId(),
+                directive.groupName(),
+                directive.version(),
+                table.logIndex(),
+                directive.epoch(),
+                assignments,
+                directive.unlistedAction());
+        lastSendMillis = null;
+    }
+
     void recordReport(ServerReport receivedReport) {
         if (receivedReport.version().equals(directive.version())) {
             report = receivedReport;
@@ -71,7 +90,8 @@ final class HostSession {
     void sendDirectiveIfDue() {
         long nowMillis = loop.getMonotonicMillis();
         long generation = network.getConnectionGeneration(host);
-        long intervalMillis = isSettled() ? REFRESH_INTERVAL_MILLIS : RESEND_INTERVAL_MILLIS;
+        boolean isAnswered = lastSendMillis != null && lastResponseMillis >= lastSendMillis;
+        long intervalMillis = isSettled() && isAnswered ? REFRESH_INTERVAL_MILLIS : RESEND_INTERVAL_MILLIS;
         if (lastSendMillis != null && nowMillis - lastSendMillis < intervalMillis && generation == lastSendGeneration) {
             return;
         }
@@ -90,9 +110,28 @@ final class HostSession {
 
     /** Returns whether the next stage must still wait for this host. */
     boolean isPending(Duration responseTimeout) {
-        return !isSettled()
-                && loop.getMonotonicMillis() - lastResponseMillis < responseTimeout.toMillis()
-                && isHostKnown();
+        return !isSettled() && isResponding(responseTimeout);
+    }
+
+    /** Returns whether an instance on this host may still be flushing, which a fence would cut short. */
+    boolean mayBeStopping(boolean ownsDisk) {
+        return isResponding(PlanExecution.STOP_RESPONSE_TIMEOUT)
+                && (report == null ? ownsDisk || !runningServers.isEmpty() : report.stopping());
+    }
+
+    @Nullable
+    ServerReport getReport() {
+        return report;
+    }
+
+    List<ServerCondition> listServersNotRunning() {
+        List<String> names = listAssignedServers();
+        if (report != null && isResponding(PlanExecution.STOP_RESPONSE_TIMEOUT)) {
+            return report.conditions().stream()
+                    .filter(condition -> names.contains(condition.name()))
+                    .toList();
+        }
+        return names.stream().map(this::describeUnreportedServer).toList();
     }
 
     /** Returns whether the host may run servers that the plan no longer assigns to it. */
@@ -100,8 +139,12 @@ final class HostSession {
         return !listAssignedServers().containsAll(listPossiblyRunningServers());
     }
 
+    /** Omits paused servers, and all those of a host that does not answer. */
     List<String> listRunningServers() {
-        return runningServers;
+        if (!isResponding(PlanExecution.STOP_RESPONSE_TIMEOUT)) {
+            return List.of();
+        }
+        return runningServers.stream().filter(name -> !isPaused(name)).toList();
     }
 
     /** Returns the servers last reported as running and, until the host has settled, all that it may be starting. */
@@ -118,6 +161,26 @@ final class HostSession {
         return directive.assignments().stream()
                 .map(assignment -> assignment.server().name())
                 .toList();
+    }
+
+    private ServerCondition describeUnreportedServer(String name) {
+        if (!isHostKnown()) {
+            return new ServerCondition(name, host, ServerCondition.State.FAILED, "the region has no such node");
+        }
+        return isResponding(PlanExecution.STOP_RESPONSE_TIMEOUT)
+                ? ServerCondition.createUnreported(name, host)
+                : new ServerCondition(name, host, ServerCondition.State.UNKNOWN, "the host does not answer");
+    }
+
+    private boolean isPaused(String name) {
+        return report != null
+                && report.conditions().stream()
+                        .anyMatch(condition ->
+                                condition.name().equals(name) && condition.state() == ServerCondition.State.PAUSED);
+    }
+
+    private boolean isResponding(Duration responseTimeout) {
+        return loop.getMonotonicMillis() - lastResponseMillis < responseTimeout.toMillis() && isHostKnown();
     }
 
     private boolean isSettled() {

@@ -10,6 +10,7 @@ import dev.custody.transport.Network;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class HostedGroup {
     private final UUID groupId;
     private final Map<String, HostedServer> servers = new TreeMap<>();
     private DirectiveVersion version;
+    private long ownersLogIndex;
 
     /** The sender of directive {@code version}; null while that is only known from adopted instances. */
     private @Nullable String primary;
@@ -49,10 +51,12 @@ final class HostedGroup {
     }
 
     void applyDirective(String sender, ServerDirective directive) {
-        if (directive.version().compareTo(version) < 0) {
+        int order = directive.version().compareTo(version);
+        if (order < 0 || (order == 0 && directive.ownersLogIndex() < ownersLogIndex)) {
             return;
         }
         version = directive.version();
+        ownersLogIndex = directive.ownersLogIndex();
         primary = sender;
         lastContactMillis = loop.getMonotonicMillis();
         Map<String, Assignment> assignments = new HashMap<>();
@@ -62,6 +66,9 @@ final class HostedGroup {
         }
         servers.forEach((name, server) -> {
             Assignment assignment = assignments.get(name);
+            if (assignment != null && directive.unlistedAction() == Action.STOP) {
+                server.updateAssignment(assignment);
+            }
             if (assignment != null && assignment.action() == Action.RUN) {
                 server.setTarget(new Target.Run(assignment.server(), directive.epoch(), version));
             } else {
@@ -105,7 +112,22 @@ final class HostedGroup {
                 .map(Map.Entry::getKey)
                 .toList();
         boolean settled = primary != null && servers.values().stream().allMatch(HostedServer::isSettled);
-        return new ServerReport(groupId, version, settled, runningServers);
+        String host = network.getLocalNode().name();
+        return new ServerReport(
+                groupId,
+                version,
+                ownersLogIndex,
+                settled,
+                runningServers,
+                servers.values().stream().anyMatch(HostedServer::isStopping),
+                servers.values().stream()
+                        .map(HostedServer::findStartRequest)
+                        .filter(Objects::nonNull)
+                        .toList(),
+                servers.values().stream()
+                        .map(server -> server.findCondition(host))
+                        .filter(Objects::nonNull)
+                        .toList());
     }
 
     private HostedServer getServer(String groupName, String serverName) {

@@ -1,9 +1,20 @@
 package dev.custody.servers;
 
+import static dev.custody.model.ServerCondition.State.CRASHED;
+import static dev.custody.model.ServerCondition.State.FAILED;
+import static dev.custody.model.ServerCondition.State.PAUSED;
+import static dev.custody.model.ServerCondition.State.PENDING;
+import static dev.custody.model.ServerCondition.State.STOPPED;
+
+import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.runtime.EventLoop;
 import dev.custody.servers.ServerDriver.State;
+import dev.custody.servers.ServerMessage.Assignment;
+import dev.custody.servers.ServerMessage.StartRequest;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -19,6 +30,9 @@ final class HostedServer {
     private static final long STOPPING_POLL_MILLIS = 50;
     private static final long MIN_BACKOFF_MILLIS = 500;
     private static final long MAX_BACKOFF_MILLIS = 60_000;
+
+    /** A program that rejects its arguments exits soon after its process exists, so a start counts only after this time. */
+    private static final long START_CONFIRMATION_MILLIS = 2000;
 
     /** The time allowed, beyond the stop grace, for a kill or a start to take effect. */
     static final long DRIVER_TIMEOUT_MILLIS = 3000;
@@ -39,6 +53,10 @@ final class HostedServer {
     /** {@code state} is null exactly if the call failed. */
     private record CallResult(@Nullable State state, String error) {}
 
+    private record Condition(ServerCondition.State state, String message) {}
+
+    private static final Condition CRASH = new Condition(CRASHED, "it exited; see its log on the host");
+
     private final EventLoop loop;
     private final ServerDriver driver;
     private final String groupName;
@@ -47,9 +65,25 @@ final class HostedServer {
     private Target target = new Target.Observe();
     private long targetSinceMillis;
 
+    private @Nullable ServerSpec definition;
+    private Map<String, UUID> diskOwners = Map.of();
+
+    /** The ID of the next instance, while that waits to own its disks. */
+    private @Nullable UUID nextInstanceId;
+
+    /** Why the last instance ended or did not start. It stays until a later start is confirmed. */
+    private @Nullable Condition failure;
+
     /** Set from before the start call until the driver reports the exit. */
     private @Nullable ServerInstance instance;
 
+    /** Null for an adopted instance whose record lacks them, until its first assignment. */
+    private @Nullable List<String> instanceDiskNames;
+
+    /** The instance has lost a disk or was told to stop, so its exit is no crash. */
+    private boolean isSuperseded;
+
+    private boolean isStartConfirmed;
     private State state = State.EXITED;
     private boolean callInProgress;
     private long startMillis;
@@ -73,6 +107,8 @@ final class HostedServer {
 
     void adoptInstance(ServerInstance adoptedInstance) {
         instance = adoptedInstance;
+        instanceDiskNames = adoptedInstance.diskNames();
+        isStartConfirmed = true;
         state = State.RUNNING;
         LOG.info("group={} server={}: adopted at epoch={}", groupName, serverName, adoptedInstance.epoch());
     }
@@ -82,6 +118,41 @@ final class HostedServer {
             target = nextTarget;
             targetSinceMillis = loop.getMonotonicMillis();
         }
+    }
+
+    /** A changed definition ends the backoff, and an instance that has lost a disk must stop. */
+    void updateAssignment(Assignment assignment) {
+        diskOwners = assignment.diskOwners();
+        if (!assignment.server().equals(definition)) {
+            definition = assignment.server();
+            failure = null;
+            backoffMillis = MIN_BACKOFF_MILLIS;
+            nextCallMillis = loop.getMonotonicMillis();
+        }
+        if (instance == null || isSuperseded) {
+            return;
+        }
+
+        List<String> assignedDiskNames = assignment.server().listDiskNames();
+        instanceDiskNames = Objects.requireNonNullElse(instanceDiskNames, assignedDiskNames);
+        // An instance without recorded disks attaches without its ID, so any owner fences it.
+        UUID ownerId = instance.diskNames() == null ? null : instance.instanceId();
+        if (!assignedDiskNames.containsAll(instanceDiskNames) || !isOwner(ownerId, instanceDiskNames)) {
+            isSuperseded = true;
+            targetSinceMillis = loop.getMonotonicMillis();
+        }
+    }
+
+    @Nullable
+    StartRequest findStartRequest() {
+        return nextInstanceId == null ? null : new StartRequest(serverName, nextInstanceId);
+    }
+
+    /** Returns null if the server is confirmed as running. */
+    @Nullable
+    ServerCondition findCondition(String host) {
+        Condition condition = instance == null ? describeAbsence() : findInstanceCondition(instance);
+        return condition == null ? null : new ServerCondition(serverName, host, condition.state(), condition.message());
     }
 
     boolean hasInstance() {
@@ -94,12 +165,16 @@ final class HostedServer {
 
     /** Returns whether the next boot-order stage may begin. A server in backoff does not hold it up. */
     boolean isSettled() {
-        if (instance == null || target instanceof Target.Observe) {
-            return true;
+        if (instance == null) {
+            return nextInstanceId == null;
         }
-        long timeoutMillis = driver.getStopGrace(instance.driverName()).toMillis() + DRIVER_TIMEOUT_MILLIS;
-        return (state == State.RUNNING && !mustStop(instance))
-                || loop.getMonotonicMillis() - targetSinceMillis >= timeoutMillis;
+        return target instanceof Target.Observe
+                || (state != State.EXITED && !mustStop(instance))
+                || hasTimedOut(instance);
+    }
+
+    boolean isStopping() {
+        return instance != null && isObsolete(instance) && !hasTimedOut(instance);
     }
 
     void reconcileState() {
@@ -109,7 +184,9 @@ final class HostedServer {
         boolean callDue = loop.getMonotonicMillis() >= nextCallMillis;
         if (instance == null) {
             if (callDue && target instanceof Target.Run run) {
-                startInstance(run);
+                startIfOwner(run);
+            } else {
+                nextInstanceId = null;
             }
         } else if (killMillis == null && mustStop(instance)) {
             requestStop(instance);
@@ -118,24 +195,78 @@ final class HostedServer {
         }
     }
 
+    private Condition describeAbsence() {
+        if (failure != null) {
+            return failure;
+        }
+        return target instanceof Target.Run
+                ? new Condition(PENDING, "waiting until earlier instances have stopped or are fenced")
+                : new Condition(STOPPED, "not started while the peer region holds newer custody");
+    }
+
+    private @Nullable Condition findInstanceCondition(ServerInstance current) {
+        if (state == State.EXITING && !isObsolete(current)) {
+            return CRASH;
+        }
+        if (state == State.EXITED || mustStop(current)) {
+            String step = state == State.EXITED ? "starting" : "stopping the previous instance";
+            return hasTimedOut(current)
+                    ? new Condition(FAILED, "timed out " + step)
+                    : Objects.requireNonNullElse(failure, new Condition(PENDING, step));
+        }
+        return switch (state) {
+            case PAUSED -> new Condition(PAUSED, "suspended on its host, and not by Custody");
+            case OUT_OF_SPACE -> new Condition(PAUSED, "a write found no space; it resumes when space returns");
+            default ->
+                isStartConfirmed ? null : Objects.requireNonNullElse(failure, new Condition(PENDING, "starting"));
+        };
+    }
+
+    private boolean hasTimedOut(ServerInstance current) {
+        long timeoutMillis = driver.getStopGrace(current.driverName()).toMillis() + DRIVER_TIMEOUT_MILLIS;
+        return loop.getMonotonicMillis() - targetSinceMillis >= timeoutMillis;
+    }
+
+    private boolean isOwner(@Nullable UUID instanceId, List<String> diskNames) {
+        return diskNames.stream().allMatch(diskName -> Objects.equals(diskOwners.get(diskName), instanceId));
+    }
+
     private boolean mustStop(ServerInstance current) {
         return killMillis != null || state == State.EXITING || isObsolete(current);
     }
 
     private boolean isObsolete(ServerInstance current) {
-        return target instanceof Target.Stop || (target instanceof Target.Run run && current.epoch() < run.epoch());
+        return isSuperseded
+                || target instanceof Target.Stop
+                || (target instanceof Target.Run run && current.epoch() < run.epoch());
     }
 
-    private void startInstance(Target.Run run) {
+    private void startIfOwner(Target.Run run) {
+        if (nextInstanceId == null) {
+            nextInstanceId =
+                    new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
+        }
+        if (isOwner(nextInstanceId, run.server().listDiskNames())) {
+            startInstance(nextInstanceId, run);
+            nextInstanceId = null;
+        }
+    }
+
+    private void startInstance(UUID instanceId, Target.Run run) {
         var newInstance = new ServerInstance(
-                new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()),
+                instanceId,
                 groupName,
                 serverName,
                 Objects.requireNonNull(run.server().driver(), "a managed server has a driver"),
                 run.epoch(),
-                run.version());
+                run.version(),
+                run.server().listDiskNames());
         instance = newInstance;
+        instanceDiskNames = newInstance.diskNames();
+        isSuperseded = false;
+        isStartConfirmed = false;
         startMillis = loop.getMonotonicMillis();
+        targetSinceMillis = startMillis;
         runDriverCall(
                 () -> {
                     driver.startInstance(newInstance, run.server());
@@ -149,6 +280,7 @@ final class HostedServer {
     }
 
     private void requestStop(ServerInstance current) {
+        isSuperseded = isObsolete(current);
         killMillis = loop.getMonotonicMillis()
                 + driver.getStopGrace(current.driverName()).toMillis();
         runDriverCall(
@@ -176,6 +308,10 @@ final class HostedServer {
         boolean wasStarted = state != State.EXITED;
         state = observedState;
         if (observedState != State.EXITED) {
+            if (observedState == State.RUNNING && nowMillis - startMillis >= START_CONFIRMATION_MILLIS) {
+                isStartConfirmed = true;
+                failure = null;
+            }
             nextCallMillis = nowMillis + (killMillis == null ? RUNNING_POLL_MILLIS : STOPPING_POLL_MILLIS);
             return;
         }
@@ -189,6 +325,7 @@ final class HostedServer {
             nextCallMillis = nowMillis;
             return;
         }
+        failure = wasStarted ? CRASH : new Condition(FAILED, lastError);
         if (wasStarted && backoffMillis < MAX_BACKOFF_MILLIS) {
             LOG.warn("group={} server={}: exited; backoffMillis={}", groupName, serverName, backoffMillis);
         }
@@ -215,7 +352,11 @@ final class HostedServer {
             return new CallResult(call.callDriver(), "");
         } catch (IOException | RuntimeException exception) {
             // A server's definition or driver must never halt the node that stores other groups' data.
-            return new CallResult(null, exception.toString());
+            return new CallResult(
+                    null,
+                    exception instanceof IllegalArgumentException
+                            ? String.valueOf(exception.getMessage())
+                            : exception.toString());
         }
     }
 }

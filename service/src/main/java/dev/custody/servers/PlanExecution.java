@@ -1,7 +1,10 @@
 package dev.custody.servers;
 
 import dev.custody.group.ServerSupervisor.Goal;
+import dev.custody.group.ServerSupervisor.OwnerLog;
+import dev.custody.group.ServerSupervisor.OwnerTable;
 import dev.custody.group.ServerSupervisor.Plan;
+import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.runtime.EventLoop;
 import dev.custody.servers.ServerMessage.Action;
@@ -11,6 +14,7 @@ import dev.custody.servers.ServerMessage.ServerReport;
 import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,13 +38,25 @@ final class PlanExecution {
     private final List<Integer> stageBootOrders;
     private final Map<String, HostSession> sessions = new TreeMap<>();
     private final List<Consumer<List<String>>> stopCallbacks = new ArrayList<>();
+    private final OwnerLog ownerLog;
+    private final DiskAssigner diskAssigner;
+    private OwnerTable ownerTable;
     private int stageIndex;
 
-    PlanExecution(EventLoop loop, Network network, String region, Plan plan, Consumer<List<String>> onStopped) {
+    PlanExecution(
+            EventLoop loop,
+            Network network,
+            String region,
+            Plan plan,
+            OwnerLog ownerLog,
+            Consumer<List<String>> onStopped) {
         this.loop = loop;
         this.network = network;
         this.region = region;
         this.plan = plan;
+        this.ownerLog = ownerLog;
+        ownerTable = ownerLog.getOwnerTable();
+        diskAssigner = new DiskAssigner(plan.servers(), ownerLog, sessions);
         List<Integer> bootOrders = plan.servers().stream()
                 .map(ServerSpec::bootOrder)
                 .distinct()
@@ -51,6 +67,7 @@ final class PlanExecution {
             stopCallbacks.add(onStopped);
         }
         plan.servers().forEach(server -> getSession(getHost(server)));
+        ownerTable.owners().values().forEach(owner -> getSession(owner.host()));
     }
 
     /** Takes over the unanswered callbacks of the replaced plan, and the hosts on which it may have left servers. */
@@ -93,6 +110,13 @@ final class PlanExecution {
                 }
             });
         }
+        if (plan.goal() == Goal.RUNNING) {
+            diskAssigner.assignDisks();
+        }
+        if (ownerLog.getOwnerTable().logIndex() != ownerTable.logIndex()) {
+            ownerTable = ownerLog.getOwnerTable();
+            sessions.values().forEach(session -> session.updateOwners(ownerTable));
+        }
         sessions.values().forEach(HostSession::sendDirectiveIfDue);
         if (!stopCallbacks.isEmpty() && (plan.goal() != Goal.STOPPED || isStageFinished())) {
             runStopCallbacks();
@@ -104,6 +128,16 @@ final class PlanExecution {
                 .flatMap(session -> session.listRunningServers().stream())
                 .distinct()
                 .sorted()
+                .toList();
+    }
+
+    /** While the goal is {@code UNCHANGED}, a moved server keeps running on its former host. */
+    List<ServerCondition> listServersNotRunning() {
+        return sessions.values().stream()
+                .flatMap(session -> session.listServersNotRunning().stream())
+                .filter(server -> server.state() != ServerCondition.State.STOPPED
+                        || !listRunningServers().contains(server.name()))
+                .sorted(Comparator.comparing(ServerCondition::name))
                 .toList();
     }
 
@@ -141,12 +175,14 @@ final class PlanExecution {
             case STOPPED -> Action.STOP;
         };
         List<Assignment> assignments = listServersOnHost(host).stream()
-                .map(server -> new Assignment(server, getStageIndex(server) <= stageIndex ? action : Action.OBSERVE))
+                .map(server -> Assignment.create(
+                        server, getStageIndex(server) <= stageIndex ? action : Action.OBSERVE, ownerTable))
                 .toList();
         return new ServerDirective(
                 plan.groupId(),
                 plan.groupName(),
                 new DirectiveVersion(plan.term(), plan.sequence(), stageIndex),
+                ownerTable.logIndex(),
                 plan.epoch(),
                 assignments,
                 action == Action.OBSERVE ? Action.OBSERVE : Action.STOP);
@@ -163,6 +199,6 @@ final class PlanExecution {
     }
 
     private String getHost(ServerSpec server) {
-        return server.hosts().getOrDefault(region, plan.homeNode());
+        return server.chooseHost(region, plan.homeNode());
     }
 }

@@ -13,6 +13,10 @@ public interface ServerDriver {
     /** The state of an instance. */
     enum State {
         RUNNING,
+        /** Something other than the driver has suspended it. */
+        PAUSED,
+        /** It suspended itself because a write found no space, and the driver has told it to try again. */
+        OUT_OF_SPACE,
         /** The server has exited but left parts running, which must be stopped before it starts again. */
         EXITING,
         /** Nothing of it remains, and the driver has forgotten it. */

@@ -1,9 +1,14 @@
 package dev.custody.servers;
 
+import dev.custody.group.DiskOwners.Owner;
+import dev.custody.group.ServerSupervisor.OwnerTable;
+import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.Wire;
 import dev.custody.transport.Message;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /** The protocol between a group's primary and the hosts of its servers. Both messages state a complete state. */
@@ -20,11 +25,30 @@ public sealed interface ServerMessage extends Message {
         STOP
     }
 
-    record Assignment(@Wire(1) ServerSpec server, @Wire(2) Action action) {}
+    /** {@code diskOwners} has the instance that owns each of the server's disks, by disk name. */
+    record Assignment(
+            @Wire(1) ServerSpec server,
+            @Wire(2) Action action,
+            @Wire(3) Map<String, UUID> diskOwners) {
+        static Assignment create(ServerSpec server, Action action, OwnerTable table) {
+            Map<String, UUID> diskOwners = new TreeMap<>();
+            for (String diskName : server.listDiskNames()) {
+                Owner owner = table.owners().get(diskName);
+                if (owner != null) {
+                    diskOwners.put(diskName, owner.instanceId());
+                }
+            }
+            return new Assignment(server, action, diskOwners);
+        }
+    }
+
+    /** Asks the primary to make {@code instanceId}, which has not started, the owner of the server's disks. */
+    record StartRequest(@Wire(1) String serverName, @Wire(2) UUID instanceId) {}
 
     /**
      * From the primary to a host.
      *
+     * @param ownersLogIndex orders the owners in directives of one version
      * @param assignments all the group's servers on that host
      * @param unlistedAction what to do with any other server of the group, which a spec change has moved or removed
      */
@@ -33,6 +57,7 @@ public sealed interface ServerMessage extends Message {
             @Wire(1) UUID groupId,
             @Wire(2) String groupName,
             @Wire(3) DirectiveVersion version,
+            @Wire(7) long ownersLogIndex,
             @Wire(4) long epoch,
             @Wire(5) List<Assignment> assignments,
             @Wire(6) Action unlistedAction)
@@ -43,12 +68,17 @@ public sealed interface ServerMessage extends Message {
      *
      * @param settled whether every action of directive {@code version} has succeeded, failed or timed out
      * @param runningServers includes those that are starting or stopping
+     * @param stopping whether an instance is shutting down, and its stop has not timed out
      */
     @Wire(31)
     record ServerReport(
             @Wire(1) UUID groupId,
             @Wire(2) DirectiveVersion version,
+            @Wire(5) long ownersLogIndex,
             @Wire(3) boolean settled,
-            @Wire(4) List<String> runningServers)
+            @Wire(4) List<String> runningServers,
+            @Wire(6) boolean stopping,
+            @Wire(7) List<StartRequest> startRequests,
+            @Wire(8) List<ServerCondition> conditions)
             implements ServerMessage {}
 }

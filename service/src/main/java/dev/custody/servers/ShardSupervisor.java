@@ -3,6 +3,7 @@ package dev.custody.servers;
 import dev.custody.group.ServerSupervisor;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
+import dev.custody.model.ServerCondition;
 import dev.custody.model.Shards;
 import dev.custody.runtime.EventLoop;
 import dev.custody.servers.ServerMessage.ServerDirective;
@@ -58,8 +59,8 @@ public final class ShardSupervisor implements ServerSupervisor {
     }
 
     @Override
-    public void applyPlan(Plan plan, Consumer<List<String>> onStopped) {
-        var execution = new PlanExecution(loop, network, region, plan, onStopped);
+    public void applyPlan(Plan plan, OwnerLog ownerLog, Consumer<List<String>> onStopped) {
+        var execution = new PlanExecution(loop, network, region, plan, ownerLog, onStopped);
         PlanExecution previous = executions.put(plan.groupId(), execution);
         if (previous != null) {
             activeExecutions.remove(previous);
@@ -78,6 +79,12 @@ public final class ShardSupervisor implements ServerSupervisor {
     public List<String> listRunningServers(UUID groupId) {
         PlanExecution execution = executions.get(groupId);
         return execution == null ? List.of() : execution.listRunningServers();
+    }
+
+    @Override
+    public List<ServerCondition> listServersNotRunning(UUID groupId) {
+        PlanExecution execution = executions.get(groupId);
+        return execution == null ? List.of() : execution.listServersNotRunning();
     }
 
     private void handleMessage(NodeId sender, ServerMessage message) {

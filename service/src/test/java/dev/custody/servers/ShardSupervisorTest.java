@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.ServerSupervisor.Goal;
 import dev.custody.group.ServerSupervisor.Plan;
+import dev.custody.model.DiskSpec;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
+import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.Shards;
 import dev.custody.simulation.NetworkFabric;
@@ -19,9 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ShardSupervisorTest {
@@ -38,6 +42,7 @@ class ShardSupervisorTest {
     private final Map<String, FakeDriver> drivers = new HashMap<>();
     private final Map<String, SimulatedEventLoop> loops = new HashMap<>();
     private final Map<String, ShardSupervisor> supervisors = new HashMap<>();
+    private final InMemoryOwnerLog ownerLog = new InMemoryOwnerLog();
     private Scheduler scheduler;
     private NetworkFabric fabric;
     private long sequence;
@@ -224,6 +229,94 @@ class ShardSupervisorTest {
         assertThat(stopResults).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"db, c", "renamed, b", "renamed, c"})
+    void startsSuccessorOnlyAfterEarlierInstanceHasExitedEvenUnderNewPrimary(String serverName, String host) {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB));
+        drivers.get("b").serversIgnoringStop.add("db");
+        supervisors.get("a").withdrawPlan(GROUP_ID);
+
+        applyPlan("c", 2, 1, Goal.RUNNING, List.of(createServerWithDisks(serverName, host, "db")));
+
+        assertThat(events).containsExactly("start db@1", "kill db", "start %s@1".formatted(serverName));
+    }
+
+    @Test
+    void restartsServerThatLostDiskBeforeItsNewOwnerStarts() {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(createServerWithDisks("db", "b", "db", "logs")));
+        drivers.get("b").serversIgnoringStop.add("db");
+
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB, createServerWithDisks("archiver", "c", "logs")));
+
+        assertThat(events).startsWith("start db@1", "kill db");
+        assertThat(events.subList(2, events.size())).containsExactlyInAnyOrder("start db@1", "start archiver@1");
+    }
+
+    @Test
+    void fencesInstanceOnSilentHostAndReplacesItWhenServerMovesBack() {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB));
+        fabric.partitionNodes(List.of("b"), List.of("a", "c"));
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(createServerWithDisks("db", "c", "db")));
+        assertThat(ownerLog.getOwnerTable().owners().get("db").instanceId())
+                .isEqualTo(drivers.get("c").instances.getFirst().instanceId());
+
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB));
+        fabric.healPartitions();
+        scheduler.runFor(SETTLE_DURATION);
+
+        assertThat(events).containsExactly("start db@1", "start db@1", "stop db", "stop db", "start db@1");
+        assertThat(ownerLog.getOwnerTable().owners().get("db").instanceId())
+                .isEqualTo(drivers.get("b").instances.getFirst().instanceId());
+    }
+
+    @Test
+    void releasesDiskOfServerThatIsNoLongerManagedAfterItExits() {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB));
+        drivers.get("b").serversIgnoringStop.add("db");
+
+        submitPlan("a", 1, 1, Goal.RUNNING, List.of());
+        scheduler.runUntil(
+                "the disk has no owner", () -> ownerLog.getOwnerTable().owners().isEmpty(), SETTLE_DURATION);
+
+        assertThat(events).containsExactly("start db@1", "kill db");
+    }
+
+    @Test
+    void keepsAdoptedInstanceWhoseRecordHasNoDisks() {
+        drivers.get("b")
+                .instances
+                .add(new ServerInstance(
+                        new UUID(1, 1), "orders", "db", FakeDriver.NAME, 1, new DirectiveVersion(1, 1, 0), null));
+        startNode("b");
+
+        applyPlan("a", 2, 1, Goal.RUNNING, SERVERS);
+
+        assertThat(events).containsExactly("start app@1", "start web@1");
+        assertThat(listConditions()).isEmpty();
+    }
+
+    @Test
+    void reportsFailedStartCrashAndSilentHostUntilEachEnds() {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB, createServer("app", 2, "c", "absent")));
+        assertThat(listConditions()).singleElement().asString().contains("app on c: failed", "driver=absent");
+
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB, APP));
+        assertThat(listConditions()).isEmpty();
+
+        drivers.get("c").instances.clear();
+        scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(listConditions()).singleElement().asString().startsWith("app on c: crashed");
+
+        fabric.partitionNodes(List.of("b"), List.of("a", "c"));
+        scheduler.runFor(SETTLE_DURATION);
+        assertThat(listConditions()).containsExactly("db on b: unknown (the host does not answer)");
+        assertThat(supervisors.get("a").listRunningServers(GROUP_ID)).containsExactly("app");
+
+        fabric.healPartitions();
+        scheduler.runFor(SETTLE_DURATION);
+        assertThat(listConditions()).isEmpty();
+    }
+
     private void startRegion(long seed) {
         scheduler = new Scheduler(seed);
         fabric = new NetworkFabric(scheduler);
@@ -259,10 +352,24 @@ class ShardSupervisorTest {
 
     private void submitPlan(String primary, long term, long epoch, Goal goal, List<ServerSpec> servers) {
         var plan = new Plan(GROUP_ID, "orders", term, ++sequence, epoch, goal, servers, "c");
-        supervisors.get(primary).applyPlan(plan, stopResults::add);
+        supervisors.get(primary).applyPlan(plan, ownerLog, stopResults::add);
     }
 
     private static ServerSpec createServer(String name, int bootOrder, String host, String driver) {
-        return new ServerSpec(name, bootOrder, driver, Map.of(), Map.of("north", host), List.of());
+        return new ServerSpec(
+                name, bootOrder, driver, Map.of(), Map.of("north", host), List.of(new DiskSpec(name, 512)));
+    }
+
+    private static ServerSpec createServerWithDisks(String name, String host, String... diskNames) {
+        List<DiskSpec> disks = Stream.of(diskNames)
+                .map(diskName -> new DiskSpec(diskName, 512))
+                .toList();
+        return new ServerSpec(name, 1, FakeDriver.NAME, Map.of(), Map.of("north", host), disks);
+    }
+
+    private List<String> listConditions() {
+        return supervisors.get("a").listServersNotRunning(GROUP_ID).stream()
+                .map(ServerCondition::formatText)
+                .toList();
     }
 }

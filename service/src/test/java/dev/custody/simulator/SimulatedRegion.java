@@ -4,6 +4,7 @@ import dev.custody.control.jobs.InMemoryJobStore;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
+import dev.custody.group.ServerSupervisor;
 import dev.custody.group.ShardContext;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Names;
@@ -13,6 +14,7 @@ import dev.custody.simulation.CatalogStore;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -38,6 +41,8 @@ final class SimulatedRegion {
     private final JobStore jobStore = new InMemoryJobStore();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private SimulatedNode.NodeProcess controller;
+    private BiFunction<SimulatedEventLoop, Network, ServerSupervisor> supervisorFactory =
+            (loop, _) -> new SimulatedServers(loop);
 
     SimulatedRegion(Scheduler scheduler, RegionPair pair, NetworkFabric link) {
         this.scheduler = scheduler;
@@ -85,13 +90,19 @@ final class SimulatedRegion {
         catalog.createPlacement(groupName, replicas);
     }
 
+    /** Applies to each node from its next start. */
+    void setSupervisorFactory(BiFunction<SimulatedEventLoop, Network, ServerSupervisor> factory) {
+        supervisorFactory = factory;
+    }
+
     ShardContext connectNode(NodeId id, SimulatedEventLoop loop) {
+        Network regionNetwork = network.attachNode(id, loop, listNodeNames());
         return new ShardContext(
                 loop,
-                network.attachNode(id, loop, listNodeNames()),
+                regionNetwork,
                 link.attachNode(id, loop, listNodeNames(pair.peerRegion())),
                 catalog.openView(id.name(), loop),
-                new SimulatedServers(loop),
+                supervisorFactory.apply(loop, regionNetwork),
                 UnaryOperator.identity(),
                 () -> pair,
                 (events, onDurable) -> loop.schedule(AUDIT_DELAY, () -> {

@@ -1,6 +1,7 @@
 package dev.custody.simulator;
 
 import dev.custody.group.ServerSupervisor;
+import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;
@@ -14,7 +15,7 @@ record SimulatedServers(EventLoop loop) implements ServerSupervisor {
     static final String UNRESPONSIVE_DRIVER = "unresponsive";
 
     @Override
-    public void applyPlan(Plan plan, Consumer<List<String>> onStopped) {
+    public void applyPlan(Plan plan, OwnerLog ownerLog, Consumer<List<String>> onStopped) {
         if (plan.goal() == Goal.STOPPED) {
             List<String> unstoppedNames = plan.servers().stream()
                     .filter(server -> UNRESPONSIVE_DRIVER.equals(server.driver()))
@@ -26,6 +27,11 @@ record SimulatedServers(EventLoop loop) implements ServerSupervisor {
 
     @Override
     public void withdrawPlan(UUID groupId) {}
+
+    @Override
+    public List<ServerCondition> listServersNotRunning(UUID groupId) {
+        return List.of();
+    }
 
     @Override
     public List<String> listRunningServers(UUID groupId) {

@@ -33,6 +33,11 @@ class SimulationTest {
         runSeeds(OperationsSimulation::new, Math.ceilDiv(SEED_COUNT, 2));
     }
 
+    @Test
+    void keepsOneWriterPerDiskThroughServerMoves() {
+        runSeeds(ServerMoveSimulation::new, Math.ceilDiv(SEED_COUNT, 3));
+    }
+
     /** Guards against a schedule whose operations are all refused. */
     @Test
     void completesEveryOperationInSomeSeed() {

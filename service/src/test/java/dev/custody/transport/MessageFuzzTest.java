@@ -20,6 +20,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Reprotection;
+import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.node.NodeMessages;
 import dev.custody.replication.ReplicationMessage;
@@ -80,7 +81,7 @@ final class MessageFuzzTest {
                 Map.of("port", "1"),
                 Map.of("north", "north-1"),
                 List.of(new DiskSpec("data", 512)));
-        var assignments = List.of(new ServerMessage.Assignment(server, ServerMessage.Action.RUN));
+        var assignments = List.of(new ServerMessage.Assignment(server, ServerMessage.Action.RUN, Map.of("data", id)));
         var spec = new GroupSpec("g", 1, 1, GroupSpec.RpoPolicy.REPORT, Map.of(), List.of(server));
         var range = new DamagedBlocks(1, 0, 1);
         var blocks = BlockBatch.create(List.of(new Extent(0, 1, false)), new byte[Blocks.BLOCK_BYTES]);
@@ -140,8 +141,16 @@ final class MessageFuzzTest {
                         new ReplicationMessage.RepairRefusal(id, range),
                         new ReplicationMessage.RepairBlocks(id, range, 1, blocks),
                         new ServerMessage.ServerDirective(
-                                id, "orders", version, 1, assignments, ServerMessage.Action.STOP),
-                        new ServerMessage.ServerReport(id, version, true, List.of("db")),
+                                id, "orders", version, 9, 1, assignments, ServerMessage.Action.STOP),
+                        new ServerMessage.ServerReport(
+                                id,
+                                version,
+                                9,
+                                true,
+                                List.of("db"),
+                                false,
+                                List.of(new ServerMessage.StartRequest("web", id)),
+                                List.of(ServerCondition.createUnreported("web", "north-1"))),
                         new PeerDirectoryMessage(new RegionIdentity(
                                 "north", id, Map.of("north-1", "127.0.0.1:1"), List.of("127.0.0.1:2")))));
     }

@@ -21,8 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ProcessDriverTest {
-    private final ServerInstance instance =
-            new ServerInstance(UUID.randomUUID(), "orders", "db", "test", 7, new DirectiveVersion(1, 2, 0));
+    private final ServerInstance instance = new ServerInstance(
+            UUID.randomUUID(), "orders", "db", "test", 7, new DirectiveVersion(1, 2, 0), List.of("data"));
 
     @TempDir
     Path dataDirectory;
@@ -48,7 +48,7 @@ class ProcessDriverTest {
                         "CUSTODY_EPOCH=7",
                         "CUSTODY_DISK_COUNT=1",
                         "CUSTODY_DISK_0_NAME=data",
-                        "CUSTODY_DISK_0_URL=nbd://127.0.0.1:1/orders/data@7",
+                        "CUSTODY_DISK_0_URL=nbd://127.0.0.1:1/orders/data@7/" + instance.instanceId(),
                         "CUSTODY_PARAMETER_LD_PRELOAD=x",
                         "CUSTODY_PARAMETER_A_B=$(id) 'c' ; d")
                 .doesNotContain("LD_PRELOAD=x");
@@ -113,7 +113,8 @@ class ProcessDriverTest {
     void adoptsRunningProcessInsteadOfRecordRestoredFromOldMedia() throws IOException {
         startSessionLeader(openDriver("sleep", "60"));
         new ProcessRecordStore(dataDirectory)
-                .createRecord(new ServerInstance(UUID.randomUUID(), "orders", "db", "test", 5, instance.version()));
+                .createRecord(new ServerInstance(
+                        UUID.randomUUID(), "orders", "db", "test", 5, instance.version(), List.of()));
 
         assertThat(openDriver("false").listAdoptedInstances()).containsExactly(instance);
     }

@@ -1,0 +1,73 @@
+package dev.custody.servers;
+
+import dev.custody.group.DiskOwners.Owner;
+import dev.custody.group.ServerSupervisor.OwnerLog;
+import dev.custody.model.ServerSpec;
+import dev.custody.servers.ServerMessage.ServerReport;
+import dev.custody.servers.ServerMessage.StartRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Gives disks to the instances that ask to start under one plan. The log entry alone keeps two instances from writing a
+ * disk; the wait before it only lets the earlier instance flush and exit.
+ */
+final class DiskAssigner {
+    private final List<ServerSpec> servers;
+    private final OwnerLog ownerLog;
+    private final Map<String, HostSession> sessions;
+
+    /** By server name. A request from before the server's last assignment is a duplicate, or is outdated. */
+    private final Map<String, Long> assignmentLogIndexes = new HashMap<>();
+
+    /** The disks that still have an owner, although their server is now managed externally. */
+    private final Set<String> unmanagedDiskNames;
+
+    /** {@code sessions} is a live view, which includes the hosts of all owners. */
+    DiskAssigner(List<ServerSpec> servers, OwnerLog ownerLog, Map<String, HostSession> sessions) {
+        this.servers = servers;
+        this.ownerLog = ownerLog;
+        this.sessions = sessions;
+        unmanagedDiskNames = new TreeSet<>(ownerLog.getOwnerTable().owners().keySet());
+        servers.forEach(server -> server.listDiskNames().forEach(unmanagedDiskNames::remove));
+    }
+
+    void assignDisks() {
+        if (!unmanagedDiskNames.isEmpty() && canFence(List.copyOf(unmanagedDiskNames))) {
+            ownerLog.assignDisks(List.copyOf(unmanagedDiskNames), null);
+            unmanagedDiskNames.clear();
+        }
+        sessions.forEach((host, session) -> {
+            ServerReport report = session.getReport();
+            if (report != null) {
+                report.startRequests().forEach(request -> grantRequest(host, request, report.ownersLogIndex()));
+            }
+        });
+    }
+
+    private void grantRequest(String host, StartRequest request, long ownersLogIndex) {
+        for (ServerSpec server : servers) {
+            if (server.name().equals(request.serverName())
+                    && ownersLogIndex >= assignmentLogIndexes.getOrDefault(server.name(), 0L)
+                    && canFence(server.listDiskNames())) {
+                long logIndex = ownerLog.assignDisks(server.listDiskNames(), new Owner(request.instanceId(), host));
+                assignmentLogIndexes.put(server.name(), logIndex);
+            }
+        }
+    }
+
+    private boolean canFence(List<String> diskNames) {
+        Set<String> ownerHosts = diskNames.stream()
+                .map(ownerLog.getOwnerTable().owners()::get)
+                .filter(Objects::nonNull)
+                .map(Owner::host)
+                .collect(Collectors.toSet());
+        return sessions.entrySet().stream()
+                .noneMatch(entry -> entry.getValue().mayBeStopping(ownerHosts.contains(entry.getKey())));
+    }
+}

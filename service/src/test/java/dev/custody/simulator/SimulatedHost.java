@@ -1,0 +1,103 @@
+package dev.custody.simulator;
+
+import dev.custody.gateway.ExportName;
+import dev.custody.model.Names;
+import dev.custody.model.ServerSpec;
+import dev.custody.model.Shards;
+import dev.custody.servers.ServerDriver;
+import dev.custody.servers.ServerInstance;
+import dev.custody.servers.ShardSupervisor;
+import dev.custody.simulation.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The driver of one node, for the production supervisor. Its instances outlive the node, and write until they exit. */
+final class SimulatedHost implements ServerDriver {
+    static final String DRIVER_NAME = "appender";
+    private static final Duration STOP_GRACE = Duration.ofSeconds(4);
+
+    private final Scheduler scheduler;
+    private final SimulatedNode node;
+    private final Map<ServerInstance, List<RecordAppender>> instances = new LinkedHashMap<>();
+    private final List<RecordAppender> allAppenders = new ArrayList<>();
+
+    private SimulatedHost(Scheduler scheduler, SimulatedNode node) {
+        this.scheduler = scheduler;
+        this.node = node;
+    }
+
+    /** Returns the hosts by node name. Each node runs the production supervisor from its next start. */
+    static Map<String, SimulatedHost> installHosts(Site site, String groupName) {
+        Map<String, SimulatedHost> hosts = new LinkedHashMap<>();
+        site.region().listNodes().forEach(node -> hosts.put(node.getName(), new SimulatedHost(site.scheduler(), node)));
+        int shardIndex = Shards.getShardIndex(Names.deriveGroupId(groupName));
+        site.region().setSupervisorFactory((loop, network) -> {
+            var supervisor = new ShardSupervisor(
+                    loop,
+                    network,
+                    site.region().getName(),
+                    shardIndex,
+                    hosts.get(network.getLocalNode().name()));
+            supervisor.start();
+            return supervisor;
+        });
+        return hosts;
+    }
+
+    /** Includes those of instances that have exited. */
+    List<RecordAppender> listAllAppenders() {
+        return allAppenders;
+    }
+
+    List<RecordAppender> listLiveAppenders() {
+        return instances.values().stream().flatMap(List::stream).toList();
+    }
+
+    void addInstance(ServerInstance instance, List<String> exportNames) {
+        List<RecordAppender> appenders = exportNames.stream()
+                .map(name -> new RecordAppender(scheduler, node, ExportName.parseName(name)))
+                .toList();
+        instances.put(instance, appenders);
+        allAppenders.addAll(appenders);
+    }
+
+    @Override
+    public List<ServerInstance> listAdoptedInstances() {
+        return List.copyOf(instances.keySet());
+    }
+
+    @Override
+    public Duration getStopGrace(String driverName) {
+        return STOP_GRACE;
+    }
+
+    @Override
+    public void startInstance(ServerInstance instance, ServerSpec server) {
+        if (!instance.driverName().equals(DRIVER_NAME)) {
+            throw new IllegalArgumentException("unknown driver=" + instance.driverName());
+        }
+        addInstance(
+                instance,
+                server.listDiskNames().stream().map(instance::formatExportName).toList());
+    }
+
+    @Override
+    public State inspectInstance(ServerInstance instance) {
+        return instances.containsKey(instance) ? State.RUNNING : State.EXITED;
+    }
+
+    @Override
+    public void requestStop(ServerInstance instance) {
+        scheduler.schedule(
+                scheduler.drawDuration(Duration.ZERO, STOP_GRACE.plusSeconds(1)), () -> killInstance(instance));
+    }
+
+    @Override
+    public void killInstance(ServerInstance instance) {
+        instances.getOrDefault(instance, List.of()).forEach(RecordAppender::stopAppending);
+        instances.remove(instance);
+    }
+}
