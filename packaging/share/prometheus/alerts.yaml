@@ -25,6 +25,14 @@ groups:
         annotations:
           summary: "The resync of {{ $value }} groups in {{ $labels.region }} makes no progress"
 
+      # The window bridges the short runs of a server that keeps crashing.
+      - alert: CustodyServersNotRunning
+        expr: max_over_time(sum by (region) (custody_not_running_servers{state!="pending"})[2m:15s]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} managed servers in {{ $labels.region }} are not running"
+
       - alert: CustodyPeerUnreachable
         expr: sum by (region) (custody_sending_groups{protection="peer_unreachable"}) > 0
         for: 1m

@@ -47,6 +47,7 @@ public final class ApiSamples {
                 5,
                 Map.of(),
                 List.of(),
+                List.of(),
                 null,
                 null);
         return new GroupView(name, "node-1", List.of("node-1"), List.of("node-1"), 1, status);

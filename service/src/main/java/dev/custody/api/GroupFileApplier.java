@@ -18,6 +18,7 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
 import dev.custody.model.ServerSpec;
 import java.time.Duration;
@@ -111,6 +112,15 @@ final class GroupFileApplier {
         Map<String, GroupChange> changes = new LinkedHashMap<>();
         groups.forEach((name, group) -> changes.put(
                 name, placedNames.contains(name) ? planPlacedGroup(group, details.get(name)) : planNewGroup(group)));
+
+        // The standby checks too, because otherwise its missing driver would show only at a takeover.
+        var driverCheck = new DriverCheck(region.getName(), region.listNodes());
+        groups.forEach((name, group) -> {
+            String problem = driverCheck.describeMissingDriver(group.spec(), region.findPlacement(name));
+            if (problem != null) {
+                changes.put(name, new GroupChange(name, Change.REFUSED, RefusalReason.UNKNOWN_DRIVER, problem));
+            }
+        });
         return changes;
     }
 

@@ -149,6 +149,7 @@ final class GroupRoutes {
                 status.priority(),
                 status.labels(),
                 status.runningServers(),
+                status.serversNotRunning(),
                 status.forkTimeMillis(),
                 status.lastWriteTimeMillis());
     }

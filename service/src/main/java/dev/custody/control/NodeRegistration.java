@@ -1,6 +1,7 @@
 package dev.custody.control;
 
 import dev.custody.model.Stored;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a node publishes about itself. Addresses are HOST:PORT. It remains while the node is down. */
@@ -12,4 +13,5 @@ public record NodeRegistration(
         @Stored("nbdAddress") String nbdAddress,
         @Stored("nodeAddress") String nodeAddress,
         @Stored("linkAddress") String linkAddress,
-        @Stored("capacityBytes") long capacityBytes) {}
+        @Stored("capacityBytes") long capacityBytes,
+        @Stored("driverNames") @Nullable List<String> driverNames) {}

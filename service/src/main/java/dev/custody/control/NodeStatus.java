@@ -1,5 +1,6 @@
 package dev.custody.control;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param draining whether an operator has ordered its replicas to be moved to other nodes
  * @param capacityBytes the size of the file system that holds its data directory
  * @param availableBytes the free space there, as last reported
+ * @param driverNames null if the node last ran a release that did not publish them
  */
 public record NodeStatus(
         String name,
@@ -24,4 +26,5 @@ public record NodeStatus(
         long capacityBytes,
         long availableBytes,
         int replicaCount,
-        int primaryCount) {}
+        int primaryCount,
+        @Nullable List<String> driverNames) {}

@@ -90,7 +90,8 @@ record RegionCaches(
                             node.capacityBytes(),
                             liveness == null ? 0 : liveness.availableBytes(),
                             replicaCounts.getOrDefault(node.name(), 0),
-                            primaryCounts.getOrDefault(node.name(), 0));
+                            primaryCounts.getOrDefault(node.name(), 0),
+                            node.driverNames());
                 })
                 .toList();
     }

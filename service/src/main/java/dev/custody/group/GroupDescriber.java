@@ -18,7 +18,8 @@ record GroupDescriber(
         GroupMirror mirror,
         LagControl lag,
         Divergence divergence,
-        StallDetector stallDetector) {
+        StallDetector stallDetector,
+        ServerControl servers) {
     /** A label holds a whole spec, of up to 2 MB, and a message between nodes is limited to 40 MiB. */
     private static final int MAX_BACKUP_PAGE_BYTES = 4 << 20;
 
@@ -47,6 +48,7 @@ record GroupDescriber(
                 mirror.describePeer(),
                 mirror.getSender().getRemainingBytes(),
                 context.getShard().context().servers().listRunningServers(context.getGroupId()),
+                servers.listServersNotRunning(),
                 state.listBackups().size(),
                 state.getRequests().getRecordCount(),
                 state.isDeleted(),

@@ -45,6 +45,7 @@ final class GroupMirror {
             @Nullable Integer resyncPriority) {}
 
     private final PrimaryContext context;
+    private final ServerControl servers;
     private final WriteTimes writeTimes;
     private final Network link;
     private final PeerChannel channel;
@@ -63,8 +64,9 @@ final class GroupMirror {
     /** No write was acknowledged after this monotonic time. An earlier primary's are bounded by this one's start. */
     private long newestWriteMillis;
 
-    GroupMirror(PrimaryContext context, WriteTimes writeTimes) {
+    GroupMirror(PrimaryContext context, WriteTimes writeTimes, ServerControl servers) {
         this.context = context;
+        this.servers = servers;
         this.writeTimes = writeTimes;
         this.link = context.getShard().context().linkNetwork();
         this.channel = new PeerChannel(
@@ -418,7 +420,8 @@ final class GroupMirror {
                 receiver.hasSpace(),
                 measureAgeMillis(),
                 estimateDataBytes(chain.getOldest().layerId()),
-                estimateDataBytes(Layers.EMPTY));
+                estimateDataBytes(Layers.EMPTY),
+                servers.listServersNotRunning());
     }
 
     private @Nullable Integer findResyncPriority() {

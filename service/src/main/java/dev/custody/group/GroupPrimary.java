@@ -19,6 +19,7 @@ final class GroupPrimary {
     private final GroupMirror mirror;
     private final LagControl lag;
     private final ServerControl servers;
+    private final ServerStartWaiter startWaiter;
     private final CustodyCommands commands;
     private final ResyncRequests resyncs;
     private final FailoverSource failoverSource;
@@ -40,10 +41,11 @@ final class GroupPrimary {
     GroupPrimary(PrimaryContext context, WriteTimes writeTimes, SlidingSum resyncDataBytes) {
         this.context = context;
         this.reader = new DiskReader(context);
-        this.mirror = new GroupMirror(context, writeTimes);
+        this.servers = new ServerControl(context);
+        this.mirror = new GroupMirror(context, writeTimes, servers);
         this.lag = new LagControl(context, mirror);
         this.writer = new DiskWriter(context, lag);
-        this.servers = new ServerControl(context);
+        this.startWaiter = new ServerStartWaiter(context, mirror, servers);
         this.commands = new CustodyCommands(context, mirror, servers);
         this.resyncs = new ResyncRequests(context, mirror, resyncDataBytes);
         this.failoverSource = new FailoverSource(context, mirror, servers);
@@ -53,7 +55,7 @@ final class GroupPrimary {
         this.digests = new SnapshotDigests(context);
         this.audit = new AuditExport(context);
         this.stallDetector = new StallDetector(context, mirror.getSender());
-        this.describer = new GroupDescriber(context, mirror, lag, divergence, stallDetector);
+        this.describer = new GroupDescriber(context, mirror, lag, divergence, stallDetector, servers);
         CloneBlocks cloneBlocks = new CloneBlocks(context);
         this.cloneSource = new CloneSource(context);
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest);
@@ -88,7 +90,7 @@ final class GroupPrimary {
                 finish.accept(new GroupMessage.Response(call.callId(), reply));
             }
         };
-        cloneRequests.handleRequest(call.request(), respond, retryLater);
+        cloneRequests.handleRequest(call.request(), startWaiter.wrapResponder(call.request(), respond), retryLater);
         if (!runningCalls.isEmpty()) {
             markBusy();
         }

@@ -9,6 +9,7 @@ import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Protection;
 import dev.custody.model.Reprotection;
+import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
 import dev.custody.model.Stored;
 import dev.custody.model.Wire;
@@ -61,6 +62,7 @@ public sealed interface GroupReply {
             @Wire(17) @Nullable PeerStatus peer,
             @Wire(18) long remainingBytes,
             @Wire(19) List<String> runningServers,
+            @Wire(26) List<ServerCondition> serversNotRunning,
             @Wire(20) int backupCount,
             @Wire(21) long requestRecordCount,
             @Wire(22) boolean deleted,

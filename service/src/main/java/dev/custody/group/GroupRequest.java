@@ -134,7 +134,8 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(1) String requestId,
             @Wire(2) JobAction action,
             @Wire(3) int attemptNumber,
-            @Wire(4) long requestRecordCount)
+            @Wire(4) long requestRecordCount,
+            @Wire(5) JobTarget target)
             implements GroupRequest<GroupReply.Command> {}
 
     /**

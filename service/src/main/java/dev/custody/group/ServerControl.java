@@ -103,6 +103,10 @@ final class ServerControl {
                 .toList();
     }
 
+    boolean hasManagedServers() {
+        return !listManagedServers().isEmpty();
+    }
+
     void stop() {
         stopCallbacks.clear();
         if (order != null) {

@@ -2,7 +2,9 @@ package dev.custody.mirror;
 
 import dev.custody.custody.PeerRecord;
 import dev.custody.model.Protection;
+import dev.custody.model.ServerCondition;
 import dev.custody.model.Wire;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -27,4 +29,5 @@ public record PeerReport(
         @Wire(7) boolean hasSpace,
         @Wire(8) long ageMillis,
         @Wire(9) long unmirroredBytes,
-        @Wire(10) long storedBytes) {}
+        @Wire(10) long storedBytes,
+        @Wire(11) List<ServerCondition> serversNotRunning) {}

@@ -45,6 +45,13 @@ public enum RefusalReason {
     @Wire(14)
     @Stored("INVALID_SPEC_CHANGE")
     INVALID_SPEC_CHANGE,
+    @Wire(24)
+    @Stored("UNKNOWN_DRIVER")
+    UNKNOWN_DRIVER,
+    /** Never a refusal: the command has acted, and failed because managed servers did not start. */
+    @Wire(25)
+    @Stored("SERVERS_NOT_RUNNING")
+    SERVERS_NOT_RUNNING,
     @Wire(15)
     @Stored("NOT_STANDBY")
     NOT_STANDBY,

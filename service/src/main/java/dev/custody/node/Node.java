@@ -154,7 +154,8 @@ public final class Node {
                 configuration.formatAdvertisedAddress(configuration.nbdPort()),
                 configuration.formatAdvertisedAddress(configuration.nodePort()),
                 configuration.advertisedLinkAddress(),
-                directory.getCapacityBytes());
+                directory.getCapacityBytes(),
+                configuration.drivers().keySet().stream().sorted().toList());
     }
 
     /** After a defect or a failed disk, no state in memory can be trusted, so no other code may run. */

@@ -562,7 +562,8 @@ components:
       enum: [no_newer_custody, peer_unreachable, no_common_snapshot, epoch_changed, request_id_conflict,
              insufficient_space, already_standby, not_active, no_complete_snapshot, peer_active, resync_incomplete,
              final_snapshot_missing,
-             stand_down_in_progress, invalid_spec_change, not_standby, split_brain_risk, group_exists,
+             stand_down_in_progress, invalid_spec_change, unknown_driver, servers_not_running,
+             not_standby, split_brain_risk, group_exists,
              restore_in_progress, unknown_backup, backup_held, backup_in_use, not_protected, takeover_pending]
     JobAction:
       type: string
@@ -809,11 +810,23 @@ components:
         priority: {type: [integer, 'null']}
         labels: {type: object, additionalProperties: {type: string}}
         running_servers: {type: array, items: {type: string}}
+        servers_not_running: {type: array, items: {$ref: '#/components/schemas/ServerCondition'}}
         fork_time_millis: {type: [integer, 'null'], format: int64}
         last_write_time_millis:
           description: Null if there has been no write since the region was last standby
           type: [integer, 'null']
           format: int64
+    ServerCondition:
+      description: Why a managed server of an active group is not confirmed as running
+      type: object
+      properties:
+        name: {type: string}
+        host: {type: string}
+        state: {$ref: '#/components/schemas/ServerCondition.State'}
+        message: {type: string}
+    ServerCondition.State:
+      type: string
+      enum: [pending, failed, crashed, paused, stopped, unknown]
     GroupView.Peer:
       type: object
       properties:

@@ -97,6 +97,7 @@ final class FakeRegion implements Region, GroupClient {
                 null,
                 0,
                 List.of(),
+                List.of(),
                 group.backups.size(),
                 0,
                 false,
@@ -194,7 +195,8 @@ final class FakeRegion implements Region, GroupClient {
                 0,
                 0,
                 groups.size(),
-                groups.size()));
+                groups.size(),
+                List.of("postgres")));
     }
 
     @Override

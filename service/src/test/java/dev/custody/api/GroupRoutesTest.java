@@ -146,6 +146,23 @@ class GroupRoutesTest {
                 .containsExactly(12_288L, 4_096L);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "north, postgres, CREATED",
+        "north, postgress, REFUSED",
+        "south, postgres, SKIPPED",
+        "south, postgress, REFUSED"
+    })
+    void refusesDriverThatAHostLacksInEitherRole(String activeRegion, String driver, Change expectedChange) {
+        String group = formatGroup("orders", activeRegion, "1GiB")
+                .replace("'name': 'db',", "'name': 'db', 'driver': '%s',".formatted(driver));
+
+        ApplyResult result = api.applyGroups("", group);
+
+        assertThat(listChanges(result)).containsExactly(expectedChange);
+        assertThat(api.region.listPlacements()).hasSize(expectedChange == Change.CREATED ? 1 : 0);
+    }
+
     private static List<Change> listChanges(ApplyResult result) {
         return result.results().stream().map(ApplyResult.GroupChange::change).toList();
     }

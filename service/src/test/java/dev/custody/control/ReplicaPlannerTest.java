@@ -222,7 +222,8 @@ class ReplicaPlannerTest {
                         capacityBytes,
                         availableBytes,
                         0,
-                        0));
+                        0,
+                        List.of()));
     }
 
     private List<Placement> planChanges() {

@@ -54,7 +54,8 @@ final class TestRegion implements Closeable {
         ZooKeeperRegion node = new ZooKeeperRegion(
                 regionName,
                 new MemberSelector(ensemble.getEnsemble(), nodeName),
-                new NodeRegistration(nodeName, null, true, address, address, address, address, CAPACITY_BYTES),
+                new NodeRegistration(
+                        nodeName, null, true, address, address, address, address, CAPACITY_BYTES, List.of()),
                 () -> CAPACITY_BYTES,
                 failures::add);
         nodes.add(node);

@@ -222,6 +222,7 @@ public final class InMemoryGroup {
                 null,
                 0,
                 List.of(),
+                List.of(),
                 1,
                 0,
                 false,

@@ -46,7 +46,7 @@ class RequestIdReuseTest {
         long recordCount = pair.south.awaitStatus(GROUP_NAME).requestRecordCount();
 
         for (JobAction action : JobAction.values()) {
-            checkConflict(new GroupRequest.AbortAttempt(requestId, action, 1, recordCount));
+            checkConflict(new GroupRequest.AbortAttempt(requestId, action, 1, recordCount, JobTarget.NONE));
         }
     }
 

@@ -11,6 +11,7 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +79,9 @@ class RetentionTest {
     private CommandResult abortAttempt(String requestId, long requestRecordCount) {
         return pair.north
                 .awaitReply(
-                        GROUP_NAME, new GroupRequest.AbortAttempt(requestId, JobAction.RELEASE, 1, requestRecordCount))
+                        GROUP_NAME,
+                        new GroupRequest.AbortAttempt(
+                                requestId, JobAction.RELEASE, 1, requestRecordCount, JobTarget.NONE))
                 .result();
     }
 }

@@ -3,6 +3,7 @@ package dev.custody.cli.client;
 import dev.custody.api.model.GroupView;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
+import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
 import java.util.Collections;
@@ -44,6 +45,7 @@ public record MergedGroup(
             List<String> replicas,
             List<String> inSyncReplicas,
             List<String> runningServers,
+            List<ServerCondition> serversNotRunning,
             @Nullable Long forkTimeMillis,
             @Nullable Long lastWriteTimeMillis) {}
 
@@ -129,6 +131,7 @@ public record MergedGroup(
                 view.replicas(),
                 view.inSyncReplicas(),
                 status.runningServers(),
+                status.serversNotRunning(),
                 status.forkTimeMillis(),
                 status.lastWriteTimeMillis());
     }

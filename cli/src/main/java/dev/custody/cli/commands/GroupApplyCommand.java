@@ -7,14 +7,23 @@ import static dev.custody.cli.commands.Formats.formatEnum;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupFileValidator;
+import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.InvalidValueException;
+import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.GroupApplier;
+import dev.custody.cli.client.GroupWaiter;
+import dev.custody.cli.client.MergedGroup;
 import dev.custody.config.InvalidFileException;
 import dev.custody.config.YamlFiles;
+import dev.custody.model.CustodyState;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.ServerCondition;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,7 +31,11 @@ import picocli.CommandLine.Option;
 
 @Command(name = "apply", description = "Create or change the groups in a group file. Safe to repeat.")
 final class GroupApplyCommand extends ClusterCommand {
-    record Document(String requestId, boolean dryRun, List<GroupApplier.Result> results) {}
+    record Document(
+            String requestId,
+            boolean dryRun,
+            List<GroupApplier.Result> results,
+            List<ServerProblem> serversNotRunning) {}
 
     @Option(
             names = {"-f", "--file"},
@@ -40,17 +53,58 @@ final class GroupApplyCommand extends ClusterCommand {
     @Override
     int runCommand(ClusterClient cluster) {
         String requestId = changeOptions.getRequestId();
+        GroupFile file = readValidFile(cluster);
+        Deadline deadline = changeOptions.startDeadline();
+
         List<GroupApplier.Result> results = new GroupApplier(
-                        cluster.restrictToRegion(regionName), changeOptions.startDeadline(), output::printWarning)
-                .applyFile(readValidFile(cluster), changeOptions.dryRun);
+                        cluster.restrictToRegion(regionName), deadline, output::printWarning)
+                .applyFile(file, changeOptions.dryRun);
         OutcomeReport report = new OutcomeReport(results.stream()
                 .map(result ->
                         new OutcomeReport.Entry(result.group(), result.outcome(), result.reason(), result.message()))
                 .toList());
+        boolean shouldWait =
+                report.computeExitCode() == ExitCode.DONE && !changeOptions.dryRun && !changeOptions.noWait;
+        List<MergedGroup> groups = shouldWait ? awaitServers(cluster, file, deadline) : List.of();
+        List<ServerProblem> serverProblems = ServerProblem.listProblems(groups);
+
         output.printResult(
-                new Document(requestId, changeOptions.dryRun, results),
-                () -> formatChanges(results) + report.formatProblems() + formatSummary(results));
-        return report.computeExitCode();
+                new Document(requestId, changeOptions.dryRun, results, serverProblems),
+                () -> formatChanges(results)
+                        + report.formatProblems()
+                        + formatSummary(results)
+                        + ServerProblem.formatProblems(serverProblems));
+        if (!groups.stream().allMatch(GroupApplyCommand::areServersSettled)) {
+            output.printWarning("the file is applied, but --timeout expired before its servers had started");
+            return ExitCode.INCOMPLETE;
+        }
+        return serverProblems.isEmpty() ? report.computeExitCode() : ExitCode.ERROR;
+    }
+
+    /** Waits until each managed server of the file runs, or is known not to. */
+    private List<MergedGroup> awaitServers(ClusterClient cluster, GroupFile file, Deadline deadline) {
+        List<String> groupNames = new GroupFileValidator(cluster.listRegionNames())
+                .validateFile(file).stream()
+                        .map(GroupFileValidator.ValidGroup::spec)
+                        .filter(group -> group.servers().stream().anyMatch(server -> server.driver() != null))
+                        .map(GroupSpec::name)
+                        .toList();
+        return groupNames.isEmpty()
+                ? List.of()
+                : new GroupWaiter(cluster.restrictToRegion(regionName), deadline, output::printWarning)
+                        .awaitGroups(
+                                GroupSelection.selectNames(groupNames), GroupApplyCommand::areServersSettled, _ -> {});
+    }
+
+    private static boolean areServersSettled(MergedGroup group) {
+        List<MergedGroup.Side> owners = group.regions().values().stream()
+                .filter(Objects::nonNull)
+                .filter(side -> side.state() != CustodyState.STANDBY)
+                .toList();
+        return !owners.isEmpty()
+                && owners.stream()
+                        .flatMap(side -> side.serversNotRunning().stream())
+                        .noneMatch(ServerCondition::isPending);
     }
 
     private GroupFile readValidFile(ClusterClient cluster) {

@@ -21,7 +21,10 @@ import picocli.CommandLine.Command;
 @Command(name = "status", description = "Summarize both regions and the protection of their groups.")
 final class StatusCommand extends ClusterCommand {
     record Document(
-            Map<String, @Nullable RegionStatus> regions, int groupCount, Map<String, Integer> groupCountByProtection) {}
+            Map<String, @Nullable RegionStatus> regions,
+            int groupCount,
+            Map<String, Integer> groupCountByProtection,
+            List<ServerProblem> serversNotRunning) {}
 
     @Override
     int runCommand(ClusterClient cluster) {
@@ -30,15 +33,17 @@ final class StatusCommand extends ClusterCommand {
                 cluster.restrictToAnsweredRegions(statuses).queryGroups(GroupSelection.ALL);
         GroupTable.reportUnavailableGroups(output, reportFailures(listing.source()));
         List<MergedGroup> groups = listing.groups();
+        List<ServerProblem> serverProblems = ServerProblem.listProblems(groups);
         output.printResult(
                 new Document(
                         statuses.mapAllRegions(),
                         groups.size(),
-                        countByName(groups.stream().map(MergedGroup::protection))),
+                        countByName(groups.stream().map(MergedGroup::protection)),
+                        serverProblems),
                 () -> "%s%n%s%n%s"
                         .formatted(
                                 formatRegions(statuses),
-                                GroupTable.formatSummary(groups),
+                                GroupTable.formatSummary(groups) + ServerProblem.formatProblems(serverProblems),
                                 suggestNextStep(statuses, groups)));
         return ExitCode.DONE;
     }

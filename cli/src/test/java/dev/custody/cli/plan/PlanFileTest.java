@@ -173,6 +173,7 @@ final class PlanFileTest {
                 5,
                 labels,
                 List.of("db"),
+                List.of(),
                 0L,
                 1_000L);
     }

@@ -17,6 +17,21 @@ tests:
           - exp_labels: {severity: critical, region: north}
             exp_annotations: {summary: "5 groups in north have unmirrored writes older than their RPO"}
 
+  - name: a server that keeps crashing fires, unlike one crash or a pending start
+    interval: 1m
+    input_series:
+      - series: 'custody_not_running_servers{region="north", node="north-1", state="crashed"}'
+        values: 0 1 0 0 0 0 1 0 1 0 1
+      - series: 'custody_not_running_servers{region="north", node="north-1", state="pending"}'
+        values: 5x10
+    alert_rule_test:
+      - {alertname: CustodyServersNotRunning, eval_time: 4m, exp_alerts: []}
+      - alertname: CustodyServersNotRunning
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations: {summary: "1 managed servers in north are not running"}
+
   - name: split-brain risk fires at once
     interval: 1m
     input_series:

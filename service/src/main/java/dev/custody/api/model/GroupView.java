@@ -2,6 +2,7 @@ package dev.custody.api.model;
 
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
+import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
 import java.util.List;
@@ -49,6 +50,7 @@ public record GroupView(
             @Nullable Integer priority,
             Map<String, String> labels,
             List<String> runningServers,
+            List<ServerCondition> serversNotRunning,
             @Nullable Long forkTimeMillis,
             @Nullable Long lastWriteTimeMillis) {}
 

@@ -142,7 +142,8 @@ public record Job(
                 getRequestId(),
                 definition.parameters().action(),
                 groups.get(groupIndex).attempt(),
-                definition.groups().get(groupIndex).requestRecordCount());
+                definition.groups().get(groupIndex).requestRecordCount(),
+                definition.parameters().target());
     }
 
     private static void applyProgress(

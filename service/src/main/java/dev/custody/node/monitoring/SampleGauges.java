@@ -7,6 +7,7 @@ import dev.custody.api.model.NodeState;
 import dev.custody.group.GroupReply.Status;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
+import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -46,6 +47,16 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
                             group -> group.state() != CustodyState.STANDBY && group.protection() == protection),
                     "protection",
                     formatLabel(protection));
+        }
+        for (ServerCondition.State state : ServerCondition.State.values()) {
+            registerGauge(
+                    "not.running.servers",
+                    "Managed servers of the active groups that this node leads that are not confirmed as running",
+                    sample -> sample.sumOverGroups(group -> group.serversNotRunning().stream()
+                            .filter(server -> server.state() == state)
+                            .count()),
+                    "state",
+                    formatLabel(state));
         }
         registerGauge(
                 "split.brain.risk.groups",

@@ -128,6 +128,7 @@ final class ModelPrimaries implements GroupClient {
                         null,
                         0,
                         List.of(),
+                        List.of(),
                         0,
                         0,
                         false,

@@ -123,6 +123,7 @@ final class HistoryBuilder {
                 5,
                 Map.of(),
                 List.of(),
+                List.of(),
                 null,
                 null);
         addEvent(new StatusSample(GROUP, region, advanceTime(), status));

@@ -1,0 +1,75 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.GroupRequest;
+import dev.custody.model.CommandResult;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import dev.custody.model.ServerCondition;
+import dev.custody.model.ServerSpec;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The result of a command that starts servers in south, with the production supervisor there. */
+class ServerResultsTest {
+    private final PairFixture pair = new PairFixture();
+    private final Map<String, SimulatedHost> hosts = SimulatedHost.installHosts(pair.south, GROUP_NAME);
+
+    @ParameterizedTest
+    @EnumSource(names = {"TAKEOVER", "FAILOVER", "START_DRILL"})
+    void isDoneOnlyOnceTheServerRuns(JobAction action) {
+        CommandResult result = runCommand(action, SimulatedHost.DRIVER_NAME);
+
+        assertThat(result.outcome()).isEqualTo(Outcome.DONE);
+        assertThat(hosts.get("south-2").listAdoptedInstances()).hasSize(1);
+        assertThat(listConditions(action)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TAKEOVER", "FAILOVER", "START_DRILL"})
+    void failsAndNamesTheServerThatCannotStart(JobAction action) {
+        CommandResult result = runCommand(action, "absent");
+
+        assertThat(result.outcome()).isEqualTo(Outcome.FAILED);
+        assertThat(result.reason()).isEqualTo(RefusalReason.SERVERS_NOT_RUNNING);
+        assertThat(result.message()).endsWith("not running: db on south-2: failed (unknown driver=absent)");
+        assertThat(listConditions(action)).map(ServerCondition::state).containsExactly(ServerCondition.State.FAILED);
+    }
+
+    private CommandResult runCommand(JobAction action, String driverName) {
+        pair.restartRegion(pair.south, _ -> {});
+        GroupSpec spec = pair.north.awaitDetail(GROUP_NAME).spec();
+        var server = new ServerSpec("db", 1, driverName, Map.of(), Map.of("south", "south-2"), spec.listDisks());
+        pair.north.awaitReply(
+                GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, List.of(server), null), false));
+        pair.awaitStatus(
+                pair.south,
+                _ -> pair.south.awaitDetail(GROUP_NAME).spec().servers().contains(server));
+        pair.awaitMirrored();
+
+        Site site = action == JobAction.FAILOVER ? pair.north : pair.south;
+        var status = site.awaitStatus(GROUP_NAME);
+        var attempt = new GroupRequest.Attempt(
+                "request", 1, status.term(), status.epoch(), status.requestRecordCount(), "ann", false);
+        return site.awaitReply(
+                        GROUP_NAME,
+                        action == JobAction.TAKEOVER
+                                ? new GroupRequest.TakeOver(attempt, true)
+                                : new GroupRequest.Change(attempt, action, new JobTarget(null, null, true)))
+                .result();
+    }
+
+    private List<ServerCondition> listConditions(JobAction action) {
+        return pair.south
+                .awaitStatus(action == JobAction.START_DRILL ? Names.formatDrillName(GROUP_NAME) : GROUP_NAME)
+                .serversNotRunning();
+    }
+}
