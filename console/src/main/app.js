@@ -66,6 +66,6 @@ export function App({ session }) {
       h('span', { class: 'muted' }, `${session.caller.name} · ${session.caller.role}`),
       h('button', { onClick: closeSession }, 'Sign out'),
     ),
-    h((route.id && section.itemPage) || section.page, { key: route.fragment, session, fleet, choices, route }),
+    h((route.id && section.itemPage) || section.page, { key: route.navigationCount, session, fleet, choices, route }),
   );
 }

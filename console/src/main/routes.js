@@ -1,4 +1,4 @@
-import { useEffect, useState } from 'preact/hooks';
+import { useLayoutEffect, useMemo, useState } from 'preact/hooks';
 
 /** @typedef {{section: string, id: string, query: URLSearchParams}} Route */
 
@@ -12,16 +12,41 @@ export function formatLink(section, query = {}) {
   return `#/${section}${queryText && '?'}${queryText}`;
 }
 
-/** @returns {Route & {fragment: string}} */
+/** @returns {Route & {navigationCount: number}} */
 export function useRoute() {
-  const [fragment, setFragment] = useState(location.hash);
-  useEffect(() => {
-    const readFragment = () => setFragment(location.hash);
-    addEventListener('hashchange', readFragment);
-    readFragment();
-    return () => removeEventListener('hashchange', readFragment);
+  const [navigationCount, setNavigationCount] = useState(0);
+  useLayoutEffect(() => {
+    const countNavigation = () => setNavigationCount((count) => count + 1);
+    addEventListener('hashchange', countNavigation);
+    return () => removeEventListener('hashchange', countNavigation);
   }, []);
-  const [path, queryText] = fragment.split('?');
+  return useMemo(() => ({ ...parseRoute(), navigationCount }), [navigationCount]);
+}
+
+/**
+ * A state that is kept in the URL of the current history entry, so that it survives Back and a reload.
+ * @param {string} name
+ * @returns {[string, (value: string) => void]}
+ */
+export function useRouteParameter(name, defaultValue = '') {
+  const [value, setValue] = useState(() => parseRoute().query.get(name) ?? defaultValue);
+  /** @param {string} newValue */
+  function saveValue(newValue) {
+    const { section, query } = parseRoute();
+    if (newValue === defaultValue) {
+      query.delete(name);
+    } else {
+      query.set(name, newValue);
+    }
+    setValue(newValue);
+    history.replaceState(null, '', formatLink(section, Object.fromEntries(query)));
+  }
+  return [value, saveValue];
+}
+
+/** @returns {Route} */
+function parseRoute() {
+  const [path, queryText] = location.hash.split('?');
   const query = new URLSearchParams(queryText);
-  return { fragment, section: path.slice('#/'.length) || 'overview', id: query.get('id') ?? '', query };
+  return { section: path.slice('#/'.length) || 'overview', id: query.get('id') ?? '', query };
 }

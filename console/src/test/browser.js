@@ -61,6 +61,13 @@ export function waitForText(scope, text) {
   return scope.getByText(text).first().waitFor();
 }
 
+/** Returns the text around each green element of the page, apart from the age of its data. @param {Page} page */
+export function listSuccessTexts(page) {
+  return page
+    .locator('main .good:not(.data-age *, .good *)')
+    .evaluateAll((elements) => elements.map((element) => element.textContent || element.parentElement?.textContent));
+}
+
 /** Moves the focus to `target` with the Tab key alone. @param {Page} page @param {Locator} target */
 export async function tabTo(page, target, key = 'Tab') {
   for (let tabCount = 0; tabCount < MAX_TAB_COUNT; tabCount++) {

@@ -2,10 +2,14 @@ import { execFile } from 'node:child_process';
 import { mkdtemp, readFile, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
+import { setTimeout } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
+import { sendRequest } from '../main/api/region-client.js';
 
 const CUSTODY_COMMAND = process.env.CUSTODY_COMMAND ?? fileURLToPath(new URL('../../../custody', import.meta.url));
+const WAIT_TIMEOUT_SECONDS = 90;
+const POLL_INTERVAL_MILLIS = 200;
 const MAX_OUTPUT_BYTES = 64 << 20;
 
 const runProgram = promisify(execFile);
@@ -74,6 +78,49 @@ export class Cluster {
   async splitGroups(names) {
     await this.runLocalCommand('link', 'cut');
     await this.runCommand('takeover', ...names, '--region', 'south', '--yes');
+  }
+
+  /** Heals the link, and returns once both regions reach each other for every group. */
+  async healLink() {
+    await this.runLocalCommand('link', 'heal');
+    const signal = AbortSignal.timeout(WAIT_TIMEOUT_SECONDS * 1000);
+    for (const region of ['north', 'south']) {
+      /** @returns {Promise<Schema<'GroupList'>>} */
+      const listGroups = () => this.callApi(region, '/groups');
+      while (!(await listGroups()).groups.every(({ status }) => status?.peer?.reachable)) {
+        await setTimeout(POLL_INTERVAL_MILLIS, null, { signal });
+      }
+    }
+  }
+
+  /** @param {string[]} names */
+  killNodes(...names) {
+    return Promise.all(names.map((name) => this.runLocalCommand('node', 'kill', name)));
+  }
+
+  /** @param {string} region @param {string} path @param {object} [body] */
+  callApi(region, path, body) {
+    return sendRequest(`${this.listNodes(region)[0].api_url}/v1${path}`, this.operatorToken, body);
+  }
+
+  /**
+   * Runs a job through the API, which saves the start of a JVM, and returns it once it has finished.
+   * @param {string} region @param {Schema<'JobAction'>} action @param {string[]} names @param {object} fields of the request
+   * @returns {Promise<Schema<'JobView'>>}
+   */
+  async runJob(region, action, names, fields = {}) {
+    const signal = AbortSignal.timeout(WAIT_TIMEOUT_SECONDS * 1000);
+    let job = await this.callApi(region, '/jobs', {
+      request_id: crypto.randomUUID(),
+      action,
+      groups: { names },
+      ...fields,
+    });
+    while (!job.finished) {
+      signal.throwIfAborted();
+      job = await this.callApi(region, `/jobs/${job.request_id}?wait_seconds=2`);
+    }
+    return job;
   }
 
   /** Writes incompressible data to the start of each disk. @param {{region: string, group: string, byteCount: number}[]} writes */

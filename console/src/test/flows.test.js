@@ -220,12 +220,7 @@ testStep('holds, copies, restores and deletes a backup', async () => {
     await waitForText(page, `${region} would accept this`);
     await saveScreenshots(page, `backup-${label.toLowerCase().replaceAll(' ', '-')}`);
     await findButton(page, label).click();
-    // A slow job leads to its own page.
-    await page
-      .getByText(/^(Done:|1 done)$/)
-      .first()
-      .waitFor();
-    await page.goto(backupUrl);
+    await waitForText(page, /^Done:$/);
   }
   /** @returns {Promise<string[]>} */
   async function listBackups() {
@@ -237,7 +232,6 @@ testStep('holds, copies, restores and deletes a backup', async () => {
   await openSection(page, 'Backups');
   await page.getByRole('link', { name: /^orders\.e2/ }).click();
   await waitForText(page, 'Stored in south');
-  const backupUrl = page.url();
   await runAction('south', 'Copy to north');
   await runAction('south', 'Hold');
   await findButton(page, 'Remove hold…').waitFor();
@@ -261,7 +255,7 @@ testStep('fails over only the selected groups that would accept it', async () =>
   await page.getByLabel('Type south to confirm').fill('south');
   await saveScreenshots(page, 'groups-failover');
   await findButton(page, 'Fail over to south').click();
-  await waitForText(page, /^(Done:|1 done)$/);
+  await waitForText(page, 'Done for only 1 of 2 groups');
   const { wiki, mail } = await cluster.readActiveRegions();
   assert.deepEqual({ wiki, mail }, { wiki: 'south', mail: 'north+south' });
 });
@@ -303,7 +297,7 @@ testStep('shows one region, and takes over in it, while the other is silent', as
   await findButton(page, 'Take over in north…').click();
   await page.getByLabel('Type north to confirm').fill('north');
   await findButton(page, 'Take over in north').click();
-  await waitForText(page, /^(Done:|1 done)$/);
+  await waitForText(page, /^Done:$/);
   await openSection(page, 'Groups');
   await findRow(page, 'web-2').filter({ hasText: 'Active, epoch 3' }).waitFor();
 });

@@ -22,7 +22,7 @@ function createStatus(state, epoch, fields = {}) {
 /** @param {string} region @param {Status | null} status @param {Error | null} [error] */
 function createPoll(region, status, error = null) {
   const data = /** @type {Schema<'GroupList'>} */ ({ region, groups: [{ name: 'orders', status }] });
-  return { region, data, timeMillis: 0, error };
+  return { region, data, timeMillis: 0, error, isCurrent: error === null };
 }
 
 /** @param {string} region @param {Status} status @param {[string, number, number][]} events action, epoch and time */
@@ -43,7 +43,7 @@ function createHistory(region, status, events) {
 
 /** @param {ReturnType<typeof createHistory>[]} histories @param {string} region */
 function listStates(histories, region) {
-  return buildTimeline(histories).map((point) => point.custody.get(region)?.state);
+  return buildTimeline(histories, 'north').map((point) => point.custody.get(region)?.state);
 }
 
 test('does not report protection from the last answer of an unreachable region', () => {
@@ -108,5 +108,11 @@ test('ends a release at the peer’s takeover only if it was a handover', () => 
 
 test('formats sizes and durations at their boundaries', () => {
   assert.deepEqual([null, 0, 1023, 1024, 5 * 2 ** 40].map(formatBytes), ['–', '0 B', '1023 B', '1.0 KiB', '5.0 TiB']);
-  assert.deepEqual([null, 0, 0.2, 59.6, 3600].map(formatDuration), ['–', '0 s', '< 1 s', '1 min 0 s', '1 h 0 min']);
+  assert.deepEqual([null, 0, 0.2, 59.6, 3600].map(formatDuration), [
+    'Unknown',
+    '0 s',
+    '< 1 s',
+    '1 min 0 s',
+    '1 h 0 min',
+  ]);
 });

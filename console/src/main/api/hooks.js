@@ -1,5 +1,6 @@
 import { useEffect, useState } from 'preact/hooks';
 
+/** @import { Poll } from '../model/polls.js' */
 /** @import { RegionClient } from './region-client.js' */
 /** @import { Session } from './session.js' */
 
@@ -7,16 +8,7 @@ const MIN_POLL_INTERVAL_MILLIS = 2_000;
 const MAX_POLL_INTERVAL_MILLIS = 6_000;
 // A busy region is polled less often: the pause is this multiple of the last query's duration.
 const INTERVAL_TO_DURATION_RATIO = 4;
-
-/**
- * The state of one region's repeated query.
- * @template T
- * @typedef {object} Poll
- * @property {string} region
- * @property {T | null} data the latest answer, which is kept when a later query fails
- * @property {number | null} timeMillis when the query that returned `data` was sent
- * @property {Error | null} error of the latest query
- */
+const ANSWER_LIFETIME_MILLIS = 15_000;
 
 /**
  * Repeats a query in each region while the component is mounted. The regions are independent, so that a silent one does
@@ -28,29 +20,33 @@ const INTERVAL_TO_DURATION_RATIO = 4;
  */
 export function useRegionPolls(session, queryRegion) {
   const [polls, setPolls] = useState(() =>
-    session.clients.map(({ region }) => /** @type {Poll<T>} */ ({ region, data: null, timeMillis: null, error: null })),
+    session.clients.map(
+      ({ region }) => /** @type {Poll<T>} */ ({ region, data: null, timeMillis: null, error: null, isCurrent: false }),
+    ),
   );
   useEffect(() => {
     let isMounted = true;
     session.clients.forEach(async (client) => {
+      /** @param {Partial<Poll<T>>} update */
+      const updatePoll = (update) =>
+        isMounted &&
+        setPolls((previous) => previous.map((poll) => (poll.region === client.region ? { ...poll, ...update } : poll)));
+      let expiryTimer;
       while (isMounted) {
         const startMillis = Date.now();
         const update = await queryRegion(client).then(
-          (data) => ({ data, timeMillis: startMillis, error: null }),
-          (error) => ({ error }),
+          (data) => ({ data, timeMillis: startMillis, error: null, isCurrent: true }),
+          (error) => ({ error, isCurrent: false }),
         );
-        setPolls((previous) => previous.map((poll) => (poll.region === client.region ? { ...poll, ...update } : poll)));
+        updatePoll(update);
+        clearTimeout(expiryTimer);
+        expiryTimer = setTimeout(() => updatePoll({ isCurrent: false }), ANSWER_LIFETIME_MILLIS);
         await waitForNextPoll(session, Date.now() - startMillis);
       }
     });
     return () => (isMounted = false);
   }, [session]);
   return polls;
-}
-
-/** @param {Poll<unknown>} poll */
-export function isSettled(poll) {
-  return poll.timeMillis !== null || poll.error !== null;
 }
 
 /**

@@ -1,3 +1,4 @@
+import { mergeFleet } from '../model/fleet.js';
 import { needsTakeover, findLosingRegion } from '../model/plan.js';
 import { getClient } from './session.js';
 
@@ -8,6 +9,13 @@ const TAKEOVER_SUFFIX = ':takeover';
 // A takeover that is unfinished by then delays only its own group, whose stand-down is refused.
 const TAKEOVER_TIMEOUT_MILLIS = 30_000;
 const LONG_POLL_SECONDS = 2;
+
+/** Fails unless both regions answer. @param {Session} session */
+export async function readFleet(session) {
+  const timeMillis = Date.now();
+  const lists = await Promise.all(session.clients.map((client) => client.listGroups()));
+  return mergeFleet(lists.map((data) => ({ region: data.region, data, timeMillis, error: null, isCurrent: true })));
+}
 
 /**
  * Dry-runs every step of a plan, and returns the first objection for each group that has one.

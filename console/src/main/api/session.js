@@ -31,8 +31,9 @@ export async function openSession(tokens) {
   return { caller, isOperator: caller.role === 'operator', clients, changes: new EventTarget() };
 }
 
+/** Keeps the choices of survivor, because replacing a token needs a sign-out. */
 export function closeSession() {
-  sessionStorage.clear();
+  sessionStorage.removeItem(STORAGE_KEY);
   location.reload();
 }
 

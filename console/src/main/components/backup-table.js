@@ -45,7 +45,7 @@ export function BackupTable({ backups, emptyText }) {
       {
         title: 'Hold',
         getValue: (backup) => Number(!backup.held),
-        renderCell: (backup) => backup.held && h(Badge, { tone: 'good' }, 'Held'),
+        renderCell: (backup) => backup.held && h(Badge, { tone: 'neutral' }, 'Held'),
       },
     ],
   });

@@ -76,7 +76,7 @@ export function ParentLink({ section, title }) {
 export function Labels({ labels }) {
   return h(
     'span',
-    { class: 'labels', title: labels.join('\n') },
+    { class: 'labels' },
     labels.map((label) => h('bdi', null, label)),
   );
 }

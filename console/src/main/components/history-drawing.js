@@ -4,7 +4,7 @@ import { formatLink } from '../routes.js';
 
 /** @import { Point } from '../model/timeline.js' */
 
-const MAX_POINT_COUNT = 40;
+const ACTIONS_WITH_BACKUP = ['stand_down', 'restore_in_place'];
 const MARGIN_LEFT = 70;
 const MARGIN_RIGHT = 160;
 const COLUMN_WIDTH = 150;
@@ -20,8 +20,7 @@ const computeX = (pointIndex) => MARGIN_LEFT + pointIndex * COLUMN_WIDTH;
  * months before it.
  * @param {{regions: string[], points: Point[]}} props
  */
-export function HistoryDrawing({ regions, points: allPoints }) {
-  const points = allPoints.slice(-MAX_POINT_COUNT);
+export function HistoryDrawing({ regions, points }) {
   const width = computeX(points.length - 1) + MARGIN_RIGHT;
   return h(
     'figure',
@@ -44,11 +43,7 @@ export function HistoryDrawing({ regions, points: allPoints }) {
           points.map((point, index) => point.action === 'fork' && renderFork(index)),
           regions.map((region, laneIndex) => renderLane(points, region, laneIndex)),
           points.map((point, index) =>
-            h(
-              'text',
-              { class: 'time', x: computeX(index), y: HEIGHT - 6 },
-              point.action === 'now' ? 'now' : formatShortTime(point.timeMillis),
-            ),
+            h('text', { class: 'time', x: computeX(index), y: HEIGHT - 6 }, formatPointTime(point)),
           ),
         ),
       ),
@@ -56,9 +51,17 @@ export function HistoryDrawing({ regions, points: allPoints }) {
     h(
       'figcaption',
       { class: 'muted' },
-      'Thick: active. Dashed: released. Thin: standby. Times are UTC by each region’s own clock, and not to scale.',
+      'Thick: active. Dashed: released. Thin: standby. Times are UTC by each region’s own clock, and not to scale. A long history scrolls to the left.',
     ),
   );
+}
+
+/** @param {Point} point */
+function formatPointTime({ action, timeMillis }) {
+  if (action === 'now') {
+    return 'now';
+  }
+  return timeMillis === null ? 'time unknown' : formatShortTime(timeMillis);
 }
 
 /** Shades each period in which both regions are active. @param {Point[]} points */
@@ -120,6 +123,10 @@ function renderLane(points, region, laneIndex) {
         h('text', { class: 'epoch', x: x + COLUMN_WIDTH / 2, y: computeOuterY(-17) }, `epoch ${custody.epoch}`),
       hasEvent && h('circle', { cx: x, cy: y, r: 6 }),
       hasEvent && h('text', { class: 'action', x, y: computeOuterY(20) }, formatEnum(point.action)),
+      hasEvent &&
+        !point.backup &&
+        ACTIONS_WITH_BACKUP.includes(point.action) &&
+        h('text', { class: 'note', x, y: computeOuterY(46) }, 'Backup deleted here'),
       hasEvent &&
         point.backup &&
         h(

@@ -1,12 +1,14 @@
 import { h } from 'preact';
 import { useLayoutEffect, useMemo, useRef, useState } from 'preact/hooks';
 import { useOperation, useQuery } from '../api/hooks.js';
-import { announceChange, getClient } from '../api/session.js';
+import { getClient } from '../api/session.js';
 import { formatCount } from '../model/format.js';
-import { formatLink } from '../routes.js';
 import { ErrorNotice, Notice } from './basics.js';
 import { readValue } from './filters.js';
+import { JobOutcome } from './job-outcome.js';
 import { ResultTable } from './job-tables.js';
+
+/** @import { Submission } from './job-outcome.js' */
 
 /**
  * A change that the operator confirms in a dialog.
@@ -21,20 +23,20 @@ import { ResultTable } from './job-tables.js';
  * @property {string} [confirmationText] must be typed before a disruptive change
  */
 
-const COMPLETION_WAIT_SECONDS = 3;
 const REFUSAL_PAGE_ROW_COUNT = 3;
 
 /**
- * Dry-runs a job, and submits it for the groups that would accept it. A job that is not done within a few seconds is
- * followed on its own page.
- * @param {{session: import('../api/session.js').Session, proposal: JobProposal, onClose: (doneTitle: string | null) => void}} props
+ * Dry-runs a job, and submits it for the groups that would accept it.
+ * @param {{session: import('../api/session.js').Session, proposal: JobProposal,
+ *   onSubmit: (submission: Submission) => void, onClose: () => void}} props
  */
-function JobDialog({ session, proposal, onClose }) {
+function JobDialog({ session, proposal, onSubmit, onClose }) {
   const dialog = useRef(/** @type {HTMLDialogElement | null} */ (null));
   useLayoutEffect(() => dialog.current?.showModal(), []);
   const [newGroupName, setNewGroupName] = useState('');
   const [typedText, setTypedText] = useState('');
-  const requestId = useMemo(() => crypto.randomUUID(), [newGroupName]);
+  const [checkCount, setCheckCount] = useState(0);
+  const requestId = useMemo(() => crypto.randomUUID(), [newGroupName, checkCount]);
   const client = getClient(session, proposal.region);
   const needsName = proposal.action === 'restore_as_group';
 
@@ -57,31 +59,39 @@ function JobDialog({ session, proposal, onClose }) {
   const acceptedNames = results.filter((result) => result.outcome === 'done').map((result) => result.group);
   const refusals = results.filter((result) => result.outcome !== 'done');
   const { isRunning, error, runOperation } = useOperation();
-  const canSubmit = acceptedNames.length > 0 && typedText.trim() === (proposal.confirmationText ?? '') && !isRunning;
+  const blocker = findBlocker();
+
+  /** Returns why the job cannot be submitted, or null if it can. */
+  function findBlocker() {
+    /** @type {[boolean, string][]} */
+    const conditions = [
+      [isRunning, 'Submitting…'],
+      [isNameMissing, 'Enter a name for the new group.'],
+      [check.error !== null, 'Nothing can be submitted until the check succeeds.'],
+      [check.data === null, 'Checking…'],
+      [acceptedNames.length === 0, `${proposal.region} would accept this for no group.`],
+      [typedText.trim() !== (proposal.confirmationText ?? ''), `Enter exactly “${proposal.confirmationText}” above.`],
+    ];
+    return conditions.find(([isBlocking]) => isBlocking)?.[1] ?? null;
+  }
 
   async function runJob() {
-    await submitJob(acceptedNames, false);
-    const job = await client.findJob(requestId, COMPLETION_WAIT_SECONDS);
-    announceChange(session);
-    if (job?.results.every((result) => result.outcome === 'done')) {
-      dialog.current?.close('done');
-    } else {
-      location.hash = formatLink('jobs', { id: requestId });
-    }
+    const job = await submitJob(acceptedNames, false);
+    onSubmit({ title: proposal.title, job, refusals, newGroupName: needsName ? newGroupName : null });
+    dialog.current?.close();
   }
 
   /** @param {Event} event */
   function handleSubmit(event) {
     event.preventDefault();
-    if (canSubmit) {
+    if (blocker === null) {
       runOperation(runJob);
     }
   }
 
-  const handleClose = () => onClose(dialog.current?.returnValue ? proposal.title : null);
   return h(
     'dialog',
-    { ref: dialog, 'aria-labelledby': 'dialog-title', onClose: handleClose },
+    { ref: dialog, 'aria-labelledby': 'dialog-title', onClose },
     h('h2', { id: 'dialog-title' }, proposal.title),
     h('p', null, proposal.description),
     h(
@@ -100,11 +110,10 @@ function JobDialog({ session, proposal, onClose }) {
           disabled: isRunning,
         }),
     ),
-    !isNameMissing && !check.data && !check.error && h('p', { class: 'muted' }, 'Checking…'),
     h(ErrorNotice, { title: 'The check failed.', error: check.error }),
     acceptedNames.length > 0 &&
       h(Notice, {
-        tone: 'good',
+        tone: 'neutral',
         title: `${proposal.region} would accept this for ${formatCount(acceptedNames.length, 'group')}.`,
       }),
     refusals.length > 0 && [
@@ -118,6 +127,10 @@ function JobDialog({ session, proposal, onClose }) {
     h(
       'div',
       { class: 'toolbar end' },
+      h('span', { id: 'job-blocker', class: 'muted' }, blocker),
+      !isRunning &&
+        (check.error || refusals.length > 0) &&
+        h('button', { onClick: () => setCheckCount(checkCount + 1) }, 'Check again'),
       h('button', { onClick: () => dialog.current?.close() }, isRunning ? 'Close' : 'Cancel'),
       h(
         'button',
@@ -125,7 +138,8 @@ function JobDialog({ session, proposal, onClose }) {
           type: 'submit',
           form: 'job-form',
           class: proposal.confirmationText ? 'destructive' : 'primary',
-          disabled: !canSubmit,
+          disabled: blocker !== null,
+          'aria-describedby': 'job-blocker',
         },
         proposal.submitLabel,
       ),
@@ -149,19 +163,20 @@ function TextField({ label, disabled, onChange }) {
 }
 
 /**
- * Returns a function that opens the dialog, and the element that shows it or its success.
+ * Returns a function that opens the dialog, and the element that shows it or the outcome of its job.
  * @param {import('../api/session.js').Session} session
  */
 export function useJobDialog(session) {
-  const [proposal, proposeJob] = useState(/** @type {JobProposal | null} */ (null));
-  const [doneTitle, setDoneTitle] = useState(/** @type {string | null} */ (null));
-  /** @param {string | null} title */
-  function closeDialog(title) {
-    proposeJob(null);
-    setDoneTitle(title);
+  const [proposal, setProposal] = useState(/** @type {JobProposal | null} */ (null));
+  const [submission, setSubmission] = useState(/** @type {Submission | null} */ (null));
+  /** @param {JobProposal} newProposal */
+  function proposeJob(newProposal) {
+    setSubmission(null);
+    setProposal(newProposal);
   }
-  const jobDialog = proposal
-    ? h(JobDialog, { session, proposal, onClose: closeDialog })
-    : doneTitle && h(Notice, { tone: 'good', title: 'Done:' }, doneTitle);
+  const jobDialog = [
+    proposal && h(JobDialog, { session, proposal, onSubmit: setSubmission, onClose: () => setProposal(null) }),
+    submission && h(JobOutcome, { key: submission.job.request_id, session, submission }),
+  ];
   return { proposeJob, jobDialog };
 }

@@ -1,18 +1,19 @@
 import { h } from 'preact';
 import { formatEnum, formatTime } from '../model/format.js';
+import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
 import { Badge, ItemLink } from './basics.js';
 import { OUTCOME_TONES, OutcomeCounts } from './status.js';
 import { renderTable } from './table.js';
 
 const OUTCOME_ORDER = Object.keys(OUTCOME_TONES);
 
-/** @param {{lists: (Schema<'JobList'> | null | undefined)[]}} props */
-export function JobTable({ lists }) {
+/** @param {{polls: import('../model/polls.js').Poll<Schema<'JobList'>>[]}} props */
+export function JobTable({ polls }) {
   return renderTable({
     label: 'Jobs',
-    rows: lists.flatMap((list) => list?.jobs.map((job) => ({ ...job, region: list.region })) ?? []),
+    rows: polls.flatMap(({ data: list }) => list?.jobs.map((job) => ({ ...job, region: list.region })) ?? []),
     getKey: (job) => `${job.region}/${job.request_id}`,
-    emptyText: 'No job has been submitted.',
+    emptyText: describeEmptyList(listIncompleteRegions(polls), 'job', 'No job has been submitted.'),
     initialOrder: { title: 'Submitted (UTC)', descending: true },
     columns: [
       {
@@ -62,9 +63,20 @@ export function ResultTable({ results, pageRowCount }) {
         title: 'Detail',
         layout: 'wrapping',
         getValue: (result) => result.message,
-        renderCell: ({ backup_id: id, message }) =>
-          id ? ['Backup ', h(ItemLink, { section: 'backups', id })] : message,
+        renderCell: renderMessage,
       },
     ],
   });
+}
+
+/** Shows the whole message, which may qualify a `done`, with a link to the result's backup. @param {Schema<'JobView.Result'>} result */
+function renderMessage({ backup_id: id, message }) {
+  if (!id) {
+    return message;
+  }
+  const link = h(ItemLink, { section: 'backups', id });
+  const index = message.indexOf(id);
+  return index < 0
+    ? [message, ' (backup ', link, ')']
+    : [message.slice(0, index), link, message.slice(index + id.length)];
 }

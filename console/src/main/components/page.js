@@ -1,13 +1,11 @@
 import { h } from 'preact';
 import { useEffect, useLayoutEffect, useRef, useState } from 'preact/hooks';
-import { isSettled } from '../api/hooks.js';
 import { ApiError } from '../api/region-client.js';
 import { formatDuration, formatShortTime } from '../model/format.js';
+import { isSettled } from '../model/polls.js';
 import { Badge, Notice } from './basics.js';
 
-/** @typedef {import('../api/hooks.js').Poll<unknown>} Poll */
-
-const STALE_AGE_SECONDS = 15;
+/** @typedef {import('../model/polls.js').Poll<unknown>} Poll */
 
 /**
  * A page's heading and the age of its data. The content appears once each region has answered or failed.
@@ -43,16 +41,15 @@ function DataAge({ polls }) {
   return h(
     'div',
     { class: 'data-age', role: 'group', 'aria-label': 'Age of the data' },
-    polls.map(({ region, timeMillis, error }) => {
+    polls.map(({ region, timeMillis, error, isCurrent }) => {
       if (timeMillis === null) {
         return h(Badge, { tone: error ? 'danger' : 'neutral' }, `${region}: no data`);
       }
       const ageSeconds = Math.max(0, Math.round((Date.now() - timeMillis) / 1000));
-      const isStale = error !== null || ageSeconds > STALE_AGE_SECONDS;
       return h(
         Badge,
-        { tone: isStale ? 'danger' : 'good' },
-        `${region}: ${isStale ? 'stale, ' : ''}${formatDuration(ageSeconds)} ago`,
+        { tone: isCurrent ? 'good' : 'danger' },
+        `${region}: ${isCurrent ? '' : 'stale, '}${formatDuration(ageSeconds)} ago`,
       );
     }),
   );

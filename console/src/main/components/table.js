@@ -24,6 +24,7 @@ import { useRowNavigation } from './table-keyboard.js';
  * @property {{title: string, descending?: boolean}} [initialOrder] by default, that of the first column
  * @property {import('./selection.js').Selection<Row> | null} [selection]
  * @property {number} [pageRowCount]
+ * @property {boolean} [hasStickyHeadings] limits the table to the window's height, and scrolls its rows under the headings
  */
 
 const DEFAULT_PAGE_ROW_COUNT = 50;
@@ -44,6 +45,7 @@ function Table({
   emptyText,
   initialOrder,
   selection,
+  hasStickyHeadings,
   pageRowCount = DEFAULT_PAGE_ROW_COUNT,
 }) {
   const [order, setOrder] = useState({
@@ -114,7 +116,7 @@ function Table({
     { class: 'table' },
     h(
       'div',
-      { class: 'table-viewport' },
+      { class: `table-viewport ${hasStickyHeadings ? 'sticky-headings' : ''}` },
       h(
         'table',
         { 'aria-label': label },

@@ -1,33 +1,69 @@
 import { useState } from 'preact/hooks';
-import { canChooseSurvivor, createPlanRow, findDecision } from './plan.js';
+import { canChooseSurvivor, createPlanRow, findDecision, findDecisionAfterTakeover } from './plan.js';
 
 /** @import { Group } from './fleet.js' */
+/** @import { Decision } from './plan.js' */
 /** @typedef {ReturnType<typeof useChoices>} Choices */
 
-const STORAGE_KEY = 'choices';
+/**
+ * `appliedFork` is the survivor's fork snapshot when the choice was last applied.
+ * @typedef {Schema<'PlanRow'> & {appliedFork?: string | null}} Choice
+ */
+
+const CHOICES_KEY = 'choices';
+const UNSUBMITTED_PLAN_KEY = 'unsubmitted-plan';
 
 /** The operator's choices of survivor. They are kept in the tab's storage, so that a reload does not lose them. */
 export function useChoices() {
-  const [rowsByGroup, setRowsByGroup] = useState(
-    () =>
-      /** @type {Map<string, Schema<'PlanRow'>>} */ (new Map(JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? '[]'))),
+  const [choicesByGroup, setChoicesByGroup] = useState(
+    () => /** @type {Map<string, Choice>} */ (new Map(JSON.parse(sessionStorage.getItem(CHOICES_KEY) ?? '[]'))),
   );
-  return {
-    /** @param {Group} group */
-    findDecision: (group) => findDecision(group, rowsByGroup.get(group.name)),
 
-    /** @param {Group[]} groups @param {string | null} keep null clears the choice */
-    chooseSurvivor(groups, keep) {
-      const updated = new Map(rowsByGroup);
-      for (const group of groups) {
-        if (keep === null) {
-          updated.delete(group.name);
-        } else if (canChooseSurvivor(group)) {
-          updated.set(group.name, createPlanRow(group, keep));
-        }
+  /** @param {Choice[]} addedChoices @param {Group[]} clearedGroups */
+  function saveChoices(addedChoices, clearedGroups = []) {
+    const updated = new Map(choicesByGroup);
+    addedChoices.forEach((choice) => updated.set(choice.group, choice));
+    clearedGroups.forEach((group) => updated.delete(group.name));
+    sessionStorage.setItem(CHOICES_KEY, JSON.stringify([...updated]));
+    setChoicesByGroup(updated);
+  }
+
+  return {
+    saveChoices,
+
+    /** @param {Group} group */
+    findDecision(group) {
+      const choice = choicesByGroup.get(group.name);
+      if (!choice) {
+        return null;
       }
-      setRowsByGroup(updated);
-      sessionStorage.setItem(STORAGE_KEY, JSON.stringify([...updated]));
+      const { appliedFork, ...row } = choice;
+      return findDecision(group, row) ?? (appliedFork ? findDecisionAfterTakeover(group, row, appliedFork) : null);
+    },
+
+    /** @param {Group[]} groups @param {string} keep */
+    chooseSurvivor: (groups, keep) =>
+      saveChoices(groups.filter(canChooseSurvivor).map((group) => createPlanRow(group, keep))),
+
+    /** @param {Group[]} groups */
+    clearChoices: (groups) => saveChoices([], groups),
+
+    /**
+     * Records the plan before its first job is submitted, because a reload can interrupt `submitJobs` at any step.
+     * @param {Decision[]} decisions @param {() => Promise<void>} submitJobs
+     */
+    async applyChoices(decisions, submitJobs) {
+      saveChoices(decisions.map(({ row, survivor }) => ({ ...row, appliedFork: survivor.fork_snapshot })));
+      sessionStorage.setItem(UNSUBMITTED_PLAN_KEY, 'true');
+      await submitJobs();
+      sessionStorage.removeItem(UNSUBMITTED_PLAN_KEY);
+    },
+
+    /** Counts the groups of a plan whose submission has not ended. @param {Group[]} splitGroups */
+    countUnsubmitted(splitGroups) {
+      return sessionStorage.getItem(UNSUBMITTED_PLAN_KEY)
+        ? splitGroups.filter((group) => choicesByGroup.get(group.name)?.appliedFork && this.findDecision(group)).length
+        : 0;
     },
   };
 }

@@ -5,14 +5,37 @@
  * @param {T[]} items @param {string} filterText @param {(item: T) => string[]} listKeywords
  */
 export function filterItems(items, filterText, listKeywords) {
-  const terms = filterText.toLowerCase().split(/\s+/).filter(Boolean);
-  if (terms.length === 0) {
+  const words = splitWords(filterText);
+  if (words.length === 0) {
     return items;
   }
-  return items.filter((item) => {
-    const keywords = listKeywords(item).map((keyword) => keyword.toLowerCase());
-    return terms.every((term) =>
-      term.includes('=') ? keywords.includes(term) : keywords.some((keyword) => keyword.includes(term)),
-    );
-  });
+  const keywordLists = items.map((item) => listKeywords(item).map((keyword) => splitWords(keyword).join(' ')));
+  const terms = joinLabelWords(words, new Set(keywordLists.flat().filter((keyword) => keyword.includes('='))));
+  return items.filter((_, index) =>
+    terms.every((term) =>
+      keywordLists[index].some((keyword) => (term.includes('=') ? keyword === term : keyword.includes(term))),
+    ),
+  );
+}
+
+/** @param {string} text */
+function splitWords(text) {
+  return text.normalize().toLowerCase().split(/\s+/).filter(Boolean);
+}
+
+/**
+ * Makes one term of each longest sequence of `words` that is in `labels`, such as `site=new york`.
+ * @param {string[]} words @param {Set<string>} labels
+ */
+function joinLabelWords(words, labels) {
+  const maxWordCount = [...labels].reduce((count, label) => Math.max(count, label.split(' ').length), 1);
+  const terms = [];
+  for (let startIndex = 0, endIndex; startIndex < words.length; startIndex = endIndex) {
+    endIndex = Math.min(words.length, startIndex + maxWordCount);
+    while (endIndex > startIndex + 1 && !labels.has(words.slice(startIndex, endIndex).join(' '))) {
+      endIndex--;
+    }
+    terms.push(words.slice(startIndex, endIndex).join(' '));
+  }
+  return terms;
 }

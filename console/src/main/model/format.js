@@ -25,7 +25,7 @@ export function formatBytes(byteCount) {
 /** Only 0 is shown as "0 s", because a lag of 0 means that the standby holds every write. @param {number | null} seconds */
 export function formatDuration(seconds) {
   if (seconds === null) {
-    return NO_VALUE;
+    return 'Unknown';
   }
   if (seconds > 0 && seconds < 1) {
     return '< 1 s';

@@ -6,7 +6,9 @@ import { sumBy } from './collections.js';
 
 /** A plan needs the current custody of both regions. @param {Group} group */
 export function canChooseSurvivor(group) {
-  return group.sides.size === 2 && [...group.sides.values()].every((side) => side.state !== 'standby');
+  return (
+    !group.isStale && group.sides.size === 2 && [...group.sides.values()].every((side) => side.state !== 'standby')
+  );
 }
 
 /** @param {Group} group @param {string} keep @returns {Schema<'PlanRow'>} */
@@ -17,18 +19,26 @@ export function createPlanRow(group, keep) {
 
 /**
  * Returns null unless `row` was chosen under the group's current custody: a choice never applies to a later split.
- * @param {Group} group @param {Schema<'PlanRow'> | undefined} row
+ * @param {Group} group @param {Schema<'PlanRow'>} row
  * @returns {Decision | null}
  */
 export function findDecision(group, row) {
-  if (!row) {
-    return null;
-  }
   const [survivor, loser] = [row.keep, findLosingRegion(row)].map((region) => {
     const side = group.sides.get(region);
     return side?.state === row.regions[region].state && side.epoch === row.regions[region].epoch ? side : null;
   });
   return survivor && loser && { row, survivor, loser };
+}
+
+/**
+ * Returns the remainder of an applied row, if the only change of custody since then is the takeover that it needed.
+ * A later split can have the same epochs, but has another fork.
+ * @param {Group} group @param {Schema<'PlanRow'>} row @param {string} forkSnapshot the survivor's, when `row` was applied
+ */
+export function findDecisionAfterTakeover(group, row, forkSnapshot) {
+  const epoch = Math.max(row.regions[row.keep].epoch + 2, row.regions[findLosingRegion(row)].epoch + 1);
+  const decision = findDecision(group, { ...row, regions: { ...row.regions, [row.keep]: { state: 'active', epoch } } });
+  return needsTakeover(row) && decision?.survivor.fork_snapshot === forkSnapshot ? decision : null;
 }
 
 /** @param {Schema<'PlanRow'>} row */

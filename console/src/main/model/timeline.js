@@ -4,7 +4,7 @@
  * What one region reports of a group.
  * @typedef {object} RegionHistory
  * @property {string} region
- * @property {Schema<'GroupHistory.Event'>[]} events
+ * @property {Schema<'GroupHistory.Event'>[]} events in the order of their epochs
  * @property {Schema<'BackupView'>[]} backups
  * @property {Schema<'GroupView.Status'> | null} status
  */
@@ -13,38 +13,44 @@
  * One column of the drawing.
  * @typedef {object} Point
  * @property {string} action an event's action, `fork` or `now`
- * @property {number} timeMillis
+ * @property {number | null} timeMillis null for a fork whose backup, which recorded its time, has been deleted
  * @property {string | null} region null if the point belongs to both regions
- * @property {Schema<'BackupView'> | null} backup the backup that the event created
+ * @property {Schema<'BackupView'> | null} backup the backup that the event created, if a region still stores it
  * @property {Map<string, {state: State, epoch: number | null}>} custody of each region from this point until the next
  */
+
+/** The number of events, apart from creations, above which a region drops a group's oldest ones. */
+export const MAX_EVENT_COUNT = 1000;
 
 /** @type {Record<string, State | undefined>} */
 const STATE_AFTER_ACTION = {
   create: 'active',
   takeover: 'active',
+  restore_in_place: 'active',
   release: 'released',
   failover: 'released',
+  delete_group: 'released',
   stand_down: 'standby',
 };
+const ACQUIRING_ACTIONS = ['create', 'takeover'];
 
 /**
  * Orders both regions' custody changes, forks and backups by the regions' own clocks.
  * @param {RegionHistory[]} histories only the regions that answered
+ * @param {string} oddEpochRegion the region that issues odd epochs
  * @returns {Point[]}
  */
-export function buildTimeline(histories) {
-  const hasCreation = histories.some((history) => history.events.some((event) => event.action === 'create'));
-  const events = histories.flatMap(({ region, events: regionEvents, backups }) =>
+export function buildTimeline(histories, oddEpochRegion) {
+  const backups = histories.flatMap((history) => history.backups);
+  const events = histories.flatMap(({ region, events: regionEvents }) =>
     regionEvents
       .map((event, index) => ({
         ...event,
-        // A group that was restored from a backup begins with that request.
-        action: index === 0 && event.action === 'restore_as_group' && !hasCreation ? 'create' : event.action,
+        action: isCreationFromBackup(regionEvents, index, region === oddEpochRegion) ? 'create' : event.action,
         region,
         backup: backups.find((backup) => backup.region === region && backup.request_id === event.request_id) ?? null,
       }))
-      .filter((event) => STATE_AFTER_ACTION[event.action] || event.backup),
+      .filter((event) => STATE_AFTER_ACTION[event.action]),
   );
   const creationMillis = events.find((event) => event.action === 'create')?.time_millis ?? 0;
   const forks = listForkTimes(histories).map((timeMillis) => ({
@@ -55,10 +61,14 @@ export function buildTimeline(histories) {
     backup: null,
   }));
 
+  // The state before the first retained event of a truncated history is unknown.
+  const truncatedRegions = histories.filter(isTruncated).map(({ region }) => region);
   /** @type {Point['custody']} */
   let custody = new Map(histories.map(({ region }) => [region, { state: 'standby', epoch: null }]));
+  truncatedRegions.forEach((region) => custody.delete(region));
   /** @type {Point[]} */
   const points = [...events, ...forks]
+    .filter(({ action, region }) => action !== 'create' || !truncatedRegions.includes(region ?? ''))
     .sort((left, right) => left.time_millis - right.time_millis)
     .map(({ action, time_millis: timeMillis, region, epoch, backup }) => {
       const state = STATE_AFTER_ACTION[action];
@@ -70,10 +80,25 @@ export function buildTimeline(histories) {
   const current = new Map(histories.flatMap(({ region, status }) => (status ? [[region, status]] : [])));
   points.push({ action: 'now', timeMillis: Date.now(), region: null, backup: null, custody: current });
   histories.forEach(({ region }) => endReleases(points, region));
+  insertUndatedForks(points);
   return points;
 }
 
-/** @param {RegionHistory[]} histories */
+/** @param {RegionHistory} history */
+export function isTruncated({ events }) {
+  return events.filter((event) => event.action !== 'create').length >= MAX_EVENT_COUNT;
+}
+
+/**
+ * `restore_as_group` is in the history of the backup's group and of the new one. Only the latter issues an epoch.
+ * @param {RegionHistory['events']} events @param {number} index @param {boolean} issuesOddEpochs
+ */
+function isCreationFromBackup(events, index, issuesOddEpochs) {
+  const { action, epoch } = events[index];
+  return action === 'restore_as_group' && epoch % 2 === Number(issuesOddEpochs) && epoch !== events[index - 1]?.epoch;
+}
+
+/** @param {RegionHistory[]} histories @returns {number[]} */
 function listForkTimes(histories) {
   const timesBySnapshot = new Map();
   for (const { status, backups } of histories) {
@@ -88,20 +113,40 @@ function listForkTimes(histories) {
 }
 
 /**
+ * Every stand-down ends a fork. Without its backup, the fork is known only to precede the split.
+ * @param {Point[]} points
+ */
+function insertUndatedForks(points) {
+  /** @param {Point} point */
+  const hasStandby = ({ custody }) => [...custody.values()].some(({ state }) => state === 'standby');
+  for (const standDown of points.filter(({ action, backup }) => action === 'stand_down' && !backup)) {
+    const previousIndex = points
+      .slice(0, points.indexOf(standDown))
+      .findLastIndex((point) => hasStandby(point) || ['create', 'fork'].includes(point.action));
+    const previous = points[previousIndex];
+    if (previous?.action !== 'fork') {
+      const custody = previous?.custody ?? new Map();
+      points.splice(previousIndex + 1, 0, { action: 'fork', timeMillis: null, region: null, backup: null, custody });
+    }
+  }
+}
+
+/**
  * After a handover, a released region becomes standby without an event of its own. That has happened if the release
  * is followed by the peer's takeover, and not by a stand-down or by a region that is still released.
  * @param {Point[]} points @param {string} region
  */
 function endReleases(points, region) {
   points.forEach((point, index) => {
-    if (point.action !== 'takeover' || point.custody.get(region)?.state !== 'released') {
+    if (!ACQUIRING_ACTIONS.includes(point.action) || point.custody.get(region)?.state !== 'released') {
       return;
     }
     const endIndex = points.findIndex(
       (next, nextIndex) => nextIndex > index && (next.region === region || next.action === 'now'),
     );
     const end = points[endIndex];
-    if (end.action === 'takeover' || (end.action === 'now' && end.custody.get(region)?.state === 'standby')) {
+    const isStandbyNow = end.action === 'now' && end.custody.get(region)?.state === 'standby';
+    if (ACQUIRING_ACTIONS.includes(end.action) || isStandbyNow) {
       for (const following of points.slice(index, endIndex)) {
         following.custody = new Map(following.custody).set(region, { state: 'standby', epoch: null });
       }

@@ -2,8 +2,11 @@ import { h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
 import { Badge, ItemLink } from '../components/basics.js';
 import { Page } from '../components/page.js';
+import { OUTCOME_TONES } from '../components/status.js';
 import { renderTable } from '../components/table.js';
+import { findJobId, summarizeDetail } from '../model/audit-events.js';
 import { formatTime } from '../model/format.js';
+import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
 import { formatLink } from '../routes.js';
 
 /** @typedef {Schema<'AuditEvent'> & {region: string}} AuditRow */
@@ -11,6 +14,9 @@ import { formatLink } from '../routes.js';
 const MAX_EVENT_COUNT = 500;
 const FILTER_TITLES = { group: 'Group', actor: 'Actor', action: 'Action', request_id: 'Request ID' };
 const END_OF_TRAIL = 'end';
+
+/** Any other outcome is an error code of the API. @type {Record<string, import('../components/basics.js').Tone | undefined>} */
+const TONE_BY_OUTCOME = { ...OUTCOME_TONES, accepted: 'neutral', started: 'neutral' };
 
 /** @param {string} region */
 const formatCursorKey = (region) => `cursor.${region}`;
@@ -25,9 +31,13 @@ export function AuditPage({ session, route: { query } }) {
     readEvents(client, filters, query.get(formatCursorKey(client.region))),
   );
   const nextCursors = Object.fromEntries(
-    polls.map(({ region, data }) => [formatCursorKey(region), data?.nextCursor ?? END_OF_TRAIL]),
+    polls.flatMap(({ region, data }) => {
+      // A region that has not answered stays at its position.
+      const cursor = data?.nextCursor ?? query.get(formatCursorKey(region));
+      return cursor === null ? [] : [[formatCursorKey(region), cursor]];
+    }),
   );
-  const hasOlderEvents = Object.values(nextCursors).some((cursor) => cursor !== END_OF_TRAIL);
+  const hasOlderEvents = polls.some(({ data }) => data && data.nextCursor !== END_OF_TRAIL);
   const hasNewerEvents = Object.keys(nextCursors).some((key) => query.has(key));
   return h(
     Page,
@@ -46,7 +56,10 @@ export function AuditPage({ session, route: { query } }) {
         hasOlderEvents && h('a', { href: formatLink('audit', { ...filters, ...nextCursors }) }, 'Older events'),
       ),
     ),
-    h(AuditTable, { rows: polls.flatMap((poll) => poll.data?.events ?? []) }),
+    h(AuditTable, {
+      rows: polls.flatMap((poll) => poll.data?.events ?? []),
+      emptyText: describeEmptyList(listIncompleteRegions(polls), 'matching event', 'No event matches.'),
+    }),
   );
 }
 
@@ -77,13 +90,13 @@ async function readEvents(client, filters, firstCursor) {
   return { events: [...eventsById.values()], nextCursor: cursor };
 }
 
-/** @param {{rows: AuditRow[]}} props */
-function AuditTable({ rows }) {
+/** @param {{rows: AuditRow[], emptyText: string}} props */
+function AuditTable({ rows, emptyText }) {
   return renderTable({
     label: 'Audit events',
     rows,
     getKey: (event) => `${event.region}/${event.id}`,
-    emptyText: 'No event matches.',
+    emptyText,
     initialOrder: { title: 'Time (UTC)', descending: true },
     columns: [
       {
@@ -102,7 +115,7 @@ function AuditTable({ rows }) {
       {
         title: 'Outcome',
         getValue: (event) => event.outcome,
-        renderCell: ({ outcome }) => h(Badge, { tone: outcome === 'done' ? 'good' : 'warning' }, outcome),
+        renderCell: ({ outcome }) => h(Badge, { tone: TONE_BY_OUTCOME[outcome] ?? 'danger' }, outcome),
       },
       {
         title: 'Request',
@@ -114,7 +127,23 @@ function AuditTable({ rows }) {
         title: 'Detail',
         layout: 'wrapping',
         getValue: (event) => event.detail,
-        renderCell: ({ detail }) => h('span', { class: 'clamped', title: detail }, detail),
+        renderCell: (event) =>
+          event.group === null
+            ? h(
+                'details',
+                null,
+                h('summary', { title: 'Show the whole request' }, summarizeDetail(event)),
+                h('code', { class: 'muted' }, event.detail),
+              )
+            : event.detail,
+      },
+      {
+        title: 'Job',
+        getValue: findJobId,
+        renderCell(event) {
+          const id = findJobId(event);
+          return id && h('a', { href: formatLink('jobs', { id }) }, 'Show job');
+        },
       },
     ],
   });

@@ -4,6 +4,7 @@ import { Badge, Card, Facts, ItemLink, ParentLink } from '../components/basics.j
 import { useJobDialog } from '../components/job-dialog.js';
 import { Page } from '../components/page.js';
 import { formatBytes, formatEnum, formatTime } from '../model/format.js';
+import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
 import { listBackupProposals } from './backup-proposals.js';
 
 /** @param {import('../app.js').PageProps} props */
@@ -11,12 +12,24 @@ export function BackupPage({ session, fleet, route: { id } }) {
   const polls = useRegionPolls(session, (client) => client.findBackup(id));
   const { proposeJob, jobDialog } = useJobDialog(session);
   const copies = polls.flatMap((poll) => poll.data ?? []);
+  const incompleteRegions = listIncompleteRegions(polls);
   const group = fleet.groups.find(({ name }) => name === copies.at(0)?.group);
   // The last answer of an unreachable region does not prove that its copy still exists.
-  const regionWithoutCopy = polls.find((poll) => !poll.data || poll.error)?.region;
+  const regionWithoutCopy = polls.find((poll) => !poll.data || !poll.isCurrent)?.region;
 
   /** @param {Schema<'BackupView'>} backup */
   function renderCopy(backup) {
+    if (incompleteRegions.includes(backup.stored_in)) {
+      return h(
+        Card,
+        {
+          key: backup.stored_in,
+          title: `Last seen in ${backup.stored_in}`,
+          actions: h(Badge, { tone: 'danger' }, 'No answer'),
+        },
+        h('p', { class: 'muted' }, 'It is unknown whether this copy still exists.'),
+      );
+    }
     const isActive = group?.sides.get(backup.stored_in)?.state === 'active';
     return h(
       Card,
@@ -45,7 +58,11 @@ export function BackupPage({ session, fleet, route: { id } }) {
     { title: id, parent: h(ParentLink, { section: 'backups', title: 'Backups' }), polls },
     jobDialog,
     copies.length === 0
-      ? h('p', { class: 'empty' }, 'No region that answered stores this backup.')
+      ? h(
+          'p',
+          { class: 'empty' },
+          describeEmptyList(incompleteRegions, 'copy of this backup', 'Neither region stores this backup.'),
+        )
       : [h('div', { class: 'columns' }, copies.map(renderCopy)), h(LabelCard, { backup: copies[0] })],
   );
 }

@@ -1,5 +1,4 @@
 import { h } from 'preact';
-import { useState } from 'preact/hooks';
 import { useRegionPolls } from '../api/hooks.js';
 import { BackupTable } from '../components/backup-table.js';
 import { Notice } from '../components/basics.js';
@@ -8,10 +7,12 @@ import { Page } from '../components/page.js';
 import { sumBy } from '../model/collections.js';
 import { filterItems } from '../model/filter.js';
 import { formatBytes, formatCount, formatLabels, formatNumber } from '../model/format.js';
+import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
+import { useRouteParameter } from '../routes.js';
 
 /** @param {import('../app.js').PageProps} props */
 export function BackupsPage({ session }) {
-  const [filterText, setFilterText] = useState('');
+  const [filterText, setFilterText] = useRouteParameter('filter');
   const polls = useRegionPolls(session, (client) => client.listBackups());
   const backups = polls.flatMap((poll) => poll.data?.backups ?? []);
   const rows = filterItems(backups, filterText, (backup) => [
@@ -45,7 +46,11 @@ export function BackupsPage({ session }) {
     ),
     h(BackupTable, {
       backups: rows,
-      emptyText: backups.length === 0 ? 'No backups. Every stand-down creates one.' : 'No backup matches.',
+      emptyText: describeEmptyList(
+        listIncompleteRegions(polls, (list) => list.unavailable_groups.length === 0),
+        'matching backup',
+        backups.length === 0 ? 'No backups. Every stand-down creates one.' : 'No backup matches.',
+      ),
     }),
   );
 }

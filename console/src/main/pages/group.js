@@ -1,7 +1,7 @@
 import { Fragment, h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
 import { BackupTable } from '../components/backup-table.js';
-import { Card, Facts, ItemLink, Labels, ParentLink } from '../components/basics.js';
+import { Card, Facts, ItemLink, Labels, Notice, ParentLink } from '../components/basics.js';
 import { HistoryDrawing } from '../components/history-drawing.js';
 import { Page } from '../components/page.js';
 import { Custody, PROTECTIONS, ProtectionBadge } from '../components/status.js';
@@ -9,7 +9,8 @@ import { renderTable } from '../components/table.js';
 import { sumBy } from '../model/collections.js';
 import { isSplit, mergeGroup } from '../model/fleet.js';
 import { formatBytes, formatCount, formatDuration, formatEnum, formatTime, NO_VALUE } from '../model/format.js';
-import { buildTimeline } from '../model/timeline.js';
+import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
+import { buildTimeline, isTruncated, MAX_EVENT_COUNT } from '../model/timeline.js';
 import { formatLink } from '../routes.js';
 
 /** @import { Group } from '../model/fleet.js' */
@@ -18,13 +19,14 @@ import { formatLink } from '../routes.js';
 /** @param {import('../app.js').PageProps} props */
 export function GroupPage({ session, fleet, route: { id: name } }) {
   const polls = useRegionPolls(session, (client) => readReport(client, name));
-  const reports = polls.flatMap((poll) => (poll.data && !poll.error ? poll.data : []));
+  const reports = polls.flatMap((poll) => (poll.data && poll.isCurrent ? poll.data : []));
+  const incompleteRegions = listIncompleteRegions(polls, (report) => report.status !== null);
   return h(
     Page,
     { title: name, parent: h(ParentLink, { section: 'groups', title: 'Groups' }), polls },
     reports.length === 0
-      ? h('p', { class: 'empty' }, 'No region that answered has this group.')
-      : h(GroupContent, { name, reports, regions: fleet.regions }),
+      ? h('p', { class: 'empty' }, describeEmptyList(incompleteRegions, 'such group', 'Neither region has this group.'))
+      : h(GroupContent, { name, reports, regions: fleet.regions, incompleteRegions }),
   );
 }
 
@@ -38,8 +40,8 @@ async function readReport(client, name) {
   return detail && { ...detail, status: detail.group.status, events: history?.events ?? [] };
 }
 
-/** @param {{name: string, reports: GroupReport[], regions: string[]}} props */
-function GroupContent({ name, reports, regions }) {
+/** @param {{name: string, reports: GroupReport[], regions: string[], incompleteRegions: string[]}} props */
+function GroupContent({ name, reports, regions, incompleteRegions }) {
   const group = mergeGroup(name, new Map(reports.flatMap(({ region, status }) => (status ? [[region, status]] : []))));
   return h(
     Fragment,
@@ -52,10 +54,29 @@ function GroupContent({ name, reports, regions }) {
       isSplit(group) &&
         h('a', { class: 'button push', href: formatLink('split', { filter: name }) }, 'Choose survivor'),
     ),
+    incompleteRegions.map((region) =>
+      h(
+        Notice,
+        { tone: 'warning', title: `${region} did not answer for this group.` },
+        'Its history, backups and changes are missing from this page.',
+      ),
+    ),
+    reports.filter(isTruncated).map(({ region }) =>
+      h(Notice, {
+        tone: 'neutral',
+        title: `${region} keeps only the newest ${formatCount(MAX_EVENT_COUNT, 'change')} of a group.`,
+      }),
+    ),
     h(
       Card,
       { title: 'History' },
-      h(HistoryDrawing, { regions, points: buildTimeline(reports.filter((report) => report.status)) }),
+      h(HistoryDrawing, {
+        regions,
+        points: buildTimeline(
+          reports.filter((report) => report.status),
+          regions[0],
+        ),
+      }),
     ),
     h(
       'div',
@@ -69,14 +90,17 @@ function GroupContent({ name, reports, regions }) {
       }),
     ),
     h('h2', null, 'Backups'),
-    h(BackupTable, { backups: reports.flatMap((report) => report.backups), emptyText: 'The group has no backup.' }),
+    h(BackupTable, {
+      backups: reports.flatMap((report) => report.backups),
+      emptyText: describeEmptyList(incompleteRegions, 'backup', 'The group has no backup.'),
+    }),
     h(
       'div',
       { class: 'toolbar' },
       h('h2', null, 'Changes'),
       h('a', { class: 'push', href: formatLink('audit', { group: name }) }, 'Audit trail'),
     ),
-    h(EventTable, { reports }),
+    h(EventTable, { reports, emptyText: describeEmptyList(incompleteRegions, 'change', 'No change is recorded.') }),
   );
 }
 
@@ -130,15 +154,15 @@ function DefinitionCard({ group, spec }) {
   );
 }
 
-/** @param {{reports: GroupReport[]}} props */
-function EventTable({ reports }) {
+/** @param {{reports: GroupReport[], emptyText: string}} props */
+function EventTable({ reports, emptyText }) {
   return renderTable({
     label: 'Changes',
     rows: reports.flatMap(({ region, events }) =>
       events.map((event, index) => ({ ...event, region, key: `${region}/${index}` })),
     ),
     getKey: (event) => event.key,
-    emptyText: 'No change is recorded.',
+    emptyText,
     initialOrder: { title: 'Time (UTC)', descending: true },
     columns: [
       {
@@ -153,7 +177,7 @@ function EventTable({ reports }) {
       {
         title: 'Request ID',
         getValue: (event) => event.request_id,
-        renderCell: ({ request_id: id }) => id && h(ItemLink, { section: 'jobs', id }),
+        renderCell: ({ request_id: id }) => id && (id.includes('/') ? id : h(ItemLink, { section: 'jobs', id })),
       },
     ],
   });

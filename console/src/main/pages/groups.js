@@ -1,5 +1,4 @@
 import { h } from 'preact';
-import { useState } from 'preact/hooks';
 import { FilterInput, FilterSelect } from '../components/filters.js';
 import { createCustodyColumn, GROUP_COLUMNS } from '../components/group-columns.js';
 import { useJobDialog } from '../components/job-dialog.js';
@@ -10,15 +9,17 @@ import { renderTable } from '../components/table.js';
 import { filterItems } from '../model/filter.js';
 import { listKeywords } from '../model/fleet.js';
 import { formatCount, formatEnum, formatNumber } from '../model/format.js';
+import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
+import { useRouteParameter } from '../routes.js';
 
 /** @import { JobProposal } from '../components/job-dialog.js' */
 
 const ANY = 'Any';
 
 /** @param {import('../app.js').PageProps} props */
-export function GroupsPage({ session, fleet, route }) {
-  const [filterText, setFilterText] = useState('');
-  const [protection, setProtection] = useState(route.query.get('protection') ?? ANY);
+export function GroupsPage({ session, fleet }) {
+  const [filterText, setFilterText] = useRouteParameter('filter');
+  const [protection, setProtection] = useRouteParameter('protection', ANY);
   const { proposeJob, jobDialog } = useJobDialog(session);
   const rows = filterItems(fleet.groups, filterText, listKeywords).filter(
     (group) => protection === ANY || formatEnum(group.protection) === protection,
@@ -62,7 +63,10 @@ export function GroupsPage({ session, fleet, route }) {
       label: 'Groups',
       rows,
       getKey: (group) => group.name,
-      emptyText: fleet.groups.length === 0 ? 'Create groups with custody group apply.' : 'No group matches.',
+      emptyText:
+        fleet.groups.length === 0
+          ? describeEmptyList(listIncompleteRegions(fleet.polls), 'group', 'Create groups with custody group apply.')
+          : 'No group matches.',
       selection: session.isOperator ? selection : null,
       initialOrder: { title: 'Protection' },
       columns: [

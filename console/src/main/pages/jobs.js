@@ -6,5 +6,5 @@ import { Page } from '../components/page.js';
 /** @param {import('../app.js').PageProps} props */
 export function JobsPage({ session }) {
   const polls = useRegionPolls(session, (client) => client.listJobs());
-  return h(Page, { title: 'Jobs', polls }, h(JobTable, { lists: polls.map((poll) => poll.data) }));
+  return h(Page, { title: 'Jobs', polls }, h(JobTable, { polls }));
 }

@@ -10,7 +10,7 @@ import { isSplit } from '../model/fleet.js';
 import { formatCount, formatDuration, formatEnum, formatNumber, NO_VALUE } from '../model/format.js';
 import { formatLink } from '../routes.js';
 
-/** @import { Fleet, Group } from '../model/fleet.js' */
+/** @import { Fleet, Group, Protection } from '../model/fleet.js' */
 
 const RECENT_JOB_COUNT = 3;
 
@@ -23,13 +23,15 @@ export function OverviewPage({ session, fleet }) {
     h(
       'section',
       { class: 'card', 'aria-label': 'Protection' },
-      h(Headline, { groups: fleet.groups }),
+      h(Headline, { fleet }),
       h(ProtectionChart, { groups: fleet.groups }),
     ),
     h(
       'div',
       { class: 'columns' },
-      polls.map(({ region, data, error }) => h(RegionCard, { region, fleet, nodes: error ? undefined : data?.nodes })),
+      polls.map(({ region, data, isCurrent }) =>
+        h(RegionCard, { region, fleet, nodes: isCurrent ? data?.nodes : undefined }),
+      ),
     ),
     h(
       'div',
@@ -50,7 +52,7 @@ export function OverviewPage({ session, fleet }) {
       ),
     ),
     h('h2', null, 'Recent jobs'),
-    h(JobTable, { lists: polls.map((poll) => poll.data?.jobs) }),
+    h(JobTable, { polls }),
   );
 }
 
@@ -62,13 +64,13 @@ async function readActivity(client) {
   );
   return {
     nodes,
-    jobs,
+    ...jobs,
     transfers: progresses.filter((progress) => progress !== null).filter((progress) => !isTransferComplete(progress)),
   };
 }
 
-/** @param {{groups: Group[]}} props */
-function Headline({ groups }) {
+/** @param {{fleet: Fleet}} props */
+function Headline({ fleet: { groups, polls } }) {
   const splitCount = groups.filter(isSplit).length;
   const unprotectedCount = groups.filter((group) => group.protection !== 'protected').length;
   /** @param {import('../components/basics.js').Tone} tone @param {string} text @param {import('preact').ComponentChild} [link] */
@@ -77,25 +79,32 @@ function Headline({ groups }) {
   /** @param {number} count */
   const formatShare = (count) =>
     `${formatNumber(count)} of ${formatCount(groups.length, 'group')} ${count === 1 ? 'is' : 'are'}`;
+  if (!polls.some((poll) => poll.isCurrent)) {
+    return renderHeadline('danger', 'The state of the groups is unknown');
+  }
   if (groups.length === 0) {
     return renderHeadline('neutral', 'No groups to show');
   }
+  const protections = new Set(groups.map((group) => group.protection));
   if (splitCount > 0) {
     return renderHeadline(
       'danger',
-      `${formatShare(splitCount)} split`,
+      `${formatShare(splitCount)} ${protections.has('possibly_split') ? 'possibly ' : ''}split`,
       h('a', { class: 'button primary push', href: formatLink('split') }, 'Choose survivors'),
     );
   }
   return unprotectedCount > 0
-    ? renderHeadline('warning', `${formatShare(unprotectedCount)} not protected`)
+    ? renderHeadline(
+        'warning',
+        `${formatShare(unprotectedCount)} not ${protections.has('unknown') ? 'known to be ' : ''}protected`,
+      )
     : renderHeadline('good', `${formatShare(groups.length)} protected`);
 }
 
 /** @param {{groups: Group[]}} props */
 function ProtectionChart({ groups }) {
   const counts = countBy(groups, (group) => group.protection);
-  const shares = /** @type {Schema<'Protection'>[]} */ (Object.keys(PROTECTIONS))
+  const shares = /** @type {Protection[]} */ (Object.keys(PROTECTIONS))
     .map((protection) => ({ protection, count: counts.get(protection) ?? 0, ...PROTECTIONS[protection] }))
     .filter(({ count }) => count > 0);
   return h(
@@ -123,7 +132,7 @@ function ProtectionChart({ groups }) {
 
 /** @param {{region: string, fleet: Fleet, nodes?: Schema<'NodeList.NodeView'>[]}} props */
 function RegionCard({ region, fleet, nodes }) {
-  if (fleet.polls.some((poll) => poll.region === region && poll.error)) {
+  if (fleet.polls.some((poll) => poll.region === region && !poll.isCurrent)) {
     return h(
       Card,
       { title: region, actions: h(Badge, { tone: 'danger' }, 'No answer') },
@@ -131,7 +140,6 @@ function RegionCard({ region, fleet, nodes }) {
     );
   }
   const counts = countBy(fleet.groups, (group) => group.sides.get(region)?.state ?? 'unavailable');
-  const ages = fleet.groups.flatMap((group) => group.sides.get(region)?.age_seconds ?? []);
   const liveCount = nodes?.filter((node) => node.live).length;
   return h(
     Card,
@@ -152,9 +160,21 @@ function RegionCard({ region, fleet, nodes }) {
         Standby: formatNumber(counts.get('standby') ?? 0),
         ...(counts.has('released') && { Released: formatNumber(counts.get('released') ?? 0) }),
         Unavailable: formatNumber(counts.get('unavailable') ?? 0),
-        'Oldest unmirrored write':
-          ages.length === 0 ? NO_VALUE : formatDuration(ages.reduce((left, right) => Math.max(left, right))),
+        'Oldest unmirrored write': describeOldestAge(fleet.groups, region),
       },
     }),
   );
+}
+
+/** One group of unknown age makes the maximum a lower bound. @param {Group[]} groups @param {string} region */
+function describeOldestAge(groups, region) {
+  const ages = groups
+    .map((group) => group.sides.get(region))
+    .filter((side) => side?.state !== 'standby')
+    .map((side) => side?.age_seconds ?? null);
+  const maxAge = Math.max(0, ...ages.map((age) => age ?? 0));
+  if (ages.includes(null)) {
+    return maxAge < 1 ? 'Unknown' : `At least ${formatDuration(maxAge)}`;
+  }
+  return ages.length === 0 ? NO_VALUE : formatDuration(maxAge);
 }

@@ -1,19 +1,20 @@
 import { Fragment, h } from 'preact';
 import { useMemo, useState } from 'preact/hooks';
 import { useOperation, useQuery } from '../api/hooks.js';
-import { applyPlan, checkPlan } from '../api/plan-jobs.js';
+import { applyPlan, checkPlan, readFleet } from '../api/plan-jobs.js';
 import { announceChange } from '../api/session.js';
-import { Card, ErrorNotice, Facts, ItemLink, Notice, ParentLink } from '../components/basics.js';
+import { ErrorNotice, Notice, ParentLink } from '../components/basics.js';
 import { ResultTable } from '../components/job-tables.js';
 import { Page } from '../components/page.js';
 import { isSplit } from '../model/fleet.js';
-import { formatBytes, formatCount, formatDuration, formatNumber } from '../model/format.js';
-import { keepsIdleSide, sumCosts } from '../model/plan.js';
+import { formatCount } from '../model/format.js';
+import { findDecision, findLosingRegion, keepsIdleSide, sumCosts } from '../model/plan.js';
 import { formatLink } from '../routes.js';
+import { CostCard, DecisionTable, IdleSideWarning, UnsubmittedPlanNotice } from './review-summary.js';
 
 /** @import { PageProps } from '../app.js' */
+/** @typedef {Awaited<ReturnType<typeof checkChoices>>} Check */
 
-const MAX_NAMED_GROUP_COUNT = 5;
 const REFUSAL_PAGE_ROW_COUNT = 10;
 
 /** @param {PageProps} props */
@@ -25,164 +26,176 @@ export function ReviewPage(props) {
       parent: h(ParentLink, { section: 'split', title: 'Split-brain' }),
       polls: props.fleet.polls,
     },
-    h(Review, props),
+    props.session.isOperator ? h(Review, props) : h('p', { class: 'empty' }, 'A review needs an operator’s token.'),
   );
 }
 
 /** @param {PageProps} props */
-function Review({ session, fleet, choices }) {
-  // The plan is fixed when the page opens, so that what is applied is what was reviewed.
-  const [{ decisions, undecidedCount }] = useState(() => {
-    const found = fleet.groups.filter(isSplit).map(choices.findDecision);
-    return {
-      decisions: found.filter((decision) => decision !== null),
-      undecidedCount: found.filter((decision) => !decision).length,
-    };
-  });
+function Review(props) {
   const [checkCount, setCheckCount] = useState(0);
   const requestId = useMemo(() => crypto.randomUUID(), [checkCount]);
-  const check = useQuery(requestId, () =>
-    checkPlan(
-      session,
-      requestId,
-      decisions.map(({ row }) => row),
-    ),
-  );
-  if (decisions.length === 0) {
-    return h('p', { class: 'empty' }, 'No survivor is chosen for a group that is split now.');
-  }
-  const refusals = check.data;
-  const accepted = decisions.filter(({ row }) => !refusals?.has(row.group));
-  const checkButton = h('button', { onClick: () => setCheckCount(checkCount + 1) }, 'Check again');
-  return h(
-    Fragment,
-    null,
-    h(
-      'div',
-      { class: 'columns' },
-      sumCosts(accepted, fleet.polls).map((cost) => h(CostCard, { cost })),
-    ),
-    h(IdleSideWarning, { names: accepted.filter(keepsIdleSide).map(({ row }) => row.group) }),
-    undecidedCount > 0 &&
-      h(Notice, { tone: 'neutral', title: `${formatCount(undecidedCount, 'undecided group')} will stay split.` }),
-    !refusals && !check.error && h(Notice, { tone: 'busy', title: 'Checking the plan in both regions…' }),
-    check.error &&
-      h(
-        'div',
-        { class: 'stack' },
-        h(ErrorNotice, { title: 'The plan could not be checked.', error: check.error }),
-        h('div', null, checkButton),
-      ),
-    refusals &&
-      refusals.size > 0 &&
-      h(
-        'div',
-        { class: 'stack' },
-        h(Notice, {
-          tone: 'warning',
-          title: `${formatCount(refusals.size, 'group')} would be refused, and will stay split.`,
-        }),
-        h(ResultTable, { results: [...refusals.values()], pageRowCount: REFUSAL_PAGE_ROW_COUNT }),
-        h('div', null, checkButton),
-      ),
-    refusals && accepted.length > 0 && h(ApplyForm, { session, requestId, plan: accepted.map(({ row }) => row) }),
-  );
-}
-
-/** @param {{cost: ReturnType<typeof sumCosts>[number]}} props */
-function CostCard({ cost }) {
-  const { survivingRegion: survivor, losingRegion: loser } = cost;
-  /** @param {string} title @param {string} text */
-  const renderStep = (title, text) => h('li', null, h('strong', null, title), ' ', text);
-  return h(
-    Card,
-    { title: `Keep ${survivor} for ${formatCount(cost.groupCount, 'group')}` },
-    h(Facts, {
-      layout: 'figures',
-      facts: {
-        Takeovers: formatNumber(cost.takeoverCount),
-        'To backups': formatBytes(cost.backupBytes),
-        'To send': formatBytes(cost.transferBytes),
-        'Transfer time': formatDuration(cost.transferSeconds),
-      },
-    }),
-    h(
-      'ol',
+  const { data: check, error } = useQuery(requestId, () => checkChoices(props, requestId));
+  const repeatCheck = () => setCheckCount(checkCount + 1);
+  if (error) {
+    return h(
+      Fragment,
       null,
-      cost.takeoverCount > 0 &&
-        renderStep(
-          `${survivor} takes over ${formatCount(cost.takeoverCount, 'group')}.`,
-          'That raises its epoch. Its running servers are not touched.',
-        ),
-      renderStep(
-        `${loser} stands down.`,
-        `It stops ${formatCount(cost.stoppedServerCount, 'managed server')}, and every other client there loses its disks.`,
-      ),
-      renderStep(
-        `${loser} keeps ${formatCount(cost.groupCount, 'backup')}.`,
-        'They hold every write that it acknowledged.',
-      ),
-      renderStep(
-        `${survivor} sends its changes.`,
-        `The replicas in ${loser} need space for them. The time assumes the configured link rate and no compression.`,
-      ),
-    ),
-  );
+      h(ErrorNotice, { title: 'The plan could not be checked.', error }),
+      h('div', null, h('button', { onClick: repeatCheck }, 'Check again')),
+    );
+  }
+  return check
+    ? h(CheckedPlan, { ...props, check, repeatCheck })
+    : h(Notice, { tone: 'busy', title: 'Checking the plan in both regions…' });
 }
 
-/** @param {{names: string[]}} props */
-function IdleSideWarning({ names }) {
-  return (
-    names.length > 0 &&
-    h(
-      Notice,
-      {
-        tone: 'warning',
-        title: `In ${formatCount(names.length, 'group')}, only the side that stands down has been written since the fork:`,
-      },
-      names
-        .slice(0, MAX_NAMED_GROUP_COUNT)
-        .map((id, index) => [index > 0 && ', ', h(ItemLink, { section: 'groups', id })]),
-      names.length > MAX_NAMED_GROUP_COUNT && ` and ${formatNumber(names.length - MAX_NAMED_GROUP_COUNT)} more`,
-      '. Check that you chose the intended survivor.',
-    )
+/**
+ * Reads both regions afresh and fixes the plan's rows, so that what is applied is what was reviewed.
+ * @param {PageProps} props @param {string} requestId
+ */
+async function checkChoices({ session, choices }, requestId) {
+  const splitGroups = (await readFleet(session)).groups.filter(isSplit);
+  const timeMillis = Date.now();
+  const decisions = splitGroups.flatMap((group) => choices.findDecision(group) ?? []);
+  const refusals = await checkPlan(
+    session,
+    requestId,
+    decisions.map(({ row }) => row),
   );
+  return {
+    requestId,
+    timeMillis,
+    accepted: decisions.filter(({ row }) => !refusals.has(row.group)),
+    refusals: [...refusals.values()],
+    undecidedCount: splitGroups.length - decisions.length,
+    unsubmittedCount: choices.countUnsubmitted(splitGroups),
+  };
 }
 
-/** @param {{session: PageProps['session'], requestId: string, plan: Schema<'PlanRow'>[]}} props */
-function ApplyForm({ session, requestId, plan }) {
-  const [isConfirmed, setConfirmed] = useState(false);
+/**
+ * Updates the figures of the accepted rows, because both sides are still being written. A row is null if its custody
+ * is no longer known to be the checked one.
+ * @param {Check} check @param {PageProps['fleet']} fleet
+ */
+function refreshDecisions({ accepted, timeMillis }, fleet) {
+  if (fleet.polls.some((poll) => poll.isCurrent && (poll.timeMillis ?? 0) < timeMillis)) {
+    return accepted;
+  }
+  const groupsByName = new Map(fleet.groups.map((group) => [group.name, group]));
+  return accepted.map(({ row }) => {
+    const group = groupsByName.get(row.group);
+    return group && !group.isStale ? findDecision(group, row) : null;
+  });
+}
+
+/** @param {PageProps & {check: Check, repeatCheck: () => void}} props */
+function CheckedPlan({ session, fleet, choices, check, repeatCheck }) {
+  const { requestId, refusals, undecidedCount } = check;
   const { isRunning, error, runOperation } = useOperation();
-  const countText = formatCount(plan.length, 'group');
+  const refreshed = refreshDecisions(check, fleet);
+  const decisions = refreshed.map((decision, index) => decision ?? check.accepted[index]);
+  const idleRows = decisions.filter(keepsIdleSide).map(({ row }) => row);
+  const idleNames = idleRows.map((row) => row.group);
+
+  function keepWrittenSides() {
+    choices.saveChoices(idleRows.map((row) => ({ ...row, keep: findLosingRegion(row) })));
+    repeatCheck();
+  }
+
   async function applyAndShowJob() {
-    await applyPlan(session, requestId, plan);
+    const plan = decisions.map(({ row }) => row);
+    await choices.applyChoices(decisions, () => applyPlan(session, requestId, plan));
     announceChange(session);
     location.hash = formatLink('jobs', { id: requestId });
   }
+
+  const checkButton = h('button', { disabled: isRunning, onClick: repeatCheck }, 'Check again');
+  return h(
+    Fragment,
+    null,
+    h(UnsubmittedPlanNotice, { groupCount: check.unsubmittedCount }),
+    h(
+      'div',
+      { class: 'columns' },
+      sumCosts(decisions, fleet.polls).map((cost) => h(CostCard, { cost })),
+    ),
+    h(
+      IdleSideWarning,
+      { names: idleNames },
+      h('button', { disabled: isRunning, onClick: keepWrittenSides }, 'Keep the written side instead'),
+    ),
+    undecidedCount > 0 &&
+      h(Notice, { tone: 'neutral', title: `${formatCount(undecidedCount, 'undecided group')} will stay split.` }),
+    refusals.length > 0 && [
+      h(Notice, {
+        tone: 'warning',
+        title: `${formatCount(refusals.length, 'group')} would be refused, and will not be changed.`,
+      }),
+      h(ResultTable, { results: refusals, pageRowCount: REFUSAL_PAGE_ROW_COUNT }),
+    ],
+    decisions.length + refusals.length === 0 &&
+      h('p', { class: 'empty' }, 'No survivor is chosen for a group that is split now.'),
+    decisions.length === 0
+      ? h('div', null, checkButton)
+      : [
+          h(ApplyForm, {
+            // A confirmation does not cover a warning that appears after it.
+            key: idleNames.join(),
+            requestId,
+            groupCount: decisions.length,
+            outdatedCount: refreshed.filter((decision) => decision === null).length,
+            isRunning,
+            error,
+            checkButton,
+            onApply: () => runOperation(applyAndShowJob),
+          }),
+          h(DecisionTable, { decisions }),
+        ],
+  );
+}
+
+/**
+ * @param {{requestId: string, groupCount: number, outdatedCount: number, isRunning: boolean, error: Error | null,
+ *   checkButton: import('preact').ComponentChild, onApply: () => void}} props
+ */
+function ApplyForm({ requestId, groupCount, outdatedCount, isRunning, error, checkButton, onApply }) {
+  const [isConfirmed, setConfirmed] = useState(false);
+  const countText = formatCount(groupCount, 'group');
+  const checkNotice =
+    outdatedCount === 0
+      ? h(
+          Notice,
+          { tone: 'neutral', title: `Both regions would accept the plan for ${countText}.` },
+          'A group whose custody changes from now on is refused, and stays as it is.',
+        )
+      : h(
+          Notice,
+          { tone: 'warning', title: `The check is out of date for ${formatCount(outdatedCount, 'group')}.` },
+          'The custody has changed, or a region has not answered. Check again.',
+        );
   return h(
     'div',
     { class: 'card' },
-    h(
-      Notice,
-      { tone: 'good', title: `Both regions would accept the plan for ${countText}.` },
-      'A group whose custody changes from now on is refused, and stays as it is.',
-    ),
+    !isRunning && !error && checkNotice,
+    isRunning &&
+      h(Notice, { tone: 'busy', title: 'Submitting the plan.' }, 'Keep this tab open until the job appears.'),
     h(ErrorNotice, { title: 'The plan may have been applied in part. Applying it again is safe.', error }),
     h(
       'div',
       { class: 'toolbar' },
+      checkButton,
       h(
         'label',
-        { class: 'field' },
+        { class: 'field push' },
         h('input', { type: 'checkbox', checked: isConfirmed, onChange: () => setConfirmed(!isConfirmed) }),
         'I confirm that the side that stands down stops serving these groups',
       ),
-      h('span', { class: 'muted push' }, 'Request ID ', h('code', null, requestId)),
       h(
         'button',
-        { class: 'destructive', disabled: !isConfirmed || isRunning, onClick: () => runOperation(applyAndShowJob) },
+        { class: 'destructive', disabled: !isConfirmed || isRunning, onClick: onApply },
         isRunning ? 'Applying…' : `Apply to ${countText}`,
       ),
     ),
+    h('p', { class: 'muted' }, 'Request ID ', h('code', null, requestId)),
   );
 }

@@ -13,12 +13,26 @@ export function listSplitColumns(regions, choices) {
   const findForkTime = (group) =>
     [...group.sides.values()].find((side) => side.fork_time_millis !== null)?.fork_time_millis;
   return [
-    GROUP_COLUMNS.name,
+    {
+      ...GROUP_COLUMNS.name,
+      layout: 'wrapping',
+      renderCell: (group) => [GROUP_COLUMNS.name.renderCell(group), ' ', GROUP_COLUMNS.labels.renderCell(group)],
+    },
     ...(choices ? [createChoiceColumn(regions, choices)] : []),
     ...regions.flatMap(listSideColumns),
-    { title: 'Fork', getValue: findForkTime, renderCell: (group) => formatShortTime(findForkTime(group)) },
-    GROUP_COLUMNS.labels,
+    { title: 'Fork', getValue: findForkTime, renderCell: (group) => renderTime(findForkTime(group)) },
   ];
+}
+
+/** A date and its time may wrap onto two lines. @param {number | null | undefined} timeMillis */
+function renderTime(timeMillis) {
+  return h(
+    'span',
+    { class: 'time-parts' },
+    formatShortTime(timeMillis)
+      .split(' ')
+      .map((part) => h('span', null, part)),
+  );
 }
 
 /** @param {string} region @returns {GroupColumn[]} */
@@ -42,7 +56,7 @@ function listSideColumns(region) {
       title: 'Last write',
       layout: 'numeric',
       getValue: findLastWrite,
-      renderCell: (group) => formatShortTime(findLastWrite(group)),
+      renderCell: (group) => renderTime(findLastWrite(group)),
     },
     {
       heading: region,
@@ -67,7 +81,8 @@ function createChoiceColumn(regions, choices) {
             'aria-label': `Keep ${region} for ${group.name}`,
             'aria-pressed': row?.keep === region,
             disabled: !canChooseSurvivor(group),
-            onClick: () => choices.chooseSurvivor([group], row?.keep === region ? null : region),
+            onClick: () =>
+              row?.keep === region ? choices.clearChoices([group]) : choices.chooseSurvivor([group], region),
           },
           region,
         ),

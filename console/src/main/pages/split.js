@@ -1,5 +1,4 @@
 import { Fragment, h } from 'preact';
-import { useState } from 'preact/hooks';
 import { Notice } from '../components/basics.js';
 import { FilterInput, FilterSelect } from '../components/filters.js';
 import { Page } from '../components/page.js';
@@ -7,10 +6,12 @@ import { useSelection } from '../components/selection.js';
 import { renderTable } from '../components/table.js';
 import { countBy } from '../model/collections.js';
 import { filterItems } from '../model/filter.js';
-import { isSplit, listKeywords } from '../model/fleet.js';
+import { isSplit, listKeywords, listRegionsWithoutStatus } from '../model/fleet.js';
 import { formatCount, formatNumber } from '../model/format.js';
 import { canChooseSurvivor } from '../model/plan.js';
-import { formatLink } from '../routes.js';
+import { describeEmptyList } from '../model/polls.js';
+import { formatLink, useRouteParameter } from '../routes.js';
+import { UnsubmittedPlanNotice } from './review-summary.js';
 import { listSplitColumns } from './split-columns.js';
 
 /** @import { Group } from '../model/fleet.js' */
@@ -21,27 +22,16 @@ const UNDECIDED = 'Undecided';
 
 /** @param {PageProps} props */
 export function SplitPage(props) {
-  const groups = props.fleet.groups.filter(isSplit);
-  return h(
-    Page,
-    { title: 'Split-brain', polls: props.fleet.polls },
-    groups.length === 0
-      ? h(
-          'p',
-          { class: 'empty' },
-          props.fleet.polls.some((poll) => poll.error)
-            ? 'No split is known, but a region has not answered.'
-            : 'No group is split.',
-        )
-      : h(SplitContent, { ...props, groups }),
-  );
+  return h(Page, { title: 'Split-brain', polls: props.fleet.polls }, h(SplitContent, props));
 }
 
-/** @param {PageProps & {groups: Group[]}} props */
-function SplitContent({ session, fleet: { regions }, choices, route, groups }) {
-  const [filterText, setFilterText] = useState(route.query.get('filter') ?? '');
-  const [writers, setWriters] = useState(ANY);
-  const [choice, setChoice] = useState(ANY);
+/** @param {PageProps} props */
+function SplitContent({ session, fleet, choices }) {
+  const { regions } = fleet;
+  const groups = fleet.groups.filter(isSplit);
+  const [filterText, setFilterText] = useRouteParameter('filter');
+  const [writers, setWriters] = useRouteParameter('written', ANY);
+  const [choice, setChoice] = useRouteParameter('choice', ANY);
   /** @param {Group} group */
   function describeChoice(group) {
     const decision = choices.findDecision(group);
@@ -56,13 +46,16 @@ function SplitContent({ session, fleet: { regions }, choices, route, groups }) {
   const choiceCounts = countBy(groups, describeChoice);
   const decidedCount = groups.length - (choiceCounts.get(UNDECIDED) ?? 0);
 
-  /** @param {string} title @param {string | null} keep */
-  const renderBulkButton = (title, keep) =>
-    h(
-      'button',
-      { disabled: selection.rows.length === 0, onClick: () => choices.chooseSurvivor(selection.rows, keep) },
-      title,
+  if (groups.length === 0) {
+    return h(
+      'p',
+      { class: 'empty' },
+      describeEmptyList(listRegionsWithoutStatus(fleet), 'split', 'No group is split.'),
     );
+  }
+
+  /** @param {string} title @param {() => void} onClick */
+  const renderBulkButton = (title, onClick) => h('button', { disabled: selection.rows.length === 0, onClick }, title);
   return h(
     Fragment,
     null,
@@ -71,9 +64,9 @@ function SplitContent({ session, fleet: { regions }, choices, route, groups }) {
       { class: 'muted' },
       session.isOperator
         ? 'Choose the region that keeps running. The other one stands down, and everything that it wrote is kept as a backup. Nothing changes until you review and apply.'
-        : 'Both regions hold these groups. Choosing survivors needs an operator’s token.',
+        : 'Choosing survivors needs an operator’s token.',
     ),
-    h(SplitWarnings, { groups }),
+    h(SplitWarnings, { groups, unsubmittedCount: choices.countUnsubmitted(groups) }),
     h(
       'div',
       { class: 'toolbar' },
@@ -97,8 +90,10 @@ function SplitContent({ session, fleet: { regions }, choices, route, groups }) {
         'div',
         { class: 'toolbar action-bar' },
         h('span', { class: 'selection-count' }, `${formatNumber(selection.rows.length)} selected`),
-        regions.map((region) => renderBulkButton(`Keep ${region}`, region)),
-        renderBulkButton('Clear choice', null),
+        regions.map((region) =>
+          renderBulkButton(`Keep ${region}`, () => choices.chooseSurvivor(selection.rows, region)),
+        ),
+        renderBulkButton('Clear choice', () => choices.clearChoices(selection.rows)),
         h(
           'span',
           { class: 'tally push', role: 'status' },
@@ -118,6 +113,7 @@ function SplitContent({ session, fleet: { regions }, choices, route, groups }) {
       ),
     renderTable({
       label: 'Split groups',
+      hasStickyHeadings: true,
       rows,
       getKey: (group) => group.name,
       emptyText: 'No split group matches.',
@@ -127,8 +123,8 @@ function SplitContent({ session, fleet: { regions }, choices, route, groups }) {
   );
 }
 
-/** @param {{groups: Group[]}} props */
-function SplitWarnings({ groups }) {
+/** @param {{groups: Group[], unsubmittedCount: number}} props */
+function SplitWarnings({ groups, unsubmittedCount }) {
   const oneSidedCount = groups.filter((group) => !canChooseSurvivor(group)).length;
   const cutCount = groups.filter(
     (group) => canChooseSurvivor(group) && [...group.sides.values()].some((side) => !side.peer?.reachable),
@@ -136,10 +132,11 @@ function SplitWarnings({ groups }) {
   return h(
     Fragment,
     null,
+    h(UnsubmittedPlanNotice, { groupCount: unsubmittedCount }),
     oneSidedCount > 0 &&
       h(
         Notice,
-        { tone: 'warning', title: `Only one region answered for ${formatCount(oneSidedCount, 'group')}.` },
+        { tone: 'warning', title: `At least one region did not answer for ${formatCount(oneSidedCount, 'group')}.` },
         'A survivor can be chosen once both answer.',
       ),
     cutCount > 0 &&

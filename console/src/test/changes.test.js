@@ -1,0 +1,124 @@
+// What dialogs, the history and the audit trail state about changes.
+import assert from 'node:assert/strict';
+import { findButton, findRow, listSuccessTexts, openSection, saveScreenshots, waitForText } from './browser.js';
+import { startSuite } from './suite.js';
+
+/** @import { Page } from 'playwright-core' */
+
+const FLEET_NAMES = ['fleet-1', 'fleet-2', 'fleet-3', 'fleet-4', 'fleet-5'];
+const BACKUP_OWNERS = ['held', 'copied', 'restored'];
+
+const { cluster, testPage } = await startSuite([...FLEET_NAMES, ...BACKUP_OWNERS].map((name) => ({ name })));
+
+/** Splits `group`, writes to it in north, and returns the ID of north's backup. @param {string} group */
+async function createBackup(group, byteCount = 4096) {
+  await cluster.runJob('south', 'takeover', [group], { force: true });
+  await cluster.writeDisks([{ region: 'north', group, byteCount }]);
+  const { results } = await cluster.runCommand('resync', group, '--stand-down', 'north', '--yes');
+  return /** @type {string} */ (results[0].backup_id);
+}
+
+/** @param {Page} page @param {string} region @param {string} label */
+function openCopyDialog(page, region, label) {
+  return page
+    .getByRole('region', { name: `Stored in ${region}` })
+    .getByRole('button', { name: `${label}…` })
+    .click();
+}
+
+/** Returns the text that explains the dialog's disabled submit button. @param {Page} page */
+async function readBlocker(page) {
+  const id = await page.locator('dialog [type=submit]:disabled').getAttribute('aria-describedby');
+  return id && page.locator(`#${id}`).textContent();
+}
+
+testPage('does not report a failover of one of five selected groups as done', 'groups', async (page) => {
+  await cluster.runJob('north', 'pause_mirror', FLEET_NAMES.slice(1));
+  await page.getByLabel('Filter').fill('fleet');
+  await page.getByLabel('Select all 5 matching').click();
+  await findButton(page, 'Fail over to south…').click();
+  await page.getByLabel('Type south to confirm').fill('south');
+  await findButton(page, 'Fail over to south').click();
+  await waitForText(page, /^Done/);
+  assert.equal(await page.locator('.notice.good').count(), 0);
+  await waitForText(page, 'Done for only 1 of 5 groups');
+  assert.equal(await findRow(page, 'mirroring is paused').count(), 4);
+  await saveScreenshots(page, 'failover-partial');
+});
+
+testPage('explains why a dialog cannot be submitted, and checks again', 'groups', async (page) => {
+  await page.getByLabel('Select fleet-2').click();
+  await findButton(page, 'Fail over to south…').click();
+  await page.getByLabel('Type south to confirm').fill('South');
+  await waitForText(page, '1 group would be refused');
+  assert.equal(await readBlocker(page), 'north would accept this for no group.');
+  await saveScreenshots(page, 'dialog-blocked');
+  await cluster.runJob('north', 'resume_mirror', ['fleet-2']);
+  await cluster.runCommand('group', 'wait', 'fleet-2', '--for', 'protected');
+  await findButton(page, 'Check again').click();
+  await waitForText(page, 'north would accept this for 1 group.');
+  assert.equal(await readBlocker(page), 'Enter exactly “south” above.');
+});
+
+testPage('audits the refused deletion of a held backup as refused', 'audit?request_id=erase', async (page) => {
+  const target = { backup_id: await createBackup('held') };
+  await cluster.runJob('north', 'hold_backup', ['held'], { target });
+  await cluster.runJob('north', 'delete_backup', ['held'], { target, request_id: 'erase' });
+  await findRow(page, 'submit_job').waitFor();
+  assert.deepEqual(await listSuccessTexts(page), []);
+  await findRow(page, 'backup_held').filter({ hasText: 'refused' }).getByRole('link', { name: 'Show job' }).click();
+  await page.getByRole('heading', { name: 'Delete backup' }).waitFor();
+  /** @type {{events: Schema<'AuditEvent'>[]}} */
+  const { events } = await cluster.runCommand('audit', 'list', '--request-id', 'erase');
+  assert.deepEqual(events.map(({ action, outcome }) => `${action} ${outcome}`).sort(), [
+    'delete_backup refused',
+    'submit_job accepted',
+  ]);
+  await openSection(page, 'Audit');
+  await findRow(page, 'hold_backup').first().waitFor();
+  await saveScreenshots(page, 'audit');
+});
+
+testPage(
+  'draws restores and forks with their epochs, without their backups and after 40 more events',
+  'groups?id=restored',
+  async (page) => {
+    const drawing = page.getByRole('group', { name: 'Custody history' });
+    /** @param {number} epoch the group's current one */
+    async function readDrawing(epoch) {
+      await page.reload();
+      await waitForText(drawing, `Standby, epoch ${epoch}`);
+      return drawing.locator('text:not(.time, .current, .note, a *)').allTextContents();
+    }
+    const expectedTexts = [
+      ...['Split', 'Fork', 'epoch 1', 'Create', 'Stand down'],
+      ...['epoch 2', 'Takeover', 'epoch 4', 'Restore in place'],
+    ];
+    const backupId = await createBackup('restored');
+    await cluster.runJob('north', 'copy_backup', ['restored'], { target: { backup_id: backupId } });
+    await cluster.runJob('south', 'restore_in_place', ['restored'], { target: { backup_id: backupId } });
+    const withBackups = await readDrawing(4);
+
+    /** @type {{backups: Schema<'BackupView'>[]}} */
+    const { backups } = await cluster.runCommand('backup', 'list', 'restored');
+    for (const { id, stored_in: region } of backups) {
+      await cluster.runJob(region, 'delete_backup', ['restored'], { target: { backup_id: id } });
+    }
+    const withoutBackups = await readDrawing(4);
+    await waitForText(page, 'The group has no backup.');
+    await saveScreenshots(page, 'group-deleted-backups');
+
+    const laterEpochs = Array.from({ length: 40 }, (_, index) => 6 + 2 * index);
+    for (const epoch of laterEpochs) {
+      await cluster.runJob('south', 'takeover', ['restored'], { request_id: `epoch-${epoch}` });
+    }
+    assert.deepEqual(
+      { withBackups, withoutBackups, extended: await readDrawing(84) },
+      {
+        withBackups: expectedTexts,
+        withoutBackups: expectedTexts,
+        extended: [...expectedTexts, ...laterEpochs.flatMap((epoch) => [`epoch ${epoch}`, 'Takeover'])],
+      },
+    );
+  },
+);

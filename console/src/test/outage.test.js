@@ -1,0 +1,68 @@
+// What the console states while more and more nodes fail. Each test continues from the previous one's failures.
+import assert from 'node:assert/strict';
+import { findRow, listSuccessTexts, openSection, saveScreenshots, waitForText } from './browser.js';
+import { startSuite } from './suite.js';
+
+const { cluster, testPage } = await startSuite([
+  { name: 'orders', active_region: 'south' },
+  { name: 'billing', active_region: 'south' },
+]);
+
+testPage('reports no protection and no empty list while neither region answers', 'overview', async (page) => {
+  await waitForText(page, '2 of 2 groups are protected');
+  await page.context().setOffline(true);
+  await waitForText(page, 'north is unreachable.');
+  await waitForText(page, 'south is unreachable.');
+  assert.equal(await page.locator('.headline').innerText(), 'The state of the groups is unknown');
+  assert.deepEqual(await listSuccessTexts(page), []);
+  await saveScreenshots(page, 'overview-unknown');
+  await openSection(page, 'Groups');
+  await findRow(page, 'orders')
+    .filter({ hasText: /Unknown.*Last seen active, epoch 2/ })
+    .waitFor();
+  assert.deepEqual(await listSuccessTexts(page), []);
+  const nounBySection = { 'Split-brain': 'split', Jobs: 'job', Backups: 'matching backup', Audit: 'matching event' };
+  for (const [section, noun] of Object.entries(nounBySection)) {
+    await openSection(page, section);
+    await waitForText(page, `No ${noun} is known, but there is no complete answer from north or south.`);
+  }
+});
+
+testPage(
+  'stops reporting protection once the answers have expired, although no query has failed',
+  'overview',
+  async (page) => {
+    await page.clock.install();
+    await page.reload();
+    await waitForText(page, '2 of 2 groups are protected');
+    // A hidden tab sends no queries.
+    await page.evaluate(() => Object.defineProperty(document, 'hidden', { value: true }));
+    await page.clock.fastForward('01:00');
+    await waitForText(page, 'The state of the groups is unknown');
+  },
+);
+
+testPage('does not deny the backups of a dead region', 'groups?id=orders', async (page) => {
+  await cluster.runJob('north', 'takeover', ['orders'], { force: true });
+  await cluster.runJob('south', 'resync', ['orders']);
+  await page.getByRole('table', { name: 'Backups' }).waitFor();
+  await cluster.killNodes('south-1', 'south-2', 'south-3');
+  await waitForText(page, 'south is unreachable.');
+  assert.equal(await page.getByText('The group has no backup.').count(), 0);
+  await waitForText(page, 'No backup is known, but there is no complete answer from south.');
+});
+
+testPage(
+  'states neither the custody of a dead region nor a lag after a takeover',
+  'groups?id=billing',
+  async (page) => {
+    await cluster.runJob('north', 'takeover', ['billing'], { force: true });
+    await waitForText(page.getByRole('region', { name: 'north', exact: true }), 'Active, epoch 3');
+    assert.equal(await page.getByText('Both regions hold custody').count(), 0);
+    await waitForText(page, 'Possibly split');
+    await waitForText(page, /Lag\s*Unknown/);
+    await saveScreenshots(page, 'group-possibly-split');
+    await openSection(page, 'Overview');
+    await waitForText(page, /groups (is|are) possibly split/);
+  },
+);

@@ -1,0 +1,92 @@
+// What the review and a resync's pages state. Each test resolves its own groups of one split.
+import assert from 'node:assert/strict';
+import { findButton, findRow, openSection, saveScreenshots, signIn, waitForText } from './browser.js';
+import { startSuite } from './suite.js';
+
+/** @import { Page } from 'playwright-core' */
+
+const GROUP_NAMES = ['late', 'reload-1', 'reload-2'];
+const MIB = 1 << 20;
+
+const { cluster, testPage } = await startSuite(GROUP_NAMES.map((name) => ({ name })));
+
+/** @param {Page} page @param {Record<string, string>} survivorByGroup */
+async function reviewChoices(page, survivorByGroup) {
+  for (const [group, region] of Object.entries(survivorByGroup)) {
+    await findButton(page, `Keep ${region} for ${group}`).click();
+  }
+  await page.getByRole('button', { name: /^Review/ }).click();
+}
+
+/** @param {Page} page */
+async function applyReviewedPlan(page) {
+  await page.getByRole('checkbox', { name: 'I confirm' }).check();
+  await page.getByRole('button', { name: /^Apply/ }).click();
+}
+
+testPage(
+  'reviews the current figures, and withdraws the confirmation when a warning appears',
+  'split',
+  async (page) => {
+    await cluster.splitGroups(GROUP_NAMES);
+    await reviewChoices(page, { late: 'south', 'reload-1': 'south' });
+    await waitForText(page, 'peer_unreachable');
+    await cluster.writeDisks([{ region: 'north', group: 'late', byteCount: 2 * MIB }]);
+    await cluster.healLink();
+    await findButton(page, 'Check again').click();
+    await waitForText(page, /To backups\s*2\.0 MiB/);
+    await waitForText(page, /only the side that stands down has been written since the fork: late\./);
+
+    await page.getByRole('checkbox').check();
+    await cluster.writeDisks([{ region: 'north', group: 'reload-1', byteCount: MIB }]);
+    await waitForText(page, /since the fork: late, reload-1\./);
+    assert.ok(await findButton(page, 'Apply to 2 groups').isDisabled());
+    await waitForText(page, /To backups\s*3\.0 MiB/);
+  },
+);
+
+testPage('lists the side that each group keeps, and can keep the written side', 'split', async (page) => {
+  await reviewChoices(page, { late: 'north', 'reload-1': 'south', 'reload-2': 'south' });
+  const rows = page.getByRole('table', { name: 'Plan' }).locator('tbody tr');
+  await rows.first().waitFor();
+  assert.deepEqual(
+    (await rows.allInnerTexts()).map((text) => text.trim().split(/\s*\t\s*/)),
+    [
+      ['reload-1', 'south', '0 B', 'north', '1.0 MiB', 'Only north has written'],
+      ['late', 'north, after a takeover', '2.0 MiB', 'south', '0 B'],
+      ['reload-2', 'south', '0 B', 'north', '0 B'],
+    ],
+  );
+  await saveScreenshots(page, 'review');
+  await findButton(page, 'Keep the written side instead').click();
+  await waitForText(page, 'Keep north for 2 groups');
+  assert.equal(await page.getByText('Only north has written').count(), 0);
+});
+
+testPage(
+  'keeps the choices across a sign-out, and across a reload between the steps of Apply',
+  'split',
+  async (page) => {
+    await reviewChoices(page, { 'reload-1': 'north', 'reload-2': 'south' });
+    await waitForText(page, 'Both regions would accept the plan');
+    /** @param {import('playwright-core').Request} request */
+    const isStandDown = (request) => request.postDataJSON()?.action === 'resync';
+    await page.route('**/v1/jobs', (route) => (isStandDown(route.request()) ? route.abort() : route.continue()));
+    await Promise.all([page.waitForRequest(isStandDown), applyReviewedPlan(page)]);
+    await page.reload();
+    await page.unrouteAll();
+    await openSection(page, 'Split-brain');
+    await findRow(page, 'reload-1').filter({ hasText: 'Active, epoch 3' }).waitFor();
+    assert.equal(await findButton(page, 'Keep north for reload-1').getAttribute('aria-pressed'), 'true');
+    await waitForText(page, 'The last Apply has not finished for 2 split groups.');
+
+    await findButton(page, 'Sign out').click();
+    await signIn(page, cluster.operatorToken);
+    await findButton(page, 'Review 2 groups').click();
+    await waitForText(page.getByRole('region', { name: 'Keep north for 1 group' }), /Takeovers\s*0/);
+    await applyReviewedPlan(page);
+    await waitForText(page, '2 of 2 groups.');
+    const activeRegions = await cluster.readActiveRegions();
+    assert.deepEqual([activeRegions['reload-1'], activeRegions['reload-2']], ['north', 'south']);
+  },
+);
