@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reading the audit trail. */
 record AuditRoutes(Region region, AuditTrail trail) {
+    private static final List<String> ASYNCHRONOUS_ACTIONS = List.of("submit_job", "cancel_job");
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 10_000;
 
@@ -34,7 +35,17 @@ record AuditRoutes(Region region, AuditTrail trail) {
         AuditTrail.Page page =
                 trail.listEvents(parseFilter(call), call.getInteger("cursor", UNBOUNDED, UNBOUNDED), (int)
                         call.getInteger("limit", DEFAULT_LIMIT, MAX_LIMIT));
-        return new AuditPage(region.getName(), page.events(), page.nextCursor());
+        return new AuditPage(
+                region.getName(),
+                page.events().stream().map(AuditRoutes::describeEvent).toList(),
+                page.nextCursor());
+    }
+
+    /** A request that only instructs a job has not changed a group. The groups' own events have the results. */
+    private static AuditEvent describeEvent(AuditEvent event) {
+        return ASYNCHRONOUS_ACTIONS.contains(event.action()) && event.outcome().equals(AuditEvent.DONE)
+                ? event.withOutcome("accepted")
+                : event;
     }
 
     private static Predicate<AuditEvent> parseFilter(ApiCall call) {
@@ -53,6 +64,6 @@ record AuditRoutes(Region region, AuditTrail trail) {
     }
 
     private static boolean matchesValue(@Nullable String expected, @Nullable String actual) {
-        return expected == null || expected.equals(actual);
+        return expected == null || expected.equalsIgnoreCase(actual);
     }
 }

@@ -1,9 +1,10 @@
 package dev.custody.api;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.custody.api.model.ApplyResult;
+import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.api.model.Json;
 import dev.custody.control.AuditTrail;
 import dev.custody.model.AuditEvent;
@@ -14,7 +15,11 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +33,7 @@ record RequestAuditor(AuditTrail trail) {
     private static final String REQUEST_ID = "request_id";
     private static final String DRY_RUN = "dry_run";
     private static final int MAX_DETAIL_LENGTH = 1000;
+    private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Cs}\\p{Zl}\\p{Zp}]");
 
     void runAudited(Route route, String action, Context context) throws Exception {
         ApiCall call = new ApiCall(context);
@@ -57,7 +63,20 @@ record RequestAuditor(AuditTrail trail) {
             recordOutcome.accept(ApiServer.classifyError(failure).name().toLowerCase(Locale.ROOT));
             throw failure;
         }
-        recordOutcome.accept(AuditEvent.DONE);
+        recordOutcome.accept(classifyResponse(context.attribute(Route.RESPONSE_ATTRIBUTE)));
+    }
+
+    /** A response with status 200 can report groups that were refused or have failed. */
+    private static String classifyResponse(@Nullable Object response) {
+        Stream<Enum<?>> outcomes = switch (response) {
+            case ApplyResult apply -> apply.results().stream().map(ApplyResult.GroupChange::change);
+            case GroupRecoveryView recovery -> recovery.results().stream().map(GroupRecoveryView.Result::outcome);
+            case null, default -> Stream.empty();
+        };
+        return outcomes.map(outcome -> outcome.name().toLowerCase(Locale.ROOT))
+                .filter(List.of("refused", "failed")::contains)
+                .findFirst()
+                .orElse(AuditEvent.DONE);
     }
 
     private static String resolveRequestId(Context context, JsonNode body) {
@@ -76,13 +95,23 @@ record RequestAuditor(AuditTrail trail) {
         body.findParents("parameters").forEach(server -> ((ObjectNode) server).remove("parameters"));
         String text = context.path()
                 + (context.queryString() == null ? "" : "?" + context.queryString())
-                + (body.isEmpty()
-                        ? ""
-                        : " "
-                                + Json.MAPPER
-                                        .writer()
-                                        .with(JsonWriteFeature.ESCAPE_NON_ASCII)
-                                        .writeValueAsString(body));
-        return text.length() <= MAX_DETAIL_LENGTH ? text : text.substring(0, MAX_DETAIL_LENGTH) + "...";
+                + (body.isEmpty() ? "" : " " + Json.MAPPER.writeValueAsString(body));
+        return truncateDetail(escapeInvisibleCharacters(truncateDetail(text)));
+    }
+
+    private static String truncateDetail(String text) {
+        if (text.length() <= MAX_DETAIL_LENGTH) {
+            return text;
+        }
+        boolean splitsPair = Character.isLowSurrogate(text.charAt(MAX_DETAIL_LENGTH));
+        return text.substring(0, MAX_DETAIL_LENGTH - (splitsPair ? 1 : 0)) + "...";
+    }
+
+    /** Control and format characters could move a terminal's cursor or reorder the text around them. */
+    private static String escapeInvisibleCharacters(String text) {
+        return INVISIBLE_CHARACTER
+                .matcher(text)
+                .replaceAll(match -> Matcher.quoteReplacement(
+                        match.group().chars().mapToObj("\\u%04X"::formatted).collect(Collectors.joining())));
     }
 }

@@ -28,6 +28,9 @@ record Route(
         @Nullable String auditAction,
         boolean servedWhileStarting,
         Handler handler) {
+    /** The attribute of a {@link Context} that holds its JSON response before encoding. */
+    static final String RESPONSE_ATTRIBUTE = "response";
+
     /** A GET that anyone may send at any time. */
     static Route createPublic(String path, Handler handler) {
         return new Route(HandlerType.GET, path, Set.of(), null, null, true, handler);
@@ -78,6 +81,10 @@ record Route(
     }
 
     private static Handler respondWithJson(Function<ApiCall, Object> operation) {
-        return context -> context.json(operation.apply(new ApiCall(context)));
+        return context -> {
+            Object response = operation.apply(new ApiCall(context));
+            context.attribute(RESPONSE_ATTRIBUTE, response);
+            context.json(response);
+        };
     }
 }

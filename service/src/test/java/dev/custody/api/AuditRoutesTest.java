@@ -41,6 +41,28 @@ class AuditRoutesTest {
     }
 
     @Test
+    void listsNeitherARefusedFileNorASubmittedJobAsDone() {
+        api.applyGroups("", ApiFixture.formatGroup("orders", "north", "2GiB"));
+        api.applyGroups("", ApiFixture.formatGroup("orders", "north", "1GiB"));
+        api.post("/v1/jobs", RELEASE.formatted(false), JobView.class);
+
+        assertThat(api.get("/v1/audit", AuditPage.class).events())
+                .extracting(AuditEvent::outcome)
+                .containsExactly("accepted", "refused", "done");
+    }
+
+    @Test
+    void keepsLettersAsTypedAndEscapesInvisibleCharacters() {
+        api.createGroups("orders");
+        String user = "J\\u00F6rg\\u009B\\u202E";
+
+        api.expectError(
+                "POST", "/v1/jobs", RELEASE.formatted(false).replace("root", user), ApiError.Code.INVALID_REQUEST);
+
+        assertThat(api.auditTrail.events.getLast().detail()).contains("Jörg\\u009B\\u202E");
+    }
+
+    @Test
     void changesNothingIfTheRequestCannotBeRecorded() {
         api.createGroups("orders");
         api.auditTrail.available = false;
@@ -69,6 +91,7 @@ class AuditRoutesTest {
         "'', cba",
         "group=orders, ba",
         "actor=bob, cb",
+        "actor=BOB&group=Orders, b",
         "action=release, a",
         "request_id=r2, cb",
         "since_millis=20, cb",
