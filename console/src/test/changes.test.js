@@ -18,14 +18,6 @@ async function createBackup(group, byteCount = 4096) {
   return /** @type {string} */ (results[0].backup_id);
 }
 
-/** @param {Page} page @param {string} region @param {string} label */
-function openCopyDialog(page, region, label) {
-  return page
-    .getByRole('region', { name: `Stored in ${region}` })
-    .getByRole('button', { name: `${label}…` })
-    .click();
-}
-
 /** Returns the text that explains the dialog's disabled submit button. @param {Page} page */
 async function readBlocker(page) {
   const id = await page.locator('dialog [type=submit]:disabled').getAttribute('aria-describedby');

@@ -42,11 +42,28 @@ testPage(
   },
 );
 
-testPage('does not deny the backups of a dead region', 'groups?id=orders', async (page) => {
+testPage('shows a lost ZooKeeper member, and no cached state once the quorum is lost', 'overview', async (page) => {
   await cluster.runJob('north', 'takeover', ['orders'], { force: true });
   await cluster.runJob('south', 'resync', ['orders']);
-  await page.getByRole('table', { name: 'Backups' }).waitFor();
-  await cluster.killNodes('south-1', 'south-2', 'south-3');
+  // The tab stays on the last node, whose cache still lists south-2 as up.
+  await page.route(`${cluster.listNodes('south')[1].api_url}/**`, (route) => route.abort());
+  await cluster.killNodes('south-3');
+  await waitForText(page, '2 of 3 nodes up');
+  const overviewText = await page.locator('main').innerText();
+  await openSection(page, 'Nodes');
+  await findRow(page, 'south-2').filter({ hasText: 'Up' }).waitFor();
+  await cluster.killNodes('south-2');
+  await findRow(page, 'south-2').filter({ hasText: 'Unknown' }).waitFor();
+  await waitForText(page, /south has no ZooKeeper quorum\. .* from a cache that is \d+ s old/);
+  await waitForText(page, /south: stale/);
+  assert.match(overviewText, /Only 2 of 3 ZooKeeper members serving in south: south-3 is unreachable/);
+  await saveScreenshots(page, 'nodes-no-quorum');
+  await page.reload();
+  await waitForText(page, 'south has no ZooKeeper quorum.');
+});
+
+testPage('does not deny the backups of a dead region', 'groups?id=orders', async (page) => {
+  await cluster.killNodes('south-1');
   await waitForText(page, 'south is unreachable.');
   assert.equal(await page.getByText('The group has no backup.').count(), 0);
   await waitForText(page, 'No backup is known, but there is no complete answer from south.');

@@ -14,12 +14,20 @@ export class ApiError extends Error {
   }
 }
 
+/** The answering node reaches no ZooKeeper quorum, so its answer comes from a cache. */
+export class NoQuorumError extends Error {
+  /** @param {string} url @param {string} cacheAgeSeconds */
+  constructor(url, cacheAgeSeconds) {
+    super(`${new URL(url).host} answers from a cache that is ${cacheAgeSeconds} s old`);
+  }
+}
+
 /**
  * Sends one request to one node. It is a POST if it has a body.
  * @param {string} url @param {string} token @param {object} [body]
  * @returns {Promise<any>}
  */
-export async function sendRequest(url, token, body) {
+export async function sendRequest(url, token, body, { requiresQuorum = false } = {}) {
   const response = await fetch(url, {
     method: body ? 'POST' : 'GET',
     headers: { Authorization: `Bearer ${token}` },
@@ -29,6 +37,10 @@ export async function sendRequest(url, token, body) {
     signal: AbortSignal.timeout(body ? CHANGE_TIMEOUT_MILLIS : QUERY_TIMEOUT_MILLIS),
   });
   const content = await response.json();
+  const cacheAgeSeconds = response.headers.get('X-Cache-Age-Seconds');
+  if (requiresQuorum && cacheAgeSeconds !== null) {
+    throw new NoQuorumError(url, cacheAgeSeconds);
+  }
   if (!response.ok) {
     throw new ApiError(response.status, content);
   }
@@ -135,7 +147,7 @@ export class RegionClient {
     for (let attempt = 1; ; attempt++) {
       const origin = (this.#currentOrigin ??= await this.#findReadyOrigin());
       try {
-        return await sendRequest(`${origin}/v1${path}`, this.#token, body);
+        return await sendRequest(`${origin}/v1${path}`, this.#token, body, { requiresQuorum: !body });
       } catch (error) {
         if (error instanceof ApiError && error.status < 500) {
           throw error;
@@ -150,14 +162,21 @@ export class RegionClient {
 
   /** Probes all nodes at once, so that a silent region costs one timeout however many nodes it has. */
   async #findReadyOrigin() {
+    /** @type {string[]} */
+    const answeringOrigins = [];
     const probes = this.#origins.map(async (origin) => {
       const signal = AbortSignal.timeout(PROBE_TIMEOUT_MILLIS);
       const response = await fetch(`${origin}/v1/ready`, { cache: 'no-store', signal });
+      answeringOrigins.push(origin);
       return (await response.json()).ready ? origin : Promise.reject(new Error(`${origin} is not ready`));
     });
     try {
       return await Promise.any(probes);
     } catch (cause) {
+      if (answeringOrigins.length > 0) {
+        // The error of this request says why the node is not ready.
+        await sendRequest(`${answeringOrigins[0]}/v1/nodes`, this.#token, undefined, { requiresQuorum: true });
+      }
       throw new Error(`no node of ${this.region} is reachable from this browser and ready`, { cause });
     }
   }

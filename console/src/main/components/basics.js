@@ -1,8 +1,11 @@
 import { h } from 'preact';
+import { formatNumber } from '../model/format.js';
 import { formatLink } from '../routes.js';
 
 /** @import { ComponentChildren } from 'preact' */
 /** @typedef {'good' | 'busy' | 'warning' | 'danger' | 'neutral'} Tone */
+
+const MAX_LINKED_GROUP_COUNT = 5;
 
 /** Each tone has its own shape, so that colour is never the only signal. @type {Record<Tone, string>} */
 const ICON_PATHS = {
@@ -65,6 +68,16 @@ export function Facts({ layout = 'list', facts }) {
 /** @param {{section: string, id: string}} props */
 export function ItemLink({ section, id }) {
   return h('a', { href: formatLink(section, { id }) }, id);
+}
+
+/** Links the first few groups, and counts the others. @param {{names: string[]}} props */
+export function GroupLinks({ names }) {
+  return [
+    names
+      .slice(0, MAX_LINKED_GROUP_COUNT)
+      .map((id, index) => [index > 0 && ', ', h(ItemLink, { section: 'groups', id })]),
+    names.length > MAX_LINKED_GROUP_COUNT && ` and ${formatNumber(names.length - MAX_LINKED_GROUP_COUNT)} more`,
+  ];
 }
 
 /** @param {{section: string, title: string}} props */

@@ -1,6 +1,6 @@
 import { h } from 'preact';
 import { useEffect, useLayoutEffect, useRef, useState } from 'preact/hooks';
-import { ApiError } from '../api/region-client.js';
+import { ApiError, NoQuorumError } from '../api/region-client.js';
 import { formatDuration, formatShortTime } from '../model/format.js';
 import { isSettled } from '../model/polls.js';
 import { Badge, Notice } from './basics.js';
@@ -64,7 +64,15 @@ function RegionError({ poll: { region, timeMillis }, error }) {
       `Sign out, then sign in with a valid token for ${region}.`,
     );
   }
-  const title = error instanceof ApiError ? `${region} answered with an error.` : `${region} is unreachable.`;
+  const title = `${region} ${describeFailure(error)}.`;
   const lastAnswer = timeMillis === null ? '' : ` Its last answer is from ${formatShortTime(timeMillis)} UTC.`;
   return h(Notice, { tone: 'danger', title }, `Cause: ${error.message}.${lastAnswer} The console keeps trying.`);
+}
+
+/** @param {Error} error */
+function describeFailure(error) {
+  if (error instanceof NoQuorumError) {
+    return 'has no ZooKeeper quorum';
+  }
+  return error instanceof ApiError ? 'answered with an error' : 'is unreachable';
 }

@@ -16,7 +16,7 @@ export const PROTECTIONS = {
   unknown: { tone: 'warning', meaning: 'No active side has answered' },
   paused: { tone: 'neutral', meaning: 'An operator has paused the mirror' },
   resyncing: { tone: 'busy', meaning: 'The survivor’s changes are on their way' },
-  catching_up: { tone: 'busy', meaning: 'The standby is older than the recovery point objective' },
+  catching_up: { tone: 'busy', meaning: 'The standby is not yet within the recovery point objective' },
   seeding: { tone: 'busy', meaning: 'The first snapshot has not arrived' },
   protected: { tone: 'good', meaning: 'The standby is within the recovery point objective' },
 };

@@ -2,6 +2,7 @@ import { Fragment, h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
 import { BackupTable } from '../components/backup-table.js';
 import { Card, Facts, ItemLink, Labels, Notice, ParentLink } from '../components/basics.js';
+import { StallNotices } from '../components/health.js';
 import { HistoryDrawing } from '../components/history-drawing.js';
 import { Page } from '../components/page.js';
 import { Custody, PROTECTIONS, ProtectionBadge } from '../components/status.js';
@@ -54,6 +55,7 @@ function GroupContent({ name, reports, regions, incompleteRegions }) {
       isSplit(group) &&
         h('a', { class: 'button push', href: formatLink('split', { filter: name }) }, 'Choose survivor'),
     ),
+    h(StallNotices, { groups: [group], regions }),
     incompleteRegions.map((region) =>
       h(
         Notice,

@@ -1,6 +1,7 @@
 import { h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
 import { Badge } from '../components/basics.js';
+import { EnsembleNotice } from '../components/health.js';
 import { Page } from '../components/page.js';
 import { renderTable } from '../components/table.js';
 import { formatNumber, NO_VALUE } from '../model/format.js';
@@ -13,10 +14,11 @@ export function NodesPage({ session }) {
   return h(
     Page,
     { title: 'Nodes', polls },
+    polls.map(({ data, isCurrent }) => isCurrent && data && h(EnsembleNotice, data)),
     renderTable({
       label: 'Nodes',
       rows: polls.flatMap(
-        ({ region, data, error }) => data?.nodes.map((node) => ({ ...node, region, isStale: error !== null })) ?? [],
+        ({ region, data, isCurrent }) => data?.nodes.map((node) => ({ ...node, region, isStale: !isCurrent })) ?? [],
       ),
       getKey: (node) => `${node.region}/${node.name}`,
       emptyText: 'No region has answered.',
@@ -59,10 +61,10 @@ export function NodesPage({ session }) {
 
 /** @param {NodeRow} node @returns {{tone: import('../components/basics.js').Tone, text: string}} */
 function describeState(node) {
-  if (node.isStale) {
+  if (node.isStale || node.state === 'unknown') {
     return { tone: 'warning', text: 'Unknown' };
   }
-  if (!node.live) {
+  if (node.state === 'down') {
     return { tone: 'danger', text: 'Down' };
   }
   return node.draining ? { tone: 'busy', text: 'Draining' } : { tone: 'good', text: 'Up' };

@@ -1,6 +1,7 @@
 import { h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
 import { Badge, Card, Facts, Icon } from '../components/basics.js';
+import { EnsembleNotice, StallNotices } from '../components/health.js';
 import { JobTable } from '../components/job-tables.js';
 import { Page } from '../components/page.js';
 import { PROTECTIONS, ProtectionBadge } from '../components/status.js';
@@ -20,6 +21,8 @@ export function OverviewPage({ session, fleet }) {
   return h(
     Page,
     { title: 'Overview', polls: fleet.polls },
+    polls.map(({ data, isCurrent }) => isCurrent && data && h(EnsembleNotice, data)),
+    h(StallNotices, fleet),
     h(
       'section',
       { class: 'card', 'aria-label': 'Protection' },
@@ -58,12 +61,12 @@ export function OverviewPage({ session, fleet }) {
 
 /** @param {import('../api/region-client.js').RegionClient} client */
 async function readActivity(client) {
-  const [{ nodes }, jobs] = await Promise.all([client.listNodes(), client.listJobs(RECENT_JOB_COUNT)]);
+  const [nodeList, jobs] = await Promise.all([client.listNodes(), client.listJobs(RECENT_JOB_COUNT)]);
   const progresses = await Promise.all(
     jobs.jobs.filter((job) => hasTransfers(job.action)).map((job) => client.findProgress(job.request_id)),
   );
   return {
-    nodes,
+    ...nodeList,
     ...jobs,
     transfers: progresses.filter((progress) => progress !== null).filter((progress) => !isTransferComplete(progress)),
   };

@@ -1,5 +1,5 @@
 import { Fragment, h } from 'preact';
-import { Badge, Card, Facts, ItemLink, Notice } from '../components/basics.js';
+import { Badge, Card, Facts, GroupLinks, ItemLink, Notice } from '../components/basics.js';
 import { FilterInput } from '../components/filters.js';
 import { renderTable } from '../components/table.js';
 import { filterItems } from '../model/filter.js';
@@ -8,8 +8,6 @@ import { findLosingRegion, keepsIdleSide, needsTakeover } from '../model/plan.js
 import { useRouteParameter } from '../routes.js';
 
 /** @import { Decision, sumCosts } from '../model/plan.js' */
-
-const MAX_NAMED_GROUP_COUNT = 5;
 
 /** @param {{cost: ReturnType<typeof sumCosts>[number]}} props */
 export function CostCard({ cost }) {
@@ -62,11 +60,7 @@ export function IdleSideWarning({ names, children }) {
         tone: 'warning',
         title: `In ${formatCount(names.length, 'group')}, only the side that stands down has been written since the fork:`,
       },
-      names
-        .slice(0, MAX_NAMED_GROUP_COUNT)
-        .map((id, index) => [index > 0 && ', ', h(ItemLink, { section: 'groups', id })]),
-      names.length > MAX_NAMED_GROUP_COUNT &&
-        ` and ${formatNumber(names.length - MAX_NAMED_GROUP_COUNT)} more, which the table lists first`,
+      h(GroupLinks, { names }),
       '. ',
       children,
     )
@@ -97,7 +91,7 @@ export function DecisionTable({ decisions }) {
       h('h2', null, 'Groups in this plan'),
       h(
         'span',
-        { class: 'push' },
+        { class: 'toolbar push' },
         h(FilterInput, { placeholder: 'Name, or keep=REGION', value: filterText, onChange: setFilterText }),
       ),
     ),
@@ -114,9 +108,9 @@ export function DecisionTable({ decisions }) {
           renderCell: ({ row }) => h(ItemLink, { section: 'groups', id: row.group }),
         },
         { title: 'Keeps', getValue: ({ row }) => row.keep + (needsTakeover(row) ? ', after a takeover' : '') },
-        createBytesColumn('Written there', 'survivor'),
+        createBytesColumn('Written on the kept side', 'survivor'),
         { title: 'Stands down', getValue: ({ row }) => findLosingRegion(row) },
-        createBytesColumn('To backup', 'loser'),
+        createBytesColumn('Written on that side', 'loser'),
         {
           title: 'Warning',
           getValue: (decision) => Number(!keepsIdleSide(decision)),

@@ -1,0 +1,43 @@
+import { h } from 'preact';
+import { formatCount, formatDuration } from '../model/format.js';
+import { GroupLinks, Notice } from './basics.js';
+
+/** @type {Record<Schema<'Stall.Kind'>, string>} */
+const STALL_SUBJECTS = { commit: 'Commits', transfer: 'Transfers' };
+
+/** Names the groups whose commits or transfers make no progress, whatever their protection. @param {{groups: import('../model/fleet.js').Group[], regions: string[]}} props */
+export function StallNotices({ groups, regions }) {
+  return regions.flatMap((region) =>
+    Object.entries(STALL_SUBJECTS).map(([kind, subject]) => {
+      const stalls = groups.flatMap(({ name, sides, isStale }) => {
+        const stall = sides.get(region)?.stall;
+        return !isStale && stall?.kind === kind ? { name, seconds: stall.seconds } : [];
+      });
+      return (
+        stalls.length > 0 &&
+        h(
+          Notice,
+          { tone: 'danger', title: `${subject} of ${formatCount(stalls.length, 'group')} have stalled in ${region}:` },
+          h(GroupLinks, { names: stalls.map(({ name }) => name) }),
+          `. No progress for up to ${formatDuration(Math.max(...stalls.map(({ seconds }) => seconds)))}.`,
+        )
+      );
+    }),
+  );
+}
+
+/** A member that has been removed as a node still counts for the quorum. @param {{region: string, ensemble: Schema<'EnsembleHealth'>}} props */
+export function EnsembleNotice({ region, ensemble: { members } }) {
+  const faults = members.filter(({ state }) => state !== 'serving').map(({ name, state }) => `${name} is ${state}`);
+  return (
+    faults.length > 0 &&
+    h(
+      Notice,
+      {
+        tone: 'warning',
+        title: `Only ${members.length - faults.length} of ${formatCount(members.length, 'ZooKeeper member')} serving in ${region}:`,
+      },
+      `${faults.join(', ')}. Without a majority, the region runs no job and replaces no failed replica.`,
+    )
+  );
+}
