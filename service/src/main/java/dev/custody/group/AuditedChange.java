@@ -1,18 +1,27 @@
 package dev.custody.group;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.custody.custody.CustodyRecord;
 import dev.custody.model.AuditEvent;
+import dev.custody.model.CommandResult;
+import dev.custody.model.Outcome;
 import dev.custody.model.Stored;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** What a log entry adds to the audit trail. It stays in the group's state until the trail holds it. */
+/**
+ * What a log entry adds to the audit trail. It stays in the group's state until the trail holds it.
+ *
+ * @param outcome null in state that was stored without one, which stands for done
+ */
 record AuditedChange(
         @Stored("action") String action,
         @Stored("timeMillis") long timeMillis,
         @Stored("actor") String actor,
         @Stored("requestId") String requestId,
-        @Stored("detail") String detail) {
+        @Stored("detail") String detail,
+        @Stored("outcome") @Nullable String outcome) {
     /** Returns null for a command that is not audited. There is no default case, so each new command is classified. */
     static @Nullable AuditedChange describeCommand(GroupCommand command, CustodyRecord before, CustodyRecord after) {
         return switch (command) {
@@ -23,13 +32,12 @@ record AuditedChange(
                 describeRequest("begin_stand_down", begin.request(), before, after);
             case GroupCommand.Seal seal -> describeRequest("stand_down", seal.request(), before, after);
             case GroupCommand.RestoreInPlace restore -> describeResult(restore.request());
-            case GroupCommand.RecordCloneCreation(RequestTable.Entry request) ->
-                request.hasActed() ? describeResult(request) : null;
+            case GroupCommand.CloseAttempt(RequestTable.Entry request) -> describeResult(request);
+            case GroupCommand.RecordCloneCreation(RequestTable.Entry request) -> describeResult(request);
             case GroupCommand.CreateClone create -> describeResult(create.request());
             case GroupCommand.DeleteGroup deletion -> describeResult(deletion.request());
             case GroupCommand.DeleteBackup deletion -> describeResult(deletion.request());
-            case GroupCommand.EndOutgoingCopy(RequestTable.Entry request) ->
-                request.hasActed() ? describeResult(request) : null;
+            case GroupCommand.EndOutgoingCopy(RequestTable.Entry request) -> describeResult(request);
             case GroupCommand.SetHold hold -> describeResult(hold.request());
             case GroupCommand.SetPaused pause -> describeResult(pause.request());
             case GroupCommand.ObservePeer observation ->
@@ -40,13 +48,13 @@ record AuditedChange(
                                 observation.timeMillis(),
                                 AuditEvent.AUTOMATIC_ACTOR,
                                 observation.peer().custody().requestId(),
-                                describeTransition(before, after));
+                                describeTransition(before, after),
+                                AuditEvent.DONE);
             // The trail has the API request for these.
             case GroupCommand.Create _, GroupCommand.SetResyncPriority _, GroupCommand.ChangeSpec _ -> null;
             case GroupCommand.WriteBlocks _,
                     GroupCommand.ReplaceWriter _,
                     GroupCommand.AssignDisks _,
-                    GroupCommand.CloseAttempt _,
                     GroupCommand.SetEnforcement _,
                     GroupCommand.ArmTakeover _,
                     GroupCommand.RecordCompleteness _,
@@ -73,7 +81,15 @@ record AuditedChange(
     AuditEvent toEvent(String groupName, long logIndex) {
         // The time tells apart two histories of one name, in which log indexes repeat.
         String id = groupName + ":" + logIndex + ":" + timeMillis;
-        return new AuditEvent(id, timeMillis, actor, action, requestId, groupName, AuditEvent.DONE, detail);
+        return new AuditEvent(
+                id,
+                timeMillis,
+                actor,
+                action,
+                requestId,
+                groupName,
+                requireNonNullElse(outcome, AuditEvent.DONE),
+                detail);
     }
 
     private static AuditedChange describeRequest(
@@ -84,16 +100,28 @@ record AuditedChange(
                 request.timeMillis(),
                 request.operator(),
                 request.requestId(),
-                describeTransition(before, after) + (backupId == null ? "" : ", backup " + backupId));
+                describeTransition(before, after) + (backupId == null ? "" : ", backup " + backupId),
+                formatOutcome(request.result()));
     }
 
+    /** An abort, which the controller sends, has no operator and may have no action. */
     private static AuditedChange describeResult(RequestTable.Entry request) {
+        CommandResult result = request.result();
         return new AuditedChange(
-                request.formatAction(),
+                request.action() == null ? "abort_attempt" : request.formatAction(),
                 request.timeMillis(),
-                request.operator(),
+                request.operator().isEmpty() ? AuditEvent.AUTOMATIC_ACTOR : request.operator(),
                 request.requestId(),
-                request.result().message());
+                (result.reason() == null ? "" : formatName(result.reason()) + ": ") + result.message(),
+                formatOutcome(result));
+    }
+
+    private static String formatOutcome(CommandResult result) {
+        return result.outcome() == Outcome.RUNNING ? AuditEvent.STARTED : formatName(result.outcome());
+    }
+
+    private static String formatName(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT);
     }
 
     private static String describeTransition(CustodyRecord before, CustodyRecord after) {
@@ -101,6 +129,6 @@ record AuditedChange(
     }
 
     private static String describeRecord(CustodyRecord custody) {
-        return custody.state().name().toLowerCase(Locale.ROOT) + " at epoch " + custody.epoch();
+        return formatName(custody.state()) + " at epoch " + custody.epoch();
     }
 }

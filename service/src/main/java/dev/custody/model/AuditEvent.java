@@ -3,12 +3,12 @@ package dev.custody.model;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One entry of a region's audit trail: an API request that asked for a change, or a change that a group committed.
+ * One entry of a region's audit trail: an API request that asked for a change, or a change or result that a group committed.
  *
  * @param id the same in every copy of an event that was recorded twice
  * @param actor the name of an API token, or {@link #AUTOMATIC_ACTOR}
  * @param group null for a request
- * @param outcome {@link #DONE}; for a request also {@link #STARTED} or the API's error code
+ * @param outcome {@link #DONE}, {@link #STARTED}, another final {@link Outcome}, or a request's API error code
  */
 public record AuditEvent(
         @Stored("id") String id,

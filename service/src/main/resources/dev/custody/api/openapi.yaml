@@ -520,7 +520,7 @@ components:
         action: {type: string}
         request_id: {type: string}
         group: {type: [string, 'null'], description: Null for an API request}
-        outcome: {type: string, description: 'done, started, or an error code'}
+        outcome: {type: string, description: 'accepted, started, done, refused, failed, interrupted, or an error code'}
         detail: {type: string}
     AuditPage:
       type: object

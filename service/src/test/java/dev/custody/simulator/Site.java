@@ -2,17 +2,20 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupReply.Detail;
 import dev.custody.group.GroupReply.Status;
 import dev.custody.group.GroupRequest;
+import dev.custody.model.AuditEvent;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
@@ -26,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A region with its operator, its fault injector and one client per group. The methods that wait advance the time. */
 record Site(
@@ -71,9 +75,32 @@ record Site(
                 () -> region.listAuditEvents(groupName).stream()
                         .filter(event ->
                                 !List.of("begin_stand_down", "become_standby").contains(event.action()))
+                        .filter(event -> List.of("started", "done").contains(event.outcome()))
                         .map(event -> event.action() + " " + event.requestId())
                         .collect(Collectors.toSet())
                         .equals(expected),
+                RECOVERY_TIMEOUT);
+        checkAuditedRefusals(groupName);
+    }
+
+    /** A conflict is not logged, because the request table's entry for that ID belongs to the other request. */
+    private void checkAuditedRefusals(String groupName) {
+        List<String> refusedIds = operator.listJobs().stream()
+                .filter(job -> IntStream.range(0, job.groups().size())
+                        .filter(groupIndex -> job.getGroupName(groupIndex).equals(groupName))
+                        .mapToObj(groupIndex -> job.groups().get(groupIndex).result())
+                        .anyMatch(result -> result.outcome() == Outcome.REFUSED
+                                && result.reason() != RefusalReason.REQUEST_ID_CONFLICT))
+                .map(Job::getRequestId)
+                .toList();
+        scheduler.runUntil(
+                "the audit trail of %s in %s holds the refusals of %s"
+                        .formatted(groupName, region.getName(), refusedIds),
+                () -> region.listAuditEvents(groupName).stream()
+                        .filter(event -> event.outcome().equals("refused"))
+                        .map(AuditEvent::requestId)
+                        .collect(Collectors.toSet())
+                        .containsAll(refusedIds),
                 RECOVERY_TIMEOUT);
     }
 

@@ -126,13 +126,15 @@ class TlsClientsIT {
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(listEvents("--group=ledger"))
                         .containsExactlyInAnyOrder(
-                                SOUTH + " local takeover t1",
-                                NORTH + " local begin_stand_down r1",
-                                NORTH + " local stand_down r1",
-                                SOUTH + " local release r2",
-                                NORTH + " local takeover t2",
-                                SOUTH + " (automatic) become_standby t2"));
-        assertThat(listEvents("--request-id=r1", "--action=submit_job")).contains(NORTH + " local submit_job r1");
+                                SOUTH + " local takeover t1 done",
+                                NORTH + " local begin_stand_down r1 started",
+                                NORTH + " local stand_down r1 done",
+                                SOUTH + " local release r2 started",
+                                SOUTH + " local release r2 done",
+                                NORTH + " local takeover t2 done",
+                                SOUTH + " (automatic) become_standby t2 done"));
+        assertThat(listEvents("--request-id=r1", "--action=submit_job"))
+                .contains(NORTH + " local submit_job r1 accepted");
         assertThat(CLUSTER.runCustody("audit", "list", "--action=stand_down").stdout())
                 .contains(backupId);
     }
@@ -160,7 +162,7 @@ class TlsClientsIT {
                         .toArray(String[]::new))
                 .required("events")
                 .valueStream()
-                .map(event -> Stream.of("region", "actor", "action", "request_id")
+                .map(event -> Stream.of("region", "actor", "action", "request_id", "outcome")
                         .map(field -> event.required(field).asText())
                         .collect(Collectors.joining(" ")))
                 .toList();
