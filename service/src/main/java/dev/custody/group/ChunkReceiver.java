@@ -8,6 +8,7 @@ import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.StagingBudget;
 import dev.custody.model.BlockBatch;
+import dev.custody.runtime.Failpoint;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,7 @@ final class ChunkReceiver {
     }
 
     private void offerChunk(Arrival arrival) {
+        Failpoint.BEFORE_STAGING.notifyHandler(context.getGroupId());
         DeltaChunk chunk = arrival.chunk();
         Delta delta = chunk.delta();
         if (!target.isAcceptable(delta)) {

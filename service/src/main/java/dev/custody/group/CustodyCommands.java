@@ -15,6 +15,7 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
+import dev.custody.runtime.Failpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -70,6 +71,7 @@ final class CustodyCommands {
     }
 
     void standDown(GroupRequest.StandDown request, Consumer<GroupReply> respond) {
+        Failpoint.BEFORE_CHECK.notifyHandler(context.getGroupId());
         AttemptRun run = createRun(request.attempt(), JobAction.RESYNC, respond);
         if (!isStandDownAllowedLocally(run, request)) {
             return;
@@ -153,6 +155,7 @@ final class CustodyCommands {
     }
 
     private void decideStandDown(AttemptRun run, GroupRequest.StandDown request, PeerReport report) {
+        Failpoint.BEFORE_POINT_OF_NO_RETURN.notifyHandler(context.getGroupId());
         CustodyRules rules = context.getRules();
         PlanRules plan = findPlanRules(request);
         PeerRecord peer =
@@ -228,6 +231,7 @@ final class CustodyCommands {
     }
 
     void sealStandDown() {
+        Failpoint.BEFORE_SEAL.notifyHandler(context.getGroupId());
         List<String> unstoppedServers = requireNonNull(unstoppedServersAtSeal);
         unstoppedServersAtSeal = null;
         isStoppingForSeal = false;

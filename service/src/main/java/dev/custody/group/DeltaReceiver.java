@@ -6,6 +6,7 @@ import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.link.SlidingSum;
 import dev.custody.model.Blocks;
+import dev.custody.runtime.Failpoint;
 
 /** Stages a delta's chunks in the standby's log. The disks stay at the previous snapshot until the last one commits. */
 final class DeltaReceiver implements ChunkReceiver.Target {
@@ -47,6 +48,9 @@ final class DeltaReceiver implements ChunkReceiver.Target {
 
     @Override
     public GroupCommand createCommand(DeltaChunk chunk) {
+        if (chunk.completed() != null) {
+            Failpoint.BEFORE_DELTA_COMMIT.notifyHandler(context.getGroupId());
+        }
         long dataBytes = (long) chunk.payload().blocks().getDataBlockCount() * Blocks.BLOCK_BYTES;
         return new GroupCommand.StageChunk(chunk.delta(), chunk.endAddress(), dataBytes, chunk.completed());
     }

@@ -7,6 +7,7 @@ import dev.custody.mirror.link.SlidingSum;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.replication.StateMachine;
+import dev.custody.runtime.Failpoint;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import java.util.UUID;
@@ -40,6 +41,7 @@ final class GroupReplica implements StateMachine {
                 && state.getCustody().atFork()) {
             resyncDataBytes.addBytes(shard.context().loop().getMonotonicMillis(), chunk.dataBytes());
         }
+        notifyFailpoints(command);
         state.apply(entry.index(), command, new EntryEditor(layers, entry));
         if (command instanceof GroupCommand.WriteBlocks) {
             writeTimes.recordWrite();
@@ -75,6 +77,16 @@ final class GroupReplica implements StateMachine {
             shard.primaries().remove(groupId);
             primary.stop();
             primary = null;
+        }
+    }
+
+    private void notifyFailpoints(GroupCommand committed) {
+        if (committed instanceof GroupCommand.BeginStandDown) {
+            Failpoint.AFTER_POINT_OF_NO_RETURN.notifyHandler(groupId);
+        } else if (committed instanceof GroupCommand.Seal) {
+            Failpoint.AFTER_SEAL.notifyHandler(groupId);
+        } else if (committed instanceof GroupCommand.StageChunk chunk) {
+            (chunk.completed() == null ? Failpoint.AFTER_STAGING : Failpoint.AFTER_DELTA_COMMIT).notifyHandler(groupId);
         }
     }
 

@@ -18,6 +18,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.Stored;
+import dev.custody.runtime.Failpoint;
 import dev.custody.storage.Layers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -350,6 +351,7 @@ final class GroupState {
         if (!custody.current().isActive()) {
             chain.openHead(logIndex, editor);
         }
+        Failpoint.DURING_TAKEOVER.notifyHandler(request.requestId());
         custody = custody.takeOver(
                 request.result().epoch(),
                 takeoverId,

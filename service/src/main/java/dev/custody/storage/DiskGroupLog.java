@@ -2,6 +2,7 @@ package dev.custody.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.runtime.Failpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -84,6 +85,7 @@ final class DiskGroupLog implements GroupLog {
 
     @Override
     public void append(LogEntry entry) {
+        Failpoint.BEFORE_LOG_APPEND.notifyHandler(group.getGroupId());
         checkNextIndex(entry.index());
         group.markDirty();
         LogRecord record = LogRecord.createForEntry(group.getGroupId(), entry);

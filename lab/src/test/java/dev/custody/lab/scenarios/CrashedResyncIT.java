@@ -81,8 +81,9 @@ class CrashedResyncIT {
             new KillPoint(ResyncStep.BEFORE_DELTA_COMMIT, Victim.SOURCE));
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster(
-            ClusterOptions.DEFAULT.withNodeJvmOptions(NodeDebugger.JVM_OPTIONS).withExtraDrivers(ManagedGroup.DRIVERS));
+    final TestCluster cluster = new TestCluster(ClusterOptions.DEFAULT
+            .withNodeJvmOptions(FileFailpointHandler.JVM_OPTIONS)
+            .withExtraDrivers(ManagedGroup.DRIVERS));
 
     private final Scenario scenario = new Scenario(cluster);
     private final List<String> groupNames = new ArrayList<>();

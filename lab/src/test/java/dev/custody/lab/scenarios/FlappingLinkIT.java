@@ -19,6 +19,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import dev.custody.runtime.Failpoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +31,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -67,7 +67,8 @@ class FlappingLinkIT {
     private record LoadKey(String region, int partition) {}
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster(ClusterOptions.DEFAULT.withNodeJvmOptions(NodeDebugger.JVM_OPTIONS));
+    final TestCluster cluster =
+            new TestCluster(ClusterOptions.DEFAULT.withNodeJvmOptions(FileFailpointHandler.JVM_OPTIONS));
 
     private final Scenario scenario = new Scenario(cluster);
     private final List<String> groupNames = Scenario.formatNames("group", GROUP_COUNT);
@@ -130,16 +131,17 @@ class FlappingLinkIT {
     }
 
     private void takeOverWhileKilling(String region, String victim) throws IOException {
-        var recordCount = new AtomicInteger();
         CompletableFuture<List<JobView.Result>> job;
-        try (var breakpoint = scenario.getDebugger(victim)
-                .setBreakpoint(
-                        "custody.RegionCustody.takeOver",
-                        _ -> recordCount.incrementAndGet() > RECORD_COUNT_BEFORE_KILL)) {
+        try (var hold = new FailpointHold(
+                scenario.getLocalCluster(),
+                List.of(victim),
+                Failpoint.DURING_TAKEOVER,
+                FileFailpointHandler.ANY_SUBJECT,
+                RECORD_COUNT_BEFORE_KILL)) {
             job = CompletableFuture.supplyAsync(
                     () -> scenario.runUntilDone(region, JobAction.TAKEOVER, groupNames, true),
                     Thread::startVirtualThread);
-            breakpoint.waitForHit();
+            hold.waitForHit();
             scenario.getLocalCluster().killNodes(List.of(victim));
         }
         job.join().forEach(result -> reportedTakeovers.add(formatTakeover(result.group(), region, result.epoch())));

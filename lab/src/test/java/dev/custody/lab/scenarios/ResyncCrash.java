@@ -3,12 +3,12 @@ package dev.custody.lab.scenarios;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 
-import com.sun.jdi.IntegerValue;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Outcome;
+import dev.custody.runtime.Failpoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -80,13 +80,13 @@ final class ResyncCrash {
      * Suspends the controller's next write to the job after it has sent the first group's command. Otherwise the queue
      * would be empty before that group reached its later steps.
      */
-    private NodeDebugger.Breakpoint holdQueue() throws IOException {
-        return scenario.getDebugger(controller)
-                .setBreakpoint(
-                        "control.jobs.ZooKeeperJobStore.appendEvent",
-                        stack -> ((IntegerValue) stack.readValue("job.eventCount")).value() > 0
-                                && stack.readString("job.groups.list.elementData.0.result.outcome.name")
-                                        .equals(Outcome.RUNNING.name()));
+    private FailpointHold holdQueue() throws IOException {
+        return new FailpointHold(
+                scenario.getLocalCluster(),
+                List.of(controller),
+                Failpoint.BEFORE_RECORD_DURING_FIRST_GROUP,
+                request.requestId(),
+                0);
     }
 
     /** Before the job's record, every group is still waiting. */

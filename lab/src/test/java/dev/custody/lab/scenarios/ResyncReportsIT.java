@@ -20,6 +20,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
+import dev.custody.runtime.Failpoint;
 import dev.custody.storage.StorageOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,8 +41,9 @@ class ResyncReportsIT {
     private static final int MAX_SENT_BYTES = DELTA_BYTES + 12 * MIB;
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster(
-            ClusterOptions.DEFAULT.withNodeJvmOptions(NodeDebugger.JVM_OPTIONS).withExtraDrivers(ManagedGroup.DRIVERS));
+    final TestCluster cluster = new TestCluster(ClusterOptions.DEFAULT
+            .withNodeJvmOptions(FileFailpointHandler.JVM_OPTIONS)
+            .withExtraDrivers(ManagedGroup.DRIVERS));
 
     private final Scenario scenario = new Scenario(cluster);
 
@@ -107,9 +109,14 @@ class ResyncReportsIT {
                 .filter(name -> !name.equals(primary))
                 .findFirst()
                 .orElseThrow();
-        try (var breakpoint = scenario.getDebugger(follower).setBreakpoint("storage.DiskGroupLog.append", _ -> true)) {
+        try (var hold = new FailpointHold(
+                scenario.getLocalCluster(),
+                List.of(follower),
+                Failpoint.BEFORE_LOG_APPEND,
+                FileFailpointHandler.ANY_SUBJECT,
+                0)) {
             scenario.getLink().healLink();
-            breakpoint.waitForHit();
+            hold.waitForHit();
             ApiClient primaryApi = scenario.createNodeApi(primary);
             Scenario.waitUntilAsserted(() -> assertThat(primaryApi
                             .findGroup(GROUP_NAME)

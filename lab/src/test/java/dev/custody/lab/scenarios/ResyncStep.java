@@ -2,55 +2,32 @@ package dev.custody.lab.scenarios;
 
 import static dev.custody.lab.local.LocalCluster.NORTH;
 
-import com.sun.jdi.IntegerValue;
+import dev.custody.model.Names;
+import dev.custody.runtime.Failpoint;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one group's resync on the losing side: before and after each durable record, in order. */
 enum ResyncStep {
-    BEFORE_JOB_RECORD(Role.CONTROLLER, "control.jobs.ZooKeeperJobStore.createJob", (_, _) -> true),
-    AFTER_JOB_RECORD(
-            Role.CONTROLLER,
-            "control.jobs.JobRunner.requestSync",
-            (stack, target) -> stack.readString("this.requestId").equals(target.requestId())),
-    BEFORE_DISPATCH_RECORD(
-            Role.CONTROLLER,
-            "control.jobs.GroupProgress.applyDispatch",
-            (stack, _) -> stack.isInside("ZooKeeperJobStore.appendEvent")),
-    AFTER_DISPATCH_RECORD(Role.CONTROLLER, "control.jobs.Job.createCommand", (stack, _) -> isFirstGroup(stack)),
-    BEFORE_CHECK(Role.PRIMARY, "group.CustodyCommands.standDown", ResyncStep::isTargetPrimary),
-    BEFORE_POINT_OF_NO_RETURN(Role.PRIMARY, "group.CustodyCommands.decideStandDown", ResyncStep::isTargetPrimary),
-    AFTER_POINT_OF_NO_RETURN(Role.PRIMARY, "custody.RegionCustody.beginDemotion", ResyncStep::isApplyingTarget),
+    BEFORE_JOB_RECORD(Role.CONTROLLER, Failpoint.BEFORE_JOB_RECORD),
+    AFTER_JOB_RECORD(Role.CONTROLLER, Failpoint.AFTER_JOB_RECORD),
+    BEFORE_DISPATCH_RECORD(Role.CONTROLLER, Failpoint.BEFORE_DISPATCH_RECORD),
+    AFTER_DISPATCH_RECORD(Role.CONTROLLER, Failpoint.AFTER_DISPATCH_RECORD),
+    BEFORE_CHECK(Role.PRIMARY, Failpoint.BEFORE_CHECK),
+    BEFORE_POINT_OF_NO_RETURN(Role.PRIMARY, Failpoint.BEFORE_POINT_OF_NO_RETURN),
+    AFTER_POINT_OF_NO_RETURN(Role.PRIMARY, Failpoint.AFTER_POINT_OF_NO_RETURN),
 
-    /** Held by a server that has received SIGTERM and does not exit, instead of by a breakpoint. */
-    DURING_SERVER_STOP(Role.PRIMARY, null, null),
-    BEFORE_SEAL(Role.PRIMARY, "group.CustodyCommands.seal", ResyncStep::isTargetPrimary),
-    AFTER_SEAL(Role.PRIMARY, "group.GroupState.applySeal", ResyncStep::isApplyingTarget),
-    BEFORE_RESULT_RECORD(
-            Role.CONTROLLER,
-            "control.jobs.GroupProgress.applyCompletion",
-            (stack, target) -> stack.isInside("ZooKeeperJobStore.appendEvent") && isTargetResult(stack, target)),
-    AFTER_RESULT_RECORD(
-            Role.CONTROLLER,
-            "control.jobs.GroupProgress.applyCompletion",
-            (stack, target) -> stack.isInside("ZooKeeperJobStore.readJob") && isTargetResult(stack, target)),
-    BEFORE_STAGING(Role.PRIMARY, "group.ChunkReceiver.offerChunk", ResyncStep::isTargetPrimary),
-    AFTER_STAGING(
-            Role.PRIMARY,
-            "mirror.SnapshotChain.stageChunk",
-            (stack, target) -> isApplyingTarget(stack, target) && stack.readValue("completed") == null),
-    BEFORE_DELTA_COMMIT(
-            Role.PRIMARY,
-            "group.DeltaReceiver.createCommand",
-            (stack, target) -> isTargetPrimary(stack, target) && stack.readValue("chunk.completed") != null),
-    AFTER_DELTA_COMMIT(
-            Role.PRIMARY,
-            "mirror.SnapshotChain.stageChunk",
-            (stack, target) -> isApplyingTarget(stack, target) && stack.readValue("completed") != null);
+    /** Held by a server that has received SIGTERM and does not exit, instead of by a failpoint. */
+    DURING_SERVER_STOP(Role.PRIMARY, null),
+    BEFORE_SEAL(Role.PRIMARY, Failpoint.BEFORE_SEAL),
+    AFTER_SEAL(Role.PRIMARY, Failpoint.AFTER_SEAL),
+    BEFORE_RESULT_RECORD(Role.CONTROLLER, Failpoint.BEFORE_RESULT_RECORD),
+    AFTER_RESULT_RECORD(Role.CONTROLLER, Failpoint.AFTER_RESULT_RECORD),
+    BEFORE_STAGING(Role.PRIMARY, Failpoint.BEFORE_STAGING),
+    AFTER_STAGING(Role.PRIMARY, Failpoint.AFTER_STAGING),
+    BEFORE_DELTA_COMMIT(Role.PRIMARY, Failpoint.BEFORE_DELTA_COMMIT),
+    AFTER_DELTA_COMMIT(Role.PRIMARY, Failpoint.AFTER_DELTA_COMMIT);
 
     /** The node that takes a step. */
     enum Role {
@@ -62,15 +39,11 @@ enum ResyncStep {
     record Target(String groupName, String requestId) {}
 
     private final Role role;
-    private final @Nullable String method;
+    private final @Nullable Failpoint failpoint;
 
-    @SuppressWarnings("ImmutableEnumChecker") // The conditions have no state.
-    private final @Nullable BiPredicate<CallStack, Target> condition;
-
-    ResyncStep(Role role, @Nullable String method, @Nullable BiPredicate<CallStack, Target> condition) {
+    ResyncStep(Role role, @Nullable Failpoint failpoint) {
         this.role = role;
-        this.method = method;
-        this.condition = condition;
+        this.failpoint = failpoint;
     }
 
     Role getRole() {
@@ -82,38 +55,22 @@ enum ResyncStep {
     }
 
     /**
-     * Sets the step's breakpoint on {@code controller}, or on every node of north for a step of the primary. Followers
-     * apply an entry only after the primary has. Returns null for the step that has no breakpoint.
+     * Holds the step on {@code controller} or, because the primary can move, on whichever node of north takes it first.
+     * Followers apply an entry only after the primary has. Returns null for the step that has no failpoint.
      */
     @Nullable
-    StepHold holdStep(Scenario scenario, String controller, Target target) throws IOException {
-        if (method == null) {
+    FailpointHold holdStep(Scenario scenario, String controller, Target target) throws IOException {
+        if (failpoint == null) {
             return null;
         }
-        Predicate<CallStack> isTarget = stack -> condition.test(stack, target);
-        if (role == Role.CONTROLLER) {
-            return new StepHold(this, List.of(scenario.getDebugger(controller).setBreakpoint(method, isTarget)));
+        List<String> nodeNames = role == Role.CONTROLLER ? List.of(controller) : scenario.listNodeNames(NORTH);
+        return new FailpointHold(scenario.getLocalCluster(), nodeNames, failpoint, getSubject(target), 0);
+    }
+
+    private String getSubject(Target target) {
+        if (role == Role.PRIMARY) {
+            return Names.deriveGroupId(target.groupName()).toString();
         }
-        List<NodeDebugger.Breakpoint> breakpoints = new ArrayList<>();
-        for (String nodeName : scenario.listNodeNames(NORTH)) {
-            breakpoints.add(scenario.getDebugger(nodeName).setShardBreakpoint(target.groupName(), method, isTarget));
-        }
-        return new StepHold(this, breakpoints);
-    }
-
-    private static boolean isFirstGroup(CallStack stack) {
-        return ((IntegerValue) stack.readValue("groupIndex")).value() == 0;
-    }
-
-    private static boolean isTargetPrimary(CallStack stack, Target target) {
-        return stack.readString("this.context.placement.groupName").equals(target.groupName());
-    }
-
-    private static boolean isApplyingTarget(CallStack stack, Target target) {
-        return stack.isApplyingEntry(target.groupName());
-    }
-
-    private static boolean isTargetResult(CallStack stack, Target target) {
-        return stack.readString("answer.backupId").startsWith(target.groupName() + ".");
+        return isBefore(BEFORE_DISPATCH_RECORD) ? target.requestId() : target.groupName();
     }
 }

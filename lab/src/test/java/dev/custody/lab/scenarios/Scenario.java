@@ -36,7 +36,6 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,7 +61,6 @@ final class Scenario {
     private final TestCluster cluster;
     private final Map<String, ApiClient> apiByRegion = new ConcurrentHashMap<>();
     private final Map<String, List<URI>> gatewaysByRegion = new ConcurrentHashMap<>();
-    private final Map<LocalNode, NodeDebugger> debuggersByProcess = new HashMap<>();
     private final AtomicInteger requestCount = new AtomicInteger();
 
     Scenario(TestCluster cluster) {
@@ -367,15 +365,6 @@ final class Scenario {
                         .flatMap(region -> listNodeNames(region).stream())
                         .toList());
         getLocalCluster().startAllProcesses();
-    }
-
-    /** The cluster needs {@link NodeDebugger#JVM_OPTIONS}. */
-    synchronized NodeDebugger getDebugger(String nodeName) throws IOException {
-        LocalNode node = getLocalCluster().readState().getNode(nodeName);
-        if (!debuggersByProcess.containsKey(node)) {
-            debuggersByProcess.put(node, NodeDebugger.attachToNode(getLocalCluster(), nodeName));
-        }
-        return debuggersByProcess.get(node);
     }
 
     /** Connects through the node with {@code nodeIndex}, modulo the node count. */

@@ -6,6 +6,7 @@ import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.JobAction;
 import dev.custody.model.Reprotection;
+import dev.custody.runtime.Failpoint;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -107,6 +108,7 @@ public record Job(
 
     /** Creates the command for the group's current attempt, which carries the custody that the job has recorded. */
     public GroupRequest<GroupReply.Command> createCommand(int groupIndex, long term, boolean dryRun) {
+        Failpoint.AFTER_DISPATCH_RECORD.notifyHandler(getGroupName(groupIndex));
         GroupProgress group = groups.get(groupIndex);
         JobDefinition.Group submitted = definition.groups().get(groupIndex);
         GroupRequest.Attempt current = new GroupRequest.Attempt(

@@ -10,6 +10,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.Failpoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,6 +127,7 @@ final class JobRunner {
 
     /** Writes the buffered answers, if any, and reads what other nodes have appended. */
     void requestSync() {
+        Failpoint.AFTER_JOB_RECORD.notifyHandler(requestId);
         if (!syncing) {
             syncing = true;
             loop.schedule(BATCH_DELAY, this::syncWithStore);

@@ -14,6 +14,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.custody.control.RegionException;
 import dev.custody.control.jobs.JobZnodes.DefinitionHeader;
 import dev.custody.control.jobs.JobZnodes.IndexRange;
+import dev.custody.runtime.Failpoint;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -78,6 +79,7 @@ public final class ZooKeeperJobStore implements JobStore {
 
     @Override
     public void createJob(JobDefinition definition) {
+        Failpoint.BEFORE_JOB_RECORD.notifyHandler(definition.requestId());
         callZooKeeper(() -> {
             String requestId = definition.requestId();
             TransactionOp operation = curator.transactionOp();
@@ -97,6 +99,7 @@ public final class ZooKeeperJobStore implements JobStore {
     @Override
     public AppendResult appendEvent(Job job, JobEvent event) {
         boolean settledAfterEvent = job.applyEvent(event).isSettled();
+        JobFailpoints.notifyBeforeWrite(job, event);
         return callZooKeeper(() -> {
             TransactionOp operation = curator.transactionOp();
             List<CuratorOp> operations = new ArrayList<>();
@@ -179,8 +182,9 @@ public final class ZooKeeperJobStore implements JobStore {
                 cache.put(requestId, current);
                 return Optional.of(current.job());
             }
-            current = new CachedJob(
-                    current.job().applyEvent(JobCodec.decode(event, JobEvent.class)), path, stat.getCzxid());
+            JobEvent decoded = JobCodec.decode(event, JobEvent.class);
+            JobFailpoints.notifyAfterRead(current.job(), decoded);
+            current = new CachedJob(current.job().applyEvent(decoded), path, stat.getCzxid());
         }
     }
 
