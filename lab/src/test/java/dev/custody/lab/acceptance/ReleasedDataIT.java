@@ -1,0 +1,120 @@
+package dev.custody.lab.acceptance;
+
+import static dev.custody.lab.acceptance.Payloads.MIB;
+import static dev.custody.lab.local.LocalCluster.NORTH;
+import static dev.custody.lab.local.LocalCluster.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.lab.harness.Operator;
+import dev.custody.lab.harness.TestCluster;
+import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.local.LocalNode;
+import dev.custody.lab.nbd.NbdClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Opens the data that {@code scripts/record-released-data.sh} recorded from each release, and finishes its incident. */
+class ReleasedDataIT {
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster();
+
+    static List<Path> listArchives() throws IOException {
+        try (Stream<Path> files = Files.list(Path.of("src/test/released-data").toAbsolutePath())) {
+            return files.toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listArchives")
+    void keepsEveryByteAndFinishesTheIncident(Path archive) throws Exception {
+        restartWithData(archive);
+
+        assertContent(NORTH, "split/data", "split.north");
+        assertContent(NORTH, "restored/data", "restored.north");
+        for (String group : List.of("resolved", "copying", "split", "staged")) {
+            assertContent(SOUTH, group + "/data@2", group + ".south");
+        }
+        assertBackup(SOUTH, "resolved", "first-resync");
+        assertThat(findBackup(SOUTH, "resolved").required("held").asBoolean()).isTrue();
+        assertThat(cluster.runCustodyJson("backup", "list", "copying", "--region", SOUTH)
+                        .required("backups"))
+                .isEmpty();
+
+        long initialBytes = cluster.connectLink().getStatus().southToNorthBytes();
+        cluster.connectLink().healLink();
+        cluster.runCustody("resync", "staged", "--stand-down", NORTH, "--yes", "--request-id", "staged-resync")
+                .assertSuccess();
+        assertThat(cluster.connectLink().getStatus().southToNorthBytes() - initialBytes)
+                .as("the rest of a half-staged delta of 12 MiB")
+                .isBetween(2L * MIB, 10L * MIB);
+        Operator.awaitCondition("the unfinished copy is done")
+                .untilAsserted(() -> assertThat(cluster.runCustodyJson("job", "show", "unfinished-copy")
+                                .requiredAt("/results/0/outcome")
+                                .asText())
+                        .isEqualTo("done"));
+        new Operator(cluster, "split").healLink(NORTH);
+        cluster.runCustody("resync", "split", "--stand-down", NORTH, "--yes", "--request-id", "last-resync")
+                .assertSuccess();
+
+        assertBackup(NORTH, "resolved", "first-resync");
+        assertBackup(NORTH, "copying", "first-resync");
+        assertBackup(SOUTH, "copying", "first-resync");
+        assertBackup(NORTH, "staged", "staged-resync");
+        assertBackup(NORTH, "split", "last-resync");
+        cluster.runCustody("group", "wait", "--all", "--for", "protected").assertSuccess();
+        cluster.runCustody("failover", "resolved", "copying", "split", "staged", "--to", NORTH, "--yes")
+                .assertSuccess();
+        for (String group : List.of("resolved", "copying", "split", "staged")) {
+            assertContent(NORTH, group + "/data", group + ".south");
+        }
+        cluster.runCustody("failover", "restored", "--to", SOUTH, "--yes").assertSuccess();
+        assertContent(SOUTH, "restored/data", "restored.north");
+    }
+
+    /** The link stays cut, so that the stored state is read before any transfer resumes. */
+    private void restartWithData(Path archive) throws Exception {
+        LocalCluster local = cluster.getLocalCluster();
+        List<LocalNode> nodes = local.readState().nodes();
+        local.killNodes(nodes.stream().map(LocalNode::name).toList());
+        cluster.connectLink().cutLink();
+        for (LocalNode node : nodes) {
+            Files.move(node.dataDirectory(), cluster.getWorkingDirectory().resolve(node.name()));
+        }
+        cluster.runProgram("tar", "-xf", archive.toString(), "--no-same-owner", "-C", "..")
+                .assertSuccess();
+        local.startAllProcesses();
+    }
+
+    private JsonNode findBackup(String region, String group) throws IOException {
+        JsonNode backups = cluster.runCustodyJson("backup", "list", group, "--region", region)
+                .required("backups");
+        assertThat(backups).hasSize(1);
+        return backups.required(0);
+    }
+
+    private void assertBackup(String region, String group, String requestId) throws IOException {
+        JsonNode backup = findBackup(region, group);
+        assertThat(backup.required("region").asText()).isEqualTo(NORTH);
+        assertThat(backup.required("epoch").asLong()).isEqualTo(1);
+        assertThat(backup.required("request_id").asText()).isEqualTo(requestId);
+        assertContent(region, "backup:%s/data".formatted(backup.required("id").asText()), group + ".north");
+    }
+
+    private void assertContent(String region, String exportName, String imageName) throws IOException {
+        byte[] expected = Files.readAllBytes(
+                cluster.getWorkingDirectory().resolveSibling("expected").resolve(imageName));
+        try (NbdClient client = cluster.connectExport(region, exportName)) {
+            assertThat(Arrays.mismatch(client.read(0, (int) client.getSizeBytes()), expected))
+                    .as("first differing offset of %s in %s", exportName, region)
+                    .isEqualTo(-1);
+        }
+    }
+}
