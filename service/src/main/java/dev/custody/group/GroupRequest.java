@@ -180,7 +180,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * The previous session is fenced. The reply names the current session either way. It fails with
      * {@link DiskError#STALE_ATTACHMENT} if a gateway other than {@code gatewayId} has written since the attach.
      */
-    @Wire(24)
+    @Wire(25)
     record OpenWriter(
             @Wire(1) Attachment attachment,
             @Wire(2) long gatewayId,
