@@ -144,7 +144,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * @param priority null to return to the group's own
      * @param version rises with each change of the job's priority, so that a delayed request does not undo a later one
      */
-    @Wire(24)
+    @Wire(15)
     record PrioritizeResync(
             @Wire(1) String requestId,
             @Wire(2) @Nullable Integer priority,
