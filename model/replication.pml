@@ -27,6 +27,7 @@
 #define STOP_AFTER_COMMIT 20
 #define FENCE_WRITES_AT_SEAL 21
 #define DECIDE_ON_WHOLE_LOG 22
+#define DISCARD_ONLY_OUTSIDE_SET 23
 
 #ifndef REMOVED_RULE
 #define REMOVED_RULE 0
@@ -268,6 +269,18 @@ inline installCopy(node, follower) {
     }
 }
 
+/* A follower without space empties its copy, at the request of a primary that has another member. */
+inline discardCopy(node, follower) {
+    d_step {
+        IS_SERVING(node) && nodes[follower].term == nodes[node].term && LOG(follower).length > 0 &&
+            (nodes[node].required & ~BIT(follower)) != 0 &&
+            (!HAS(nodes[node].required | nodes[node].requiredEnded, follower) || !RULE(DISCARD_ONLY_OUTSIDE_SET));
+        truncateLog(LOG(follower), 0);
+        nodes[follower].complete = 0;
+        nodes[node].matchIndex[follower] = 0
+    }
+}
+
 inline commitEntries(node, awaited) {
     d_step {
         nodes[node].leading && nodes[node].exclusive && nodes[node].requiredEnded == 0;
@@ -464,6 +477,8 @@ end:
     :: replicateEntry(_pid, PREVIOUS)
     :: installCopy(_pid, NEXT)
     :: installCopy(_pid, PREVIOUS)
+    :: discardCopy(_pid, NEXT)
+    :: discardCopy(_pid, PREVIOUS)
     :: commitEntries(_pid, nodes[_pid].required)
 #if !RULE(COMMIT_ON_ALL_MEMBERS)
     :: commitEntries(_pid, BIT(NEXT))

@@ -2,6 +2,7 @@ package dev.custody.control;
 
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
+import dev.custody.storage.StorageOptions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,7 +17,7 @@ import java.util.TreeMap;
 final class LoadTable {
     static final int REPLICA_COUNT = 3;
 
-    /** A node with less than this fraction of its capacity free is chosen only if no other node can be. */
+    /** A node with less than this fraction of its capacity free beyond its reserve is chosen only as a last resort. */
     private static final double MIN_AVAILABLE_FRACTION = 0.05;
 
     private final Map<String, NodeStatus> candidates = new TreeMap<>();
@@ -35,7 +36,8 @@ final class LoadTable {
     }
 
     static boolean hasSpace(NodeStatus node) {
-        return computeAvailableFraction(node) >= MIN_AVAILABLE_FRACTION;
+        long reservedBytes = StorageOptions.DEFAULT.computeReservedBytes(node.capacityBytes());
+        return node.availableBytes() - reservedBytes >= node.capacityBytes() * MIN_AVAILABLE_FRACTION;
     }
 
     static double computeAvailableFraction(NodeStatus node) {

@@ -36,6 +36,7 @@ final class ReplicaPlanner {
 
     private final Map<String, NodeStatus> nodesByName;
     private final Set<String> overdueNodes;
+    private final Set<String> fullNodes;
     private final LoadTable loads;
     private final List<Placement> unchanged;
     private final List<Placement> changed = new ArrayList<>();
@@ -45,6 +46,10 @@ final class ReplicaPlanner {
     private ReplicaPlanner(List<NodeStatus> nodes, Set<String> overdueNodes, List<Placement> placements) {
         this.overdueNodes = overdueNodes;
         nodesByName = nodes.stream().collect(toMap(NodeStatus::name, Function.identity()));
+        fullNodes = nodes.stream()
+                .filter(node -> node.live() && !LoadTable.hasSpace(node))
+                .map(NodeStatus::name)
+                .collect(toSet());
         loads = new LoadTable(nodes, placements);
         unchanged = new ArrayList<>(placements);
         placements.forEach(placement -> countCopies(placement, 1));
@@ -58,6 +63,7 @@ final class ReplicaPlanner {
     static List<Placement> planChanges(List<NodeStatus> nodes, Set<String> overdueNodes, List<Placement> placements) {
         ReplicaPlanner planner = new ReplicaPlanner(nodes, overdueNodes, placements);
         planner.applyRule(planner::replaceLostReplica);
+        planner.applyRule(planner::replaceFullReplica);
         planner.applyRule(planner::replaceRemovedHome);
         planner.applyRule(planner::replaceDrainingReplica);
         planner.applyRule(planner::separateRacks);
@@ -85,6 +91,18 @@ final class ReplicaPlanner {
 
     private Placement replaceLostReplica(Placement placement) {
         return replaceReplica(placement, this::isLost, (_, _) -> true);
+    }
+
+    /** Replication removes a full node from the in-sync set, which leaves the group one copy short. */
+    private Placement replaceFullReplica(Placement placement) {
+        if (placement.primary() == null || Collections.disjoint(fullNodes, placement.replicas())) {
+            return placement;
+        }
+        Set<String> inSyncNames = listInSyncNames(placement);
+        return replaceReplica(
+                placement,
+                name -> fullNodes.contains(name) && !inSyncNames.contains(name),
+                (_, target) -> acceptsOptionalCopy(target));
     }
 
     private Placement replaceDrainingReplica(Placement placement) {

@@ -69,7 +69,7 @@ final class BackupCopyReceiver implements ChunkReceiver.Target {
 
     @Override
     public boolean isAcceptable(Delta delta) {
-        return findIncoming(delta.targetId()) != null && context.getLog().getAvailableBytes() > 0;
+        return findIncoming(delta.targetId()) != null && context.getLog().requestSpace(1);
     }
 
     @Override

@@ -102,8 +102,8 @@ final class CloneBlocks {
                             if (!isCurrent(origin)) {
                                 onCopied.accept(startAddress);
                             } else if (reply.error() != null
-                                    || context.getLog().getAvailableBytes()
-                                            < reply.blocks().getBytes().length) {
+                                    || !context.getLog()
+                                            .requestSpace(reply.blocks().getBytes().length)) {
                                 retryLater(() -> copyBlocks(origin, diskNumber, startAddress, onCopied));
                             } else {
                                 long endAddress = Blocks.toEndAddress(diskNumber, reply.endOffset());

@@ -21,6 +21,7 @@ final class DeltaReceiver implements ChunkReceiver.Target {
         this.chunks = new ChunkReceiver(context, this);
     }
 
+    /** One full member does not count: it refuses chunks only until it has left the in-sync set. */
     boolean hasSpace() {
         return context.getLog().getAvailableBytes() > 0;
     }
@@ -73,6 +74,6 @@ final class DeltaReceiver implements ChunkReceiver.Target {
                 && custody.demotion() == null
                 && delta.epoch() >= custody.current().epoch()
                 && context.getProposed().getChain().canStage(delta)
-                && hasSpace();
+                && context.getLog().requestSpace(1);
     }
 }

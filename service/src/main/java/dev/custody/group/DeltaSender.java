@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.custody.PeerRecord;
+import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.DeltaTransfer;
 import dev.custody.mirror.MirrorMessage.ChunkFeedback;
@@ -79,6 +80,17 @@ final class DeltaSender {
 
     boolean isWaitingForLinkCredit() {
         return transfer != null && transfer.getInFlightBytes() == 0 && transfer.getSendableBytes() > 0;
+    }
+
+    /** Returns an upper bound on the data written since {@code baseLayerId}. Only a resync needs a close one. */
+    long estimateDataBytes(long baseLayerId) {
+        GroupState state = context.getCommitted();
+        long headLayerId = state.getChain().getHeadLayerId();
+        PeerRecord peer = state.getCustody().peer();
+        return state.getCustody().splitBrainRisk() || (peer != null && peer.atFork())
+                ? ChangeSize.computeDataBytes(context.getLayers(), baseLayerId, headLayerId)
+                : ChangeSize.estimateChanges(context.getLayers(), baseLayerId, headLayerId)
+                        .dataBytes();
     }
 
     /** Returns whether the current delta or the next is no smaller than the one before it. */
@@ -318,7 +330,7 @@ final class DeltaSender {
     /** A group that only reports its lag is never in enforcement, so its age decides. */
     private boolean isProtected(PeerReport report) {
         if (getSpec().rpoPolicy() != GroupSpec.RpoPolicy.REPORT) {
-            return context.getProposed().isEnforcing();
+            return LagControl.holdsObjective(context.getProposed());
         }
         return ageMillis.getAsLong() <= getSpec().rpoMillis()
                 && !report.record().atFork()

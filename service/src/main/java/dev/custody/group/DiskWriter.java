@@ -120,7 +120,7 @@ final class DiskWriter {
 
     private @Nullable DiskError proposeWrite(GroupRequest.Write request) {
         if (request.data() != null) {
-            if (context.getLog().getAvailableBytes() < request.length()) {
+            if (!context.getLog().requestSpace(request.length())) {
                 return DiskError.NO_SPACE;
             }
             shortageStartMillis = null;

@@ -1,6 +1,5 @@
 package dev.custody.group;
 
-import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.CustodyRecord;
@@ -302,6 +301,9 @@ final class GroupMirror {
         if (!peer.snapshotIds().contains(acknowledged.id()) && peer.custody().isStandby()) {
             return Protection.NO_COMMON_SNAPSHOT;
         }
+        if (peerReport != null && !peerReport.hasSpace()) {
+            return Protection.STANDBY_FULL;
+        }
         // A takeover that has been heard of counts at once, before the entry that records it commits.
         PeerRecord latestPeer =
                 requireNonNull(context.getProposed().getCustody().peer());
@@ -312,7 +314,7 @@ final class GroupMirror {
         if (isProtected) {
             return Protection.PROTECTED;
         }
-        return peerReport != null && !peerReport.hasSpace() ? Protection.STANDBY_FULL : Protection.CATCHING_UP;
+        return Protection.CATCHING_UP;
     }
 
     GroupReply.@Nullable PeerStatus describePeer() {
@@ -419,18 +421,13 @@ final class GroupMirror {
                 findResyncPriority(),
                 receiver.hasSpace(),
                 measureAgeMillis(),
-                estimateDataBytes(chain.getOldest().layerId()),
-                estimateDataBytes(Layers.EMPTY),
+                sender.estimateDataBytes(chain.getOldest().layerId()),
+                sender.estimateDataBytes(Layers.EMPTY),
                 servers.listServersNotRunning());
     }
 
     private @Nullable Integer findResyncPriority() {
         GroupState state = context.getCommitted();
         return ResyncRequests.isResyncing(state) ? state.getResync().findPriority() : null;
-    }
-
-    private long estimateDataBytes(long baseLayerId) {
-        long headLayerId = context.getCommitted().getChain().getHeadLayerId();
-        return context.getLayers().estimateChanges(baseLayerId, headLayerId).dataBlockCount() * BLOCK_BYTES;
     }
 }

@@ -98,6 +98,9 @@ final class GroupState {
     @Stored("unconfirmedChanges")
     private final NavigableMap<Long, AuditedChange> unconfirmedChanges = new TreeMap<>();
 
+    @Stored("strictPolicy")
+    private final StrictPolicy strictPolicy = new StrictPolicy();
+
     static GroupState decode(byte[] bytes) {
         GroupState state = bytes.length == 0 ? new GroupState() : CODEC.decode(bytes, GroupState.class);
         if (state.formatVersion != FORMAT_VERSION) {
@@ -124,6 +127,15 @@ final class GroupState {
     /** Returns whether writes wait rather than take the lag past the recovery point objective. */
     boolean isEnforcing() {
         return enforcing;
+    }
+
+    /** Returns whether they wait even while the standby cannot take deltas. */
+    boolean isStrictPolicyInEffect() {
+        return strictPolicy.isInEffect(this);
+    }
+
+    boolean isPaused() {
+        return paused;
     }
 
     /** Returns whether no snapshot may be taken or sent: on an operator's order, or because the disks are incomplete. */
@@ -265,6 +277,9 @@ final class GroupState {
         CustodyRecord before = custody.current();
         long previousActiveSinceEpoch = custody.activeSinceEpoch();
         applyCommand(index, command, editor);
+        if (strictPolicy.updateSuspension(command, this)) {
+            enforcing = false;
+        }
         if (custody.activeSinceEpoch() != previousActiveSinceEpoch) {
             owners.removeOwners();
         }

@@ -3,6 +3,7 @@ package dev.custody.group;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.WriteThrottle;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.Names;
 import dev.custody.model.Protection;
 import dev.custody.model.WriteRestriction;
 import java.util.ArrayDeque;
@@ -32,6 +33,10 @@ final class LagControl {
     private final GroupMirror mirror;
     private final WriteThrottle throttle;
     private final Queue<Runnable> heldAcknowledgements = new ArrayDeque<>();
+
+    /** A drill inherits its policy, and has no standby. */
+    private final boolean isDrill;
+
     private long startMillis;
 
     /** Stays set until enforcement starts, because pacing itself makes the deltas shrink. */
@@ -40,6 +45,7 @@ final class LagControl {
     LagControl(PrimaryContext context, GroupMirror mirror) {
         this.context = context;
         this.mirror = mirror;
+        this.isDrill = Names.isDrillName(context.getGroupName());
         this.startMillis = context.getLoop().getMonotonicMillis();
         this.throttle = new WriteThrottle(startMillis);
     }
@@ -66,9 +72,8 @@ final class LagControl {
         startMillis = Math.max(startMillis, context.getShard().ticker().computeResumeMillis(nowMillis));
         GroupSpec spec = findEnforcedSpec(context.getProposed());
         boolean isEnforcing = context.getProposed().isEnforcing();
-        updateThrottle(nowMillis, spec, isEnforcing);
-        boolean shouldEnforce =
-                spec != null && (isEnforcing ? mayKeepEnforcing(nowMillis, spec) : mayStartEnforcing(spec));
+        updateThrottle(nowMillis, spec, holdsObjective(context.getProposed()));
+        boolean shouldEnforce = spec != null && (isEnforcing ? mayKeepEnforcing(nowMillis) : mayStartEnforcing(spec));
         if (shouldEnforce != isEnforcing) {
             context.propose(new GroupCommand.SetEnforcement(shouldEnforce));
         }
@@ -98,6 +103,11 @@ final class LagControl {
         return Math.round(linkBytesPerSecond * QUEUED_LINK_SHARE / ageInRpos);
     }
 
+    /** Returns whether writes are paced and held. The strict policy does so outside enforcement too. */
+    static boolean holdsObjective(GroupState state) {
+        return state.isEnforcing() || state.isStrictPolicyInEffect();
+    }
+
     /** Returns the spec if the region is active and the group's policy is enforce or strict. */
     static @Nullable GroupSpec findEnforcedSpec(GroupState state) {
         Layout layout = state.getChain().getLayout();
@@ -114,16 +124,17 @@ final class LagControl {
                 / (mirror.getSender().hasJustCompletedTransfer()
                         ? START_MARGINS_PER_RPO
                         : UNMEASURED_START_MARGINS_PER_RPO);
-        return mirror.computeMirrorState() == Protection.PROTECTED
+        // The committed protection says nothing of a takeover that is in flight.
+        return context.getProposed()
+                        .getCustody()
+                        .current()
+                        .equals(context.getCommitted().getCustody().current())
+                && mirror.computeMirrorState() == Protection.PROTECTED
                 && mirror.canSendDeltas()
                 && mirror.measureAgeMillis() + throttle.getBacklogMillis() + marginMillis <= spec.rpoMillis();
     }
 
-    /** Under the strict policy only an operator's command ends enforcement, in {@link GroupState}. */
-    private boolean mayKeepEnforcing(long nowMillis, GroupSpec spec) {
-        if (spec.rpoPolicy() == GroupSpec.RpoPolicy.STRICT) {
-            return !context.getCommitted().isMirrorSuspended();
-        }
+    private boolean mayKeepEnforcing(long nowMillis) {
         return switch (mirror.computeMirrorState()) {
             case PROTECTED, CATCHING_UP -> mirror.canSendDeltas();
             case PEER_UNREACHABLE ->
@@ -144,7 +155,7 @@ final class LagControl {
     private boolean isWithinObjective() {
         GroupState state = context.getCommitted();
         Layout layout = state.getChain().getLayout();
-        if (!state.isEnforcing() || layout == null) {
+        if (isDrill || layout == null || !holdsObjective(state)) {
             return true;
         }
         long rpoMillis = layout.spec().rpoMillis();

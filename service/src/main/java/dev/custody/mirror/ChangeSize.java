@@ -39,6 +39,15 @@ public record ChangeSize(long changedBytes, long dataBytes) {
         }
     }
 
+    /** Returns an upper bound on the data, and counts it if zeroes may have replaced some of what was written. */
+    public static long computeDataBytes(Layers layers, long baseLayerId, long layerId) {
+        ChangeSize estimate = estimateChanges(layers, baseLayerId, layerId);
+        // The store reports damage to its listener, which starts the repair.
+        return estimate.dataBytes() == 0 || estimate.dataBytes() == estimate.changedBytes()
+                ? estimate.dataBytes()
+                : countChanges(layers, baseLayerId, layerId, _ -> {}).dataBytes();
+    }
+
     private static ChangeSize sumExtents(Layers layers, long baseLayerId, long layerId) {
         long blockCount = 0;
         long dataBlockCount = 0;

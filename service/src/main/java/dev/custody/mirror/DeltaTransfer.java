@@ -75,8 +75,11 @@ public final class DeltaTransfer implements Flow {
         this.roundStartAddress = startAddress;
         this.source = openSource(startAddress);
         ChangeEstimate changes = layers.estimateChanges(plan.baseLayerId(), plan.targetLayerId());
-        this.remainingBlockCount = changes.dataBlockCount();
-        this.unsentBytes = BlockBatch.computeByteCount(changes.extentCount(), changes.dataBlockCount());
+        // The size decides the order of an unprotected group only.
+        this.remainingBlockCount = precedence.trafficClass() == TrafficClass.PROTECTED
+                ? changes.dataBlockCount()
+                : ChangeSize.computeDataBytes(layers, plan.baseLayerId(), plan.targetLayerId()) / BLOCK_BYTES;
+        this.unsentBytes = BlockBatch.computeByteCount(changes.extentCount(), remainingBlockCount);
         // A protected group's deltas follow each other closely, and often overwrite blocks that are still in the log.
         this.bypassesLog =
                 precedence.trafficClass() != TrafficClass.PROTECTED && unsentBytes >= shard.getMinBypassBytes();

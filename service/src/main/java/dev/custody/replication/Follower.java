@@ -5,6 +5,7 @@ import dev.custody.replication.ReplicationMessage.AppendAck;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
+import dev.custody.replication.ReplicationMessage.DiscardCopy;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
 import dev.custody.replication.ReplicationMessage.RejectSession;
 import dev.custody.runtime.CoalescedTask;
@@ -63,6 +64,9 @@ final class Follower implements Role {
             // An aborted import never resumes within its session, so delayed chunks cannot replace the copy.
             if (message instanceof CopyOffer offer) {
                 copyReceiver = new CopyReceiver(context, primaryNode, offer, this::installImport);
+            } else if (message instanceof DiscardCopy request) {
+                discardCopyIfUseful(request.requiredBytes());
+                return;
             }
         }
         if (message instanceof AppendEntries append) {
@@ -195,6 +199,13 @@ final class Follower implements Role {
     private void applyEntries() {
         if (copy.applyEntries(Math.min(commitIndex, durableMatchIndex), () -> {})) {
             applyTask.scheduleRun();
+        }
+    }
+
+    private void discardCopyIfUseful(long requiredBytes) {
+        long missingBytes = requiredBytes - context.store().getAvailableBytes();
+        if (missingBytes > 0 && missingBytes <= copy.getStore().estimateCopyBytes()) {
+            replica.discardCopy(primaryNode, sessionId);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendAck;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.replication.ReplicationMessage.CopyProgress;
+import dev.custody.replication.ReplicationMessage.DiscardCopy;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.replication.ReplicationMessage.RejectSession;
 import dev.custody.storage.GroupLog;
@@ -14,6 +15,11 @@ import org.slf4j.LoggerFactory;
 /** A primary's state for one live boot of another replica: a sequence of sessions that send the log or a copy. */
 final class FollowerProgress {
     private static final Logger LOG = LoggerFactory.getLogger(FollowerProgress.class);
+
+    /** A shortage that ends within this time is repaired from the log, which is far cheaper than a copy. */
+    private static final int DISCARD_INTERVAL_TICKS = 120;
+
+    private static final long NOT_WAITING = -1;
 
     private final ReplicationContext context;
     private final Primary primary;
@@ -29,7 +35,7 @@ final class FollowerProgress {
     private boolean replied;
     private boolean damaged;
     private boolean beyondLogRepair;
-    private boolean spaceShortageLogged;
+    private long nextDiscardTick = NOT_WAITING;
 
     FollowerProgress(ReplicationContext context, Primary primary, NodeId node) {
         this.context = context;
@@ -74,6 +80,10 @@ final class FollowerProgress {
         return (logSender != null && logSender.hasFailed()) || (copySender != null && copySender.hasFailed());
     }
 
+    boolean isWaitingForWindow() {
+        return logSender != null && logSender.isWaitingForWindow();
+    }
+
     /** Commits wait for a joiner that is close, which could otherwise trail continuous writes forever. */
     boolean isNearlyCaughtUp() {
         return logSender != null && logSender.hasReachedEnd();
@@ -109,6 +119,13 @@ final class FollowerProgress {
     }
 
     void reconcileState() {
+        if (copySender == null
+                && !primary.isRequired(node)
+                && context.getAvailableBytes(node) < computeRequiredBytes(needsCopy())) {
+            waitForSpace();
+            return;
+        }
+        nextDiscardTick = NOT_WAITING;
         if (isNearlyCaughtUp()) {
             releaseFinishedCopy();
         }
@@ -120,7 +137,7 @@ final class FollowerProgress {
             }
         } else if (needsCopy() && !primary.isRequired(node)) {
             // A copy discards the follower's log, so the placement must first stop vouching for it.
-            startCopyIfItFits();
+            startCopy();
         } else if (logSender == null || logSender.isBehindRetainedLog()) {
             startLogSession(log.getLastIndex());
         } else {
@@ -176,22 +193,37 @@ final class FollowerProgress {
         logSender = new LogSender(context, primary, node, sessionId, previousIndex);
     }
 
-    private void startCopyIfItFits() {
+    private void startCopy() {
         close();
-        long copyBytes = primary.getCopy().getStore().estimateCopyBytes();
-        if (copyBytes > context.outbox().getAvailableBytes(node)) {
-            if (!spaceShortageLogged) {
-                spaceShortageLogged = true;
-                LOG.warn(
-                        "groupId={}: a copy waits for {} bytes on node={}",
-                        primary.getGroupId(),
-                        copyBytes,
-                        node.name());
-            }
-            return;
-        }
         sessionId = primary.createSessionId();
         var offer = new CopyOffer(primary.getGroupId(), primary.getTerm(), sessionId);
         copySender = new CopySender(context, primary, node, offer);
+    }
+
+    private long computeRequiredBytes(boolean includesCopy) {
+        return primary.getFollowers().computeJoinMarginBytes()
+                + (includesCopy ? primary.getCopy().getStore().estimateCopyBytes() : 0);
+    }
+
+    /** Ends the session, so that commits no longer wait for the follower. */
+    private void waitForSpace() {
+        close();
+        sessionId = primary.createSessionId();
+        if (nextDiscardTick == NOT_WAITING) {
+            nextDiscardTick = context.getTickCount() + DISCARD_INTERVAL_TICKS;
+            LOG.warn(
+                    "groupId={}: the replica on node={} stays out of sync until it has {} bytes available",
+                    primary.getGroupId(),
+                    node.name(),
+                    computeRequiredBytes(needsCopy()));
+        } else if (context.getTickCount() >= nextDiscardTick
+                && primary.getFollowers().isCopyDispensable(node)) {
+            nextDiscardTick = context.getTickCount() + DISCARD_INTERVAL_TICKS;
+            context.outbox()
+                    .send(
+                            node,
+                            new DiscardCopy(
+                                    primary.getGroupId(), primary.getTerm(), sessionId, computeRequiredBytes(true)));
+        }
     }
 }

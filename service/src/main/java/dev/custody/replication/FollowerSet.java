@@ -26,9 +26,13 @@ final class FollowerSet {
     /** How long the preferred primary must have been running before the role returns to it. */
     static final int PREFERRED_PRIMARY_DELAY_TICKS = 120;
 
+    /** Keeps a replica that has left for lack of space from joining again before it can take the largest write. */
+    static final long JOIN_MARGIN_BYTES = 32 << 20;
+
     private final ReplicationContext context;
     private final Replica replica;
     private final Primary primary;
+    private final SpaceShortage shortage;
     private final Map<NodeId, FollowerProgress> followers = new LinkedHashMap<>();
     private List<NodeId> requiredMembers = List.of();
     private int observedVersion = -1;
@@ -37,6 +41,7 @@ final class FollowerSet {
         this.context = context;
         this.replica = replica;
         this.primary = primary;
+        shortage = new SpaceShortage(context);
     }
 
     boolean isRequired(NodeId node) {
@@ -62,15 +67,38 @@ final class FollowerSet {
         return index;
     }
 
-    /** Returns the space on the fullest follower that commits wait for. */
-    long findMinAvailableBytes() {
-        long availableBytes = Long.MAX_VALUE;
-        for (FollowerProgress follower : followers.values()) {
-            if (follower.isNearlyCaughtUp() || isRequired(follower.getNode())) {
-                availableBytes = Math.min(availableBytes, context.outbox().getAvailableBytes(follower.getNode()));
+    /** See {@link ReplicatedLog#requestSpace}. */
+    boolean requestSpace(long byteCount) {
+        if (findMinAvailableBytes() >= byteCount) {
+            return true;
+        }
+        shortage.recordRefusal(byteCount);
+        replica.markUnsettled();
+        return false;
+    }
+
+    /** See {@link ReplicatedLog#getAvailableBytes}. */
+    long computeGroupAvailableBytes() {
+        long largestBytes = context.store().getAvailableBytes();
+        long secondLargestBytes = -1;
+        for (NodeId member : requiredMembers) {
+            if (followers.containsKey(member)) {
+                long availableBytes = context.getAvailableBytes(member);
+                secondLargestBytes = Math.max(secondLargestBytes, Math.min(largestBytes, availableBytes));
+                largestBytes = Math.max(largestBytes, availableBytes);
             }
         }
-        return availableBytes;
+        return secondLargestBytes < 0 ? largestBytes : secondLargestBytes;
+    }
+
+    /** Returns the space that a joiner must have to spare. A group that is short of members or space accepts less. */
+    long computeJoinMarginBytes() {
+        return hasEnoughIntactMembers() ? Math.min(JOIN_MARGIN_BYTES, computeGroupAvailableBytes() / 2) : 0;
+    }
+
+    /** Returns whether no placement can count on the disk of {@code node}, under any of its boots. */
+    boolean isCopyDispensable(NodeId node) {
+        return !containsName(requiredMembers, node.name()) && primary.isServing() && hasEnoughIntactMembers();
     }
 
     long findConfirmedRound() {
@@ -99,6 +127,7 @@ final class FollowerSet {
         }
         updateFollowers(placement);
         followers.values().forEach(FollowerProgress::reconcileState);
+        updateShortage();
         if (replica.getPendingProposal() == null) {
             Placement proposal = planPlacement(placement, mayAdmitJoiners);
             if (proposal != null) {
@@ -113,12 +142,41 @@ final class FollowerSet {
         String preferredName = replica.getPlacement().replicas().getFirst();
         return (preferredName.equals(context.localNode().name())
                         || !context.detector().isAvailable(preferredName))
+                && !shortage.isActive()
                 && followers.size() == requiredMembers.size()
                 && followers.values().stream().allMatch(FollowerProgress::isSettled);
     }
 
     void close() {
         followers.values().forEach(FollowerProgress::close);
+    }
+
+    /** Returns the space on the fullest replica that commits wait for, this one included. */
+    private long findMinAvailableBytes() {
+        long availableBytes = context.store().getAvailableBytes();
+        for (FollowerProgress follower : followers.values()) {
+            if (follower.isNearlyCaughtUp() || isRequired(follower.getNode())) {
+                availableBytes = Math.min(availableBytes, context.outbox().getAvailableBytes(follower.getNode()));
+            }
+        }
+        return availableBytes;
+    }
+
+    private void updateShortage() {
+        // A follower without space for a checkpoint withholds its credit, which stops entries that need no space too.
+        if (followers.values().stream().anyMatch(FollowerProgress::isWaitingForWindow)) {
+            requestSpace(1);
+        }
+        if (shortage.isActive()) {
+            shortage.endIfResolved(findMinAvailableBytes());
+        }
+    }
+
+    private boolean hasEnoughIntactMembers() {
+        Placement placement = replica.getPlacement();
+        List<NodeId> intactFollowers = listFollowers(follower ->
+                placement.inSync().contains(follower.getNode()) && !follower.isDamaged() && !follower.needsCopy());
+        return intactFollowers.size() + (primary.getCopy().isDamaged() ? 0 : 1) >= Placements.MIN_COPY_COUNT;
     }
 
     private long findRequiredMinimum(ToLongFunction<FollowerProgress> counter) {
@@ -213,11 +271,12 @@ final class FollowerSet {
                     .map(member -> awaitingCopy.contains(member) ? NodeId.createUnverified(member.name()) : member)
                     .toList();
         }
-        List<NodeId> remainingMembers = new ArrayList<>(members);
-        remainingMembers.removeIf(member ->
-                !member.equals(context.localNode()) && context.detector().isStopping(member));
-        if (remainingMembers.size() >= Placements.getMinInSyncCount(placement)) {
-            members.retainAll(remainingMembers);
+        removeIfEnoughRemain(
+                members,
+                member -> !member.equals(context.localNode())
+                        && context.detector().isStopping(member));
+        if (!shortage.isFull(context.localNode()) && !primary.getCopy().isDamaged()) {
+            removeIfEnoughRemain(members, shortage::isFull);
         }
         if (Placements.coversReplicas(placement, members)) {
             members.removeIf(member ->
@@ -226,11 +285,20 @@ final class FollowerSet {
         return members;
     }
 
+    private void removeIfEnoughRemain(List<NodeId> members, Predicate<NodeId> isLeaving) {
+        if (members.stream().filter(isLeaving.negate()).count()
+                >= Placements.getMinInSyncCount(replica.getPlacement())) {
+            members.removeIf(isLeaving);
+        }
+    }
+
     /** Returns the member that should take the primary role, or null if it should stay here. */
     private @Nullable NodeId chooseSuccessor(Placement placement) {
         boolean mustHandOver =
                 primary.getCopy().isDamaged() || context.detector().isLocalNodeStopping();
+        boolean isFull = shortage.isFull(context.localNode());
         if (!mustHandOver
+                && !isFull
                 && placement.replicas().getFirst().equals(context.localNode().name())) {
             return null;
         }
@@ -243,6 +311,14 @@ final class FollowerSet {
         NodeId successor = successors.getFirst();
         if (mustHandOver) {
             return successor;
+        }
+        if (isFull) {
+            List<NodeId> successorsWithSpace = successors.stream()
+                    .filter(member -> !shortage.isFull(member))
+                    .toList();
+            return successorsWithSpace.size() >= Placements.getMinInSyncCount(placement)
+                    ? successorsWithSpace.getFirst()
+                    : null;
         }
         // A new term would abort the copies in progress.
         if (!Placements.coversReplicas(placement, placement.inSync())
@@ -257,6 +333,7 @@ final class FollowerSet {
         FollowerProgress follower = followers.get(successor);
         return follower != null
                 && follower.getAgeTicks() >= PREFERRED_PRIMARY_DELAY_TICKS
+                && context.getAvailableBytes(successor) >= computeJoinMarginBytes()
                 && primary.getCommitIndex() == primary.getLastIndex();
     }
 

@@ -7,6 +7,7 @@ import dev.custody.storage.GroupLog;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaImport;
+import dev.custody.storage.ShardStore;
 import java.util.List;
 import java.util.UUID;
 import org.slf4j.Logger;
@@ -139,6 +140,14 @@ final class LocalCopy {
     LocalCopy installImport(ReplicaImport replicaImport) {
         GroupStore installed = replicaImport.install(CODEC.encode(new DurableState(state.term(), false, false)));
         return new LocalCopy(groupId, installed, factory, damageListener);
+    }
+
+    /** Like {@link #installImport}, with an empty and incomplete successor. */
+    LocalCopy discardData(ShardStore shardStore) {
+        shardStore.deleteGroup(groupId);
+        var successor = new LocalCopy(groupId, shardStore.openGroup(groupId), factory, damageListener);
+        successor.setTerm(state.term());
+        return successor;
     }
 
     private void saveState(DurableState newState) {

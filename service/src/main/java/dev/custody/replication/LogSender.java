@@ -65,6 +65,10 @@ final class LogSender {
         return reachedEnd;
     }
 
+    boolean isWaitingForWindow() {
+        return waitingForWindow;
+    }
+
     /** Returns whether the next entries to send are damaged. */
     boolean hasFailed() {
         return failed;

@@ -67,7 +67,12 @@ final class Primary implements Role, ReplicatedLog {
 
     @Override
     public long getAvailableBytes() {
-        return Math.min(context.store().getAvailableBytes(), followers.findMinAvailableBytes());
+        return followers.computeGroupAvailableBytes();
+    }
+
+    @Override
+    public boolean requestSpace(long byteCount) {
+        return !closed && followers.requestSpace(byteCount);
     }
 
     @Override
@@ -184,6 +189,10 @@ final class Primary implements Role, ReplicatedLog {
 
     boolean isRequired(NodeId node) {
         return followers.isRequired(node);
+    }
+
+    FollowerSet getFollowers() {
+        return followers;
     }
 
     long createSessionId() {

@@ -144,17 +144,22 @@ final class Replica {
 
     /** Replaces the local copy, and follows {@code primaryNode} from the end of the new one. */
     Follower installImport(ReplicaImport replicaImport, NodeId primaryNode, long sessionId) {
-        copy = copy.installImport(replicaImport);
-        updateLogRetention();
-        closeRole();
-        var follower = new Follower(context, this, primaryNode, sessionId, copy.getAppliedIndex());
-        role = follower;
+        Follower follower = replaceCopy(copy.installImport(replicaImport), primaryNode, sessionId);
         LOG.info(
                 "group={}: rebuilt from node={} at index={}",
                 placement.groupName(),
                 primaryNode.name(),
                 copy.getAppliedIndex());
         return follower;
+    }
+
+    /** Replaces the local copy with an empty one, to make room for a rebuild. */
+    void discardCopy(NodeId primaryNode, long sessionId) {
+        LOG.warn(
+                "group={}: discarding the outdated copy at index={} to make room for its rebuild",
+                placement.groupName(),
+                copy.getAppliedIndex());
+        replaceCopy(copy.discardData(context.store()), primaryNode, sessionId);
     }
 
     void abortImport() {
@@ -171,6 +176,15 @@ final class Replica {
         if (comparison != null) {
             comparison.close();
         }
+    }
+
+    private Follower replaceCopy(LocalCopy newCopy, NodeId primaryNode, long sessionId) {
+        copy = newCopy;
+        updateLogRetention();
+        closeRole();
+        var follower = new Follower(context, this, primaryNode, sessionId, copy.getAppliedIndex());
+        role = follower;
+        return follower;
     }
 
     private boolean isSettled() {

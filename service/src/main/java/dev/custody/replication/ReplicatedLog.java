@@ -15,8 +15,14 @@ public interface ReplicatedLog {
     /** Returns the index of the last entry appended, committed or not. */
     long getLastIndex();
 
-    /** Returns the space for block data on the fullest replica that commits wait for, this one included. */
+    /** Returns the space for block data that the group has if it continues on its two members with the most. */
     long getAvailableBytes();
+
+    /**
+     * Returns whether {@code byteCount} of block data fit on every replica that commits wait for. If not, the members
+     * without that space leave the in-sync set, provided that two others remain, so a later call may succeed.
+     */
+    boolean requestSpace(long byteCount);
 
     /** Appends and replicates an entry at {@code getLastIndex() + 1}. It is never applied inside this call. */
     void append(byte[] command, @Nullable BlockBatch blocks);

@@ -23,6 +23,11 @@ record ReplicationContext(
         PermitQueue exportPermits,
         HandoverPacer handovers,
         Set<Replica> unsettledReplicas) {
+    /** Returns the space for block data on {@code node}, which may be the local one. */
+    long getAvailableBytes(NodeId node) {
+        return node.equals(localNode) ? store.getAvailableBytes() : outbox.getAvailableBytes(node);
+    }
+
     long getTickCount() {
         return detector.getTickCount();
     }

@@ -164,6 +164,14 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(2) long term,
             @Wire(3) long sessionId) implements PrimaryMessage {}
 
+    /** A session of one message: the follower discards its outdated copy if it then has {@code requiredBytes}. */
+    @Wire(32)
+    record DiscardCopy(
+            @Wire(1) UUID groupId,
+            @Wire(2) long term,
+            @Wire(3) long sessionId,
+            @Wire(4) long requiredBytes) implements PrimaryMessage {}
+
     /** {@code header} accompanies the first chunk. */
     @Wire(28)
     record CopyChunk(

@@ -55,7 +55,7 @@ public record StorageOptions(
         return segmentBytes >= 4 * PADDING_BYTES ? PADDING_BYTES : 0;
     }
 
-    long computeReservedBytes(long capacityBytes) {
+    public long computeReservedBytes(long capacityBytes) {
         return Math.min(reservedBytes, capacityBytes / 8);
     }
 }

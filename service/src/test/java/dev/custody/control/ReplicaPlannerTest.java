@@ -102,6 +102,25 @@ class ReplicaPlannerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"5, 120, 0", "5, 300, 60", "3, 120, 100"})
+    void rebuildsOutOfSyncReplicasElsewhereOnlyIfTheirNodeIsFull(
+            int nodeCount, long availableBytes, long expectedReplicaCount) {
+        createRegion(nodeCount, 100);
+        putNode("n0", true, false, CAPACITY_BYTES, availableBytes);
+        for (Placement placement : List.copyOf(placements.values())) {
+            storePlacement(
+                    placement,
+                    placement.replicas().stream()
+                            .filter(name -> !name.equals("n0"))
+                            .toList());
+        }
+
+        runUntilStable();
+
+        assertThat(countReplicas("n0")).isEqualTo(expectedReplicaCount);
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void convergesAfterRandomDrainsLossesAndAdditions(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
@@ -240,8 +259,12 @@ class ReplicaPlannerTest {
 
     /** Stores the placement as it is once replication has followed it. */
     private void completeChange(Placement change) {
+        storePlacement(change, change.replicas());
+    }
+
+    private void storePlacement(Placement change, List<String> inSyncNames) {
         List<NodeId> inSync =
-                change.replicas().stream().map(name -> new NodeId(name, 1)).toList();
+                inSyncNames.stream().map(name -> new NodeId(name, 1)).toList();
         placements.put(
                 change.groupName(),
                 new Placement(

@@ -56,6 +56,7 @@ class WriteThrottleTest {
             assertThat(group.maxAgeMillis).isLessThan(RPO_MILLIS * 5 / 6);
         }
         assertThat(lightGroups).allMatch(group -> group.delayedTickCount == 0);
+        assertThat(lightGroups).noneMatch(group -> group.throttle.isPacing());
     }
 
     @Test
@@ -121,10 +122,12 @@ class WriteThrottleTest {
         Group group = model.addGroup(3 * LINK_BYTES_PER_SECOND);
         model.runSeconds(60);
         assertThat(group.waitingCount).isPositive();
+        assertThat(group.throttle.isPacing()).isTrue();
 
         group.throttle.advance(60_000, null, 0);
 
         assertThat(group.waitingCount).isZero();
+        assertThat(group.throttle.isPacing()).isFalse();
     }
 
     private List<Group> addGroups(int groupCount, long offeredBytesPerSecond) {

@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.model.Blocks;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.simulation.InMemoryVolume;
@@ -36,6 +37,7 @@ final class FaultScenario {
 
     private boolean loadRunning = true;
     private boolean shutdownsEnabled;
+    private boolean fullVolumesEnabled;
 
     FaultScenario(long seed) {
         int nodeCount = List.of(3, 3, 3, 4, 5, 5, 2, 1).get(Math.floorMod(seed, 8));
@@ -50,6 +52,12 @@ final class FaultScenario {
     /** Precedes a third of the faults with the graceful shutdown of a node, which exits at an arbitrary point. */
     FaultScenario enableShutdowns() {
         shutdownsEnabled = true;
+        return this;
+    }
+
+    /** Precedes a third of the faults with a change of one node's space. */
+    FaultScenario enableFullVolumes() {
+        fullVolumesEnabled = true;
         return this;
     }
 
@@ -92,6 +100,9 @@ final class FaultScenario {
         }
         for (ReplicaNode node : region.listPrimaries(groupId)) {
             CheckedStateMachine stateMachine = node.findStateMachine(groupId);
+            if (fullVolumesEnabled) {
+                stateMachine.getLog().requestSpace(Blocks.BLOCK_BYTES);
+            }
             switch (random.nextInt(10)) {
                 case 0 -> stateMachine.verifyBlocks();
                 case 1, 2 -> stateMachine.readAfterConfirmation();
@@ -111,7 +122,29 @@ final class FaultScenario {
         });
     }
 
+    /** The volume becomes full, or nearly large enough to join, which can make its node discard a copy. */
+    private void limitSpace(ReplicaNode node) {
+        freeVolumes();
+        InMemoryVolume volume = node.getVolume();
+        volume.setCapacityBytes(0);
+        if (random.nextInt(4) == 0) {
+            scheduler.runFor(Duration.ofSeconds(3));
+            volume.setCapacityBytes(volume.getAllocatedBytes()
+                    + ReplicaRegion.OPTIONS.reservedBytes()
+                    + FollowerSet.JOIN_MARGIN_BYTES
+                    + random.nextLong(16) * Blocks.BLOCK_BYTES);
+            scheduler.runFor(Duration.ofSeconds(27));
+        }
+    }
+
+    private void freeVolumes() {
+        region.listNodes().forEach(node -> node.getVolume().setCapacityBytes(1L << 40));
+    }
+
     private void injectFault() {
+        if (fullVolumesEnabled && random.nextInt(3) == 0) {
+            limitSpace(drawElement(region.listNodes()));
+        }
         if (shutdownsEnabled && random.nextInt(3) == 0) {
             shutDownNode(drawElement(region.listNodes()));
         }
@@ -208,6 +241,7 @@ final class FaultScenario {
 
     /** Ends all faults, and waits, under load, until every group has all its replicas again, undamaged. */
     private void repairRegion() {
+        freeVolumes();
         healNetwork();
         region.getCatalog().setMaxDelay(Duration.ofMillis(10));
         for (ReplicaNode node : region.listNodes()) {

@@ -1,27 +1,102 @@
 package dev.custody.replication;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.custody.model.Blocks;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.simulation.InMemoryVolume;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FullReplicaTest extends GroupFixture {
     private static final long LARGE_CAPACITY_BYTES = 1L << 30;
 
     @Test
-    void primaryHasNoSpaceWhileOneFollowerHasNone() {
-        ReplicatedLog log = region.getNode("n1").findStateMachine(groupId).getLog();
+    void refusesDataWhileAFullFollowerIsInSync() {
+        setCapacityBytes("n3", 0);
+        assertFalse(requestSpace(1));
 
-        region.getNode("n3").getVolume().setCapacityBytes(0);
-        runForSeconds(1);
-        assertEquals(0, log.getAvailableBytes());
+        setCapacityBytes("n3", LARGE_CAPACITY_BYTES);
+        assertTrue(requestSpace(1));
+        assertEquals(List.of("n1", "n2", "n3"), listInSyncNames());
+    }
 
-        region.getNode("n3").getVolume().setCapacityBytes(LARGE_CAPACITY_BYTES);
-        runForSeconds(1);
-        assertTrue(log.getAvailableBytes() > 0);
+    @Test
+    void keepsFullMemberWhileTheGroupNeedsNoSpace() {
+        setCapacityBytes("n3", 0);
+        runForSeconds(60);
+
+        assertEquals(List.of("n1", "n2", "n3"), listInSyncNames());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n1, 0", "n3, 0", "n1, 1000000", "n3, 1000000"})
+    void continuesWithoutFullMemberUntilItHasSpace(String nodeName, long capacityBytes) {
+        setCapacityBytes(nodeName, capacityBytes);
+        waitForSpace();
+        int placementVersion = getPlacement().version();
+        region.commitWrites(groupId, 5);
+        runForSeconds(90);
+
+        assertFalse(listInSyncNames().contains(nodeName));
+        assertEquals(placementVersion, getPlacement().version());
+        assertEquals(3, countValues(nodeName));
+
+        setCapacityBytes(nodeName, LARGE_CAPACITY_BYTES);
+        region.waitForConvergence();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n1, n2", "n2, n3"})
+    void changesNothingWhileTwoMembersAreFull(String firstName, String secondName) {
+        int placementVersion = getPlacement().version();
+        setCapacityBytes(firstName, 0);
+        setCapacityBytes(secondName, 0);
+
+        for (int second = 0; second < 60; second++) {
+            assertFalse(requestSpace(1));
+            runForSeconds(1);
+        }
+
+        assertEquals(placementVersion, getPlacement().version());
+        assertEquals(0, region.getNode("n1").findStateMachine(groupId).getLog().getAvailableBytes());
+    }
+
+    @Test
+    void deletesFullReplicaOnceItIsRebuiltElsewhere() {
+        removeFullFollower();
+
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
+
+        region.waitForConvergence();
+        region.waitUntil("n3 deletes its copy", () -> !region.getNode("n3").storesGroup(groupId));
+    }
+
+    @Test
+    void discardsOutdatedCopyToMakeRoomForItsRebuild() {
+        removeFullFollower();
+
+        leaveRoomForOneCopy("n3", FollowerSet.JOIN_MARGIN_BYTES);
+
+        region.waitUntil("n3 discards its copy", () -> countValues("n3") == 0);
+        region.waitForConvergence();
+    }
+
+    @Test
+    void keepsOutdatedCopyWhileOnlyOneMemberRuns() {
+        removeFullFollower();
+        int valueCount = countValues("n3");
+        cutPower("n2");
+        runForSeconds(3);
+
+        leaveRoomForOneCopy("n3", 0);
+        runForSeconds(120);
+
+        assertEquals(valueCount, countValues("n3"));
     }
 
     @Test
@@ -52,5 +127,40 @@ class FullReplicaTest extends GroupFixture {
 
         region.getNode("n3").getVolume().setCapacityBytes(LARGE_CAPACITY_BYTES);
         region.waitForConvergence();
+    }
+
+    /** Leaves n3 with a copy of every block, and further behind than the retained log reaches. */
+    private void removeFullFollower() {
+        region.commitWrites(groupId, 16);
+        runForSeconds(30);
+        setCapacityBytes("n3", 0);
+        waitForSpace();
+        region.commitWrites(groupId, 200);
+        runForSeconds(30);
+    }
+
+    /** Beyond {@code marginBytes}, half of a copy's 16 blocks fit beside the present one. */
+    private void leaveRoomForOneCopy(String nodeName, long marginBytes) {
+        long usableBytes =
+                region.getNode(nodeName).getVolume().getAllocatedBytes() + marginBytes + 8 * Blocks.BLOCK_BYTES;
+        setCapacityBytes(nodeName, usableBytes + ReplicaRegion.OPTIONS.computeReservedBytes(usableBytes * 8 / 7));
+    }
+
+    private void setCapacityBytes(String nodeName, long capacityBytes) {
+        region.getNode(nodeName).getVolume().setCapacityBytes(capacityBytes);
+        runForSeconds(1);
+    }
+
+    private void waitForSpace() {
+        region.waitUntil("1 MiB fits", () -> requestSpace(1 << 20));
+    }
+
+    private boolean requestSpace(long byteCount) {
+        return region.listPrimaries(groupId).stream()
+                .anyMatch(node -> node.findStateMachine(groupId).getLog().requestSpace(byteCount));
+    }
+
+    private int countValues(String nodeName) {
+        return region.getNode(nodeName).findStateMachine(groupId).getValueCount();
     }
 }

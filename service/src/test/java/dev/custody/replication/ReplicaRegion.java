@@ -27,7 +27,7 @@ final class ReplicaRegion {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     /** Frequent checkpoints and scrubs, and a log retention of a few dozen entries. */
-    private static final StorageOptions OPTIONS = new StorageOptions(
+    static final StorageOptions OPTIONS = new StorageOptions(
             32 << 10, 256 << 10, Duration.ofSeconds(2), 4, 32 << 10, 256 << 10, 1 << 20, Duration.ofSeconds(5));
 
     private final Scheduler scheduler;

@@ -25,6 +25,11 @@ class ReplicationSimulationTest {
         runSeeds(seed -> new FaultScenario(seed).enableShutdowns());
     }
 
+    @Test
+    void keepsTheSamePromisesWhenVolumesAreFull() {
+        runSeeds(seed -> new FaultScenario(seed).enableFullVolumes());
+    }
+
     private static void runSeeds(LongFunction<FaultScenario> createScenario) {
         assertAll(LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
                 .parallel()

@@ -60,6 +60,10 @@ final class Deployment {
                 autoTakeoverMillis);
     }
 
+    static GroupSpec replacePolicy(GroupSpec spec, GroupSpec.RpoPolicy policy) {
+        return new GroupSpec(spec.name(), spec.priority(), spec.rpoMillis(), policy, spec.labels(), spec.servers());
+    }
+
     List<String> getTrace() {
         return trace;
     }

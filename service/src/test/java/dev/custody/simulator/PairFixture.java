@@ -73,12 +73,17 @@ final class PairFixture {
     }
 
     CompletableFuture<Void> startWrite(Site site, int offset, byte[] data) {
+        return startWrite(site, offset, data.length, data);
+    }
+
+    /** Writes {@code data}, or {@code length} zeroes if it is null. */
+    CompletableFuture<Void> startWrite(Site site, int offset, int length, byte[] data) {
         CompletableFuture<Void> written = new CompletableFuture<>();
         DiskSet disks = new DiskSet(
                 findPrimary(site).getProcess(),
                 () -> written.completeExceptionally(new AssertionError("the write failed")));
         disks.attachDisks(
-                GROUP_NAME, null, null, () -> disks.write(0, offset, data.length, data, () -> written.complete(null)));
+                GROUP_NAME, null, null, () -> disks.write(0, offset, length, data, () -> written.complete(null)));
         return written.thenRun(disks::close);
     }
 

@@ -3,9 +3,11 @@ package dev.custody.simulator;
 import dev.custody.group.GroupReply.Status;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.CustodyState;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.Protection;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,13 +19,32 @@ final class RecoveryPointSimulation implements SeededRun {
     private static final String GROUP_NAME = "orders";
     private static final int AUDIT_COUNT = 2;
     private static final int MAX_STEP_COUNT = 6;
+    private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(7);
 
+    /** The faults that a run adds to lost deltas and node failures. */
+    enum Variant {
+        BASIC,
+        /** One node's volume is full, which is its region's only fault. */
+        FULL_NODE,
+        /** Under the strict policy the link is cut too, and the standby region crashes or is full. */
+        STRICT
+    }
+
+    private final Variant variant;
     private final GroupOracle group;
     private final Deployment deployment;
     private final RandomGenerator random;
     private boolean hasReachedBound;
 
+    /** The region with the full node, if any. */
+    private Site fullSite;
+
     RecoveryPointSimulation(long seed) {
+        this(seed, Variant.BASIC);
+    }
+
+    RecoveryPointSimulation(long seed, Variant variant) {
+        this.variant = variant;
         group = new GroupOracle(GROUP_NAME, 1_000L * (1 + Math.floorMod(seed, 4)));
         deployment = new Deployment(seed, List.of(group));
         random = deployment.scheduler.getRandom();
@@ -41,13 +62,19 @@ final class RecoveryPointSimulation implements SeededRun {
 
     @Override
     public void run() {
-        deployment.applySpec(deployment.north, Deployment.createSpec(GROUP_NAME, group.getRpoMillis(), false));
+        GroupSpec spec = Deployment.createSpec(GROUP_NAME, group.getRpoMillis(), false);
+        deployment.applySpec(
+                deployment.north,
+                variant == Variant.STRICT ? Deployment.replacePolicy(spec, GroupSpec.RpoPolicy.STRICT) : spec);
         for (int auditIndex = 0; auditIndex < AUDIT_COUNT; auditIndex++) {
             deployment.sites.forEach(Site::awaitFullReplication);
             deployment.resolveGroup(GROUP_NAME);
             Site active = deployment.north.awaitStatus(GROUP_NAME).state() == CustodyState.ACTIVE
                     ? deployment.north
                     : deployment.south;
+            if (variant == Variant.FULL_NODE) {
+                fillOneVolume();
+            }
             awaitEnforcement(active);
             for (int remaining = 1 + random.nextInt(MAX_STEP_COUNT); remaining > 0; remaining--) {
                 runRandomStep(active);
@@ -73,15 +100,52 @@ final class RecoveryPointSimulation implements SeededRun {
         group.expectEnforcement(active.region().getName(), deployment.scheduler.getTimeMillis());
     }
 
+    private void fillOneVolume() {
+        deployment.scheduler.runFor(MAX_FAULT_DURATION);
+        fullSite = random.nextBoolean() ? deployment.north : deployment.south;
+        fullSite.awaitFullReplication();
+        SimulatedNode node = fullSite.region().chooseNode();
+        deployment.record("fill the volume of " + node.getName());
+        node.fillVolume();
+    }
+
+    private void changeStandbyOutage(Site standby) {
+        switch (random.nextInt(5)) {
+            case 0, 1 -> deployment.cutLink();
+            case 2 -> standby.faults().injectCrash();
+            case 3 -> {
+                deployment.record("fill the volumes of " + standby.region().getName());
+                standby.region().listNodes().forEach(SimulatedNode::fillVolume);
+            }
+            default -> {
+                freeVolumes();
+                deployment.healLink();
+            }
+        }
+    }
+
+    private void freeVolumes() {
+        deployment.sites.forEach(site -> site.region().listNodes().forEach(SimulatedNode::freeVolume));
+    }
+
+    private void injectUnlessFull(Site site, Consumer<FaultInjector> injectFault) {
+        if (!site.equals(fullSite)) {
+            injectFault.accept(site.faults());
+        }
+    }
+
     private void runRandomStep(Site active) {
+        if (variant == Variant.STRICT) {
+            changeStandbyOutage(deployment.getPeer(active));
+        }
         double lossProbability = List.of(0.0, 0.5, 1.0, 1.0, 1.0).get(random.nextInt(5));
         deployment.record("lose chunks with probability " + lossProbability);
         deployment.link.setDropFilter(
                 message -> message instanceof DeltaChunk && random.nextDouble() < lossProbability);
         switch (random.nextInt(5)) {
-            case 0 -> active.faults().injectCrash();
-            case 1, 2 -> active.faults().injectFault();
-            case 3 -> deployment.getPeer(active).faults().injectSingleFault();
+            case 0 -> injectUnlessFull(active, FaultInjector::injectCrash);
+            case 1, 2 -> injectUnlessFull(active, FaultInjector::injectFault);
+            case 3 -> injectUnlessFull(deployment.getPeer(active), FaultInjector::injectSingleFault);
             default -> active.clients().get(GROUP_NAME).disconnect();
         }
         deployment.runUpTo(4 * group.getRpoMillis());
@@ -94,6 +158,7 @@ final class RecoveryPointSimulation implements SeededRun {
         group.stopExpectingEnforcement();
         deployment.cutLink();
         Site standby = deployment.getPeer(active);
+        freeVolumes();
         standby.forceTakeover(GROUP_NAME);
         standby.awaitVerifiedDisks(GROUP_NAME);
         deployment.link.setDropFilter(_ -> false);

@@ -81,6 +81,14 @@ final class SimulatedNode {
         volume.crash(scheduler.getRandom());
     }
 
+    void fillVolume() {
+        volume.setCapacityBytes(0);
+    }
+
+    void freeVolume() {
+        volume.setCapacityBytes(1L << 40);
+    }
+
     void saveDisk() {
         savedVolume = volume.copy();
     }

@@ -10,6 +10,8 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs the simulator. {@code -Dsimulator.firstSeed=N -Dsimulator.seedCount=N} select other seeds. */
 class SimulationTest {
@@ -25,6 +27,12 @@ class SimulationTest {
     @Test
     void holdsRecoveryPointUnderFaults() {
         runSeeds(RecoveryPointSimulation::new, SEED_COUNT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FULL_NODE", "STRICT"})
+    void holdsRecoveryPointUnderFurtherFaults(RecoveryPointSimulation.Variant variant) {
+        runSeeds(seed -> new RecoveryPointSimulation(seed, variant), Math.ceilDiv(SEED_COUNT, 6));
     }
 
     /** A seed of this scenario takes twice as long. */

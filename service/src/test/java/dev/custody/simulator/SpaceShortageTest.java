@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.DiskError;
+import dev.custody.model.Protection;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -15,12 +16,12 @@ final class SpaceShortageTest {
     @Test
     void delaysAWriteDuringEachShortShortage() {
         for (int round = 0; round < 3; round++) {
-            fillVolume();
+            fillVolumes();
             CompletableFuture<Void> written = pair.startWrite(pair.north, 4096);
             pair.scheduler.runFor(SHORT_SHORTAGE);
             assertThat(written).isNotDone();
 
-            pair.findPrimary(pair.north).getVolume().setCapacityBytes(1L << 40);
+            pair.north.region().listNodes().forEach(SimulatedNode::freeVolume);
 
             pair.awaitWrite(written);
         }
@@ -29,13 +30,22 @@ final class SpaceShortageTest {
     @Test
     void refusesAWriteOnceTheShortageHasLasted() {
         var disk = new ModelDisk(pair.north, PairFixture.GROUP_NAME, null, new byte[4096]);
-        fillVolume();
+        fillVolumes();
 
         assertThat(disk.tryWrite()).isEqualTo(DiskError.NO_SPACE);
     }
 
-    private void fillVolume() {
-        pair.findPrimary(pair.north).getVolume().setCapacityBytes(0);
+    @Test
+    void stopsReportingProtectionAsSoonAsTheStandbyIsFull() {
+        pair.south.region().listNodes().forEach(SimulatedNode::fillVolume);
+        pair.writeBytes(pair.north, 4096);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(pair.north.awaitStatus(PairFixture.GROUP_NAME).protection()).isEqualTo(Protection.STANDBY_FULL);
+    }
+
+    private void fillVolumes() {
+        pair.north.region().listNodes().forEach(SimulatedNode::fillVolume);
         pair.scheduler.runFor(Duration.ofMillis(100));
     }
 }

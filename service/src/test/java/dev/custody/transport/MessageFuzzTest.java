@@ -139,6 +139,7 @@ final class MessageFuzzTest {
                                         Reprotection.RESYNCING)),
                         new ReplicationMessage.RepairRequest(id, range),
                         new ReplicationMessage.RepairRefusal(id, range),
+                        new ReplicationMessage.DiscardCopy(id, 1, 1, 1),
                         new ReplicationMessage.RepairBlocks(id, range, 1, blocks),
                         new ServerMessage.ServerDirective(
                                 id, "orders", version, 9, 1, assignments, ServerMessage.Action.STOP),

@@ -69,9 +69,10 @@ class FullDiskIT {
         north.getOperator().splitGroup(SOUTH);
         north.appendData(4 * MIB);
 
-        fillByWriting(south, south.getPrimary());
-        fillByWriting(south, south.getFollower());
+        fillByWriting(south, List.of(south.getPrimary(), south.getFollower()));
+
         String backupId = resyncAfterRefusal(north);
+        continueWithoutFullPrimaries(south, north);
         pauseMirrorWhileStandbyIsFull(south);
 
         fillCompletely(north, backupId);
@@ -85,8 +86,10 @@ class FullDiskIT {
                                 .doesNotContain("halting the node"));
     }
 
-    private void fillByWriting(TestGroup group, LocalNode node) throws Exception {
-        leaveFreeBytes(node, RESERVED_BYTES + 16 * MIB);
+    private void fillByWriting(TestGroup group, List<LocalNode> nodes) throws Exception {
+        for (LocalNode node : nodes) {
+            leaveFreeBytes(node, RESERVED_BYTES + 16 * MIB);
+        }
         int initialBytes = group.countWrittenBytes();
 
         NbdException refusal = assertThrows(NbdException.class, () -> group.appendData(32 * MIB));
@@ -94,19 +97,23 @@ class FullDiskIT {
         assertThat(refusal.getErrorCode()).isEqualTo(NbdException.ENOSPC);
         assertThat(group.countWrittenBytes()).isGreaterThan(initialBytes);
         group.assertDiskContent();
-        freeSpace(node);
+        for (LocalNode node : nodes) {
+            freeSpace(node);
+        }
         awaitCondition("writing resumes")
                 .ignoreException(NbdException.class)
                 .untilAsserted(() -> group.appendData(MIB));
         group.appendData(4 * MIB);
     }
 
-    /** Only a follower lacks the space for the survivor's changes. */
+    /** Only the followers lack the space for the survivor's changes. */
     private String resyncAfterRefusal(TestGroup loser) throws Exception {
-        LocalNode follower = loser.getFollower();
+        List<LocalNode> followers = listFollowers(loser);
         loser.getOperator().healLink(NORTH);
-        leaveFreeBytes(follower, RESERVED_BYTES + 4 * MIB);
-        awaitCondition("the primary knows the follower's space")
+        for (LocalNode follower : followers) {
+            leaveFreeBytes(follower, RESERVED_BYTES + 4 * MIB);
+        }
+        awaitCondition("the primary knows the followers' space")
                 .until(() -> cluster.runCustody("resync", "orders", "--stand-down", NORTH, "--dry-run")
                                 .exitCode()
                         != 0);
@@ -118,8 +125,33 @@ class FullDiskIT {
         assertThat(result.required("reason").asText()).isEqualTo("insufficient_space");
         assertThat(loser.getOperator().getState(NORTH)).isEqualTo("active");
         loser.assertDiskContent();
-        freeSpace(follower);
+        for (LocalNode follower : followers) {
+            freeSpace(follower);
+        }
         return loser.getOperator().resyncGroup(NORTH);
+    }
+
+    private void continueWithoutFullPrimaries(TestGroup active, TestGroup standby) throws Exception {
+        List<LocalNode> nodes = List.of(active.getPrimary(), standby.getPrimary());
+        for (LocalNode node : nodes) {
+            leaveFreeBytes(node, RESERVED_BYTES / 2);
+        }
+
+        active.appendData(8 * MIB);
+
+        active.getOperator().waitFor("mirrored");
+        for (LocalNode node : nodes) {
+            freeSpace(node);
+        }
+        active.awaitInSyncReplicas();
+        standby.awaitInSyncReplicas();
+    }
+
+    private List<LocalNode> listFollowers(TestGroup group) {
+        LocalNode primary = group.getPrimary();
+        return cluster.getLocalCluster().listNodes(primary.region()).stream()
+                .filter(node -> !node.name().equals(primary.name()))
+                .toList();
     }
 
     private void pauseMirrorWhileStandbyIsFull(TestGroup active) throws Exception {

@@ -1,0 +1,189 @@
+package dev.custody.simulator;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.GroupRequest;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.GroupSpec.RpoPolicy;
+import dev.custody.model.JobAction;
+import dev.custody.model.Names;
+import dev.custody.model.WriteRestriction;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class StrictPolicyTest {
+    enum Outage {
+        CUT,
+        TWO_STANDBY_NODES_DOWN,
+        STANDBY_FULL,
+        RESEED
+    }
+
+    private final PairFixture pair = new PairFixture();
+
+    @BeforeEach
+    void applyStrictPolicy() {
+        applyPolicy(RpoPolicy.STRICT);
+        pair.awaitMirrored();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void holdsWritesUntilTheOutageEnds(Outage outage) {
+        Runnable endOutage = startOutage(outage);
+        exceedObjective(pair.north);
+        CompletableFuture<Void> write = startHeldWrite();
+
+        endOutage.run();
+
+        pair.awaitWrite(write);
+        pair.awaitMirrored();
+        assertThat(pair.north.awaitStatus(GROUP_NAME).writeRestriction()).isEqualTo(WriteRestriction.NONE);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void defaultPolicyKeepsWritingThroughTheOutage(Outage outage) {
+        applyPolicy(RpoPolicy.ENFORCE);
+        startOutage(outage);
+
+        assertWritesPassObjective(pair.north);
+    }
+
+    @Test
+    void holdsWritesAfterPrimaryChangeAndRegionRestart() {
+        pair.cutLink();
+        exceedObjective(pair.north);
+
+        pair.findPrimary(pair.north).crash();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        startHeldWrite();
+
+        pair.restartRegion(pair.north, _ -> {});
+        startHeldWrite();
+    }
+
+    @Test
+    void followsPolicyChangesDuringACut() {
+        pair.cutLink();
+        exceedObjective(pair.north);
+        CompletableFuture<Void> write = startHeldWrite();
+
+        applyPolicy(RpoPolicy.ENFORCE);
+        pair.awaitWrite(write);
+
+        applyPolicy(RpoPolicy.STRICT);
+        startHeldWrite();
+    }
+
+    @Test
+    void acknowledgesNoHeldWriteAtARelease() {
+        pair.cutLink();
+        exceedObjective(pair.north);
+        CompletableFuture<Void> write = startHeldWrite();
+
+        pair.runJob(pair.north, JobAction.RELEASE);
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(write).isNotDone();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE_MIRROR", "TAKEOVER"})
+    void staysSuspendedUntilProtectedAgain(JobAction action) {
+        pair.cutLink();
+        exceedObjective(pair.north);
+        CompletableFuture<Void> write = startHeldWrite();
+
+        pair.runJob(pair.north, action);
+        pair.awaitWrite(write);
+        pair.runJob(pair.north, JobAction.RESUME_MIRROR);
+        pair.restartRegion(pair.north, _ -> {});
+        assertWritesPassObjective(pair.north);
+
+        pair.link.healPartitions();
+        pair.awaitMirrored();
+        pair.cutLink();
+        exceedObjective(pair.north);
+        startHeldWrite();
+    }
+
+    @Test
+    void takeoverSuspendsEachRegionOnceItKnowsOfIt() {
+        pair.cutLink();
+        exceedObjective(pair.north);
+
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        assertWritesPassObjective(pair.south);
+        CompletableFuture<Void> write = startHeldWrite();
+
+        pair.link.healPartitions();
+        pair.awaitWrite(write);
+    }
+
+    @Test
+    void neverHoldsTheWritesOfADrill() {
+        pair.runJob(pair.south, JobAction.START_DRILL);
+        var disk = new ModelDisk(pair.south, Names.formatDrillName(GROUP_NAME), null, new byte[BLOCK_BYTES]);
+        assertThat(disk.tryWrite()).isNull();
+
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+
+        assertThat(disk.tryWrite()).isNull();
+    }
+
+    /** Returns the action that ends the outage. */
+    private Runnable startOutage(Outage outage) {
+        var nodes = pair.south.region().listNodes();
+        return switch (outage) {
+            case CUT -> {
+                pair.cutLink();
+                yield pair.link::healPartitions;
+            }
+            case TWO_STANDBY_NODES_DOWN -> {
+                nodes.subList(0, 2).forEach(SimulatedNode::crash);
+                yield () -> nodes.subList(0, 2).forEach(SimulatedNode::start);
+            }
+            case STANDBY_FULL -> {
+                nodes.forEach(SimulatedNode::fillVolume);
+                yield () -> nodes.forEach(SimulatedNode::freeVolume);
+            }
+            case RESEED -> {
+                pair.link.setDropFilter(message -> message instanceof DeltaChunk);
+                pair.south.operator().submitJob(JobAction.RESEED, false, pair.south.awaitStatus(GROUP_NAME));
+                yield () -> pair.link.setDropFilter(_ -> false);
+            }
+        };
+    }
+
+    private void applyPolicy(RpoPolicy policy) {
+        GroupSpec spec = pair.north.awaitDetail(GROUP_NAME).spec();
+        pair.north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replacePolicy(spec, policy), false));
+    }
+
+    private void exceedObjective(Site site) {
+        pair.writeBytes(site, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+    }
+
+    private void assertWritesPassObjective(Site site) {
+        exceedObjective(site);
+        pair.writeBytes(site, BLOCK_BYTES);
+        assertThat(site.awaitStatus(GROUP_NAME).writeRestriction()).isEqualTo(WriteRestriction.NONE);
+    }
+
+    private CompletableFuture<Void> startHeldWrite() {
+        CompletableFuture<Void> write = pair.startWrite(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofMinutes(3));
+        assertThat(write).isNotDone();
+        assertThat(pair.north.awaitStatus(GROUP_NAME).writeRestriction()).isEqualTo(WriteRestriction.HELD);
+        return write;
+    }
+}
