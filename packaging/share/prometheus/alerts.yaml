@@ -9,6 +9,27 @@ groups:
         annotations:
           summary: "{{ $value }} groups in {{ $labels.region }} have unmirrored writes older than their RPO"
 
+      - alert: CustodyWritesHeld
+        expr: sum by (region) (custody_write_restricted_groups{restriction="held"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups in {{ $labels.region }} acknowledge no writes, to hold their RPO"
+          description: >-
+            To release their writes and give up the RPO: `custody mirror pause
+            {{- range printf "custody_write_restricted_group{region=%q,restriction='held'}" $labels.region
+            | query | sortByLabel "group" }} {{ .Labels.group }}{{ end }}`. `custody status` names any others.
+
+      - alert: CustodyWritesPaced
+        expr: sum by (region) (custody_write_restricted_groups{restriction="paced"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups in {{ $labels.region }} are slowed to the link's rate"
+          description: >-
+            To release their writes and give up the RPO: `custody mirror pause
+            {{- range printf "custody_write_restricted_group{region=%q,restriction='paced'}" $labels.region
+            | query | sortByLabel "group" }} {{ .Labels.group }}{{ end }}`. `custody status` names any others.
+
       - alert: CustodySplitBrainRisk
         expr: sum by (region) (custody_split_brain_risk_groups) > 0
         labels: {severity: critical}

@@ -7,6 +7,7 @@ import { HistoryDrawing } from '../components/history-drawing.js';
 import { Page } from '../components/page.js';
 import { Custody, PROTECTIONS, ProtectionBadge } from '../components/status.js';
 import { renderTable } from '../components/table.js';
+import { WriteRestrictionNotices } from '../components/write-restriction.js';
 import { sumBy } from '../model/collections.js';
 import { isSplit, mergeGroup } from '../model/fleet.js';
 import { formatBytes, formatCount, formatDuration, formatEnum, formatTime, NO_VALUE } from '../model/format.js';
@@ -69,6 +70,7 @@ function GroupContent({ name, reports, regions, incompleteRegions }) {
         title: `${region} keeps only the newest ${formatCount(MAX_EVENT_COUNT, 'change')} of a group.`,
       }),
     ),
+    h(WriteRestrictionNotices, { groups: [group] }),
     h(
       Card,
       { title: 'History' },
@@ -118,6 +120,9 @@ function SideCard({ group, region, report }) {
         Custody: h(Custody, { group, region }),
         ...(status && {
           Diverged: formatBytes(status.diverged_bytes),
+          ...(status.diverged_bytes > status.diverged_data_bytes && {
+            'Of which zeroed': formatBytes(status.diverged_bytes - status.diverged_data_bytes),
+          }),
           'Last write (UTC)': formatTime(status.last_write_time_millis),
           'Running servers': status.running_servers.join(', ') || 'None',
         }),
@@ -142,7 +147,7 @@ function DefinitionCard({ group, spec }) {
       { title: 'Definition' },
       h(Facts, {
         facts: {
-          RPO: `${formatDuration(spec.rpo_millis / 1000)}, ${spec.rpo_policy === 'enforce' ? 'enforced' : 'reported'}`,
+          RPO: `${formatDuration(spec.rpo_millis / 1000)}, ${{ enforce: 'enforced', report: 'reported', strict: 'strict' }[spec.rpo_policy]}`,
           Lag: formatDuration(group.lagSeconds),
           Priority: spec.priority,
           'Automatic takeover': spec.auto_takeover_millis

@@ -6,6 +6,7 @@ import { JobTable } from '../components/job-tables.js';
 import { Page } from '../components/page.js';
 import { PROTECTIONS, ProtectionBadge } from '../components/status.js';
 import { hasTransfers, isTransferComplete, TransferProgress } from '../components/transfer.js';
+import { WriteRestrictionNotices } from '../components/write-restriction.js';
 import { countBy } from '../model/collections.js';
 import { isSplit } from '../model/fleet.js';
 import { formatCount, formatDuration, formatEnum, formatNumber, NO_VALUE } from '../model/format.js';
@@ -23,6 +24,7 @@ export function OverviewPage({ session, fleet }) {
     { title: 'Overview', polls: fleet.polls },
     polls.map(({ data, isCurrent }) => isCurrent && data && h(EnsembleNotice, data)),
     h(StallNotices, fleet),
+    h(WriteRestrictionNotices, { groups: fleet.groups }),
     h(
       'section',
       { class: 'card', 'aria-label': 'Protection' },

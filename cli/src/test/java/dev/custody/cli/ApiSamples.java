@@ -1,8 +1,10 @@
 package dev.custody.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
+import dev.custody.api.model.Json;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
@@ -51,6 +53,13 @@ public final class ApiSamples {
                 null,
                 null);
         return new GroupView(name, "node-1", List.of("node-1"), List.of("node-1"), 1, status);
+    }
+
+    /** {@code fieldName} is the name in JSON. */
+    public static GroupView replaceStatusField(GroupView view, String fieldName, Object value) {
+        ObjectNode document = Json.MAPPER.valueToTree(view);
+        document.withObjectProperty("status").set(fieldName, Json.MAPPER.valueToTree(value));
+        return Json.MAPPER.convertValue(document, GroupView.class);
     }
 
     public static JobView createJob(List<JobView.Result> results) {

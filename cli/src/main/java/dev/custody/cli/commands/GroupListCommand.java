@@ -29,7 +29,8 @@ final class GroupListCommand extends ClusterCommand {
         output.printResult(
                 Map.of("groups", groups),
                 () -> (groups.isEmpty() ? "" : GroupTable.formatRows(regions.listRegionNames(), groups))
-                        + GroupTable.formatSummary(groups));
+                        + GroupTable.formatSummary(groups)
+                        + WriteRestrictionReport.formatLines(groups));
         return ExitCode.DONE;
     }
 }

@@ -72,7 +72,7 @@ final class GroupShowCommand extends ClusterCommand {
     private static String formatText(Document document, Map<String, GroupDetail> details) {
         Table summary = new Table()
                 .addRow("Group", document.group().name())
-                .addRow("Protection", formatEnum(document.group().protection()))
+                .addRow("Protection", GroupTable.formatProtection(document.group()))
                 .addRow("Lag", formatSeconds(document.group().lagSeconds()))
                 .addRow("Age", formatSeconds(document.group().ageSeconds()));
         GroupSpec spec = document.spec();
@@ -93,7 +93,7 @@ final class GroupShowCommand extends ClusterCommand {
         if (!document.backups().isEmpty()) {
             sections.add(BackupListCommand.formatRows(document.backups()));
         }
-        return String.join("\n", sections);
+        return String.join("\n", sections) + WriteRestrictionReport.formatLines(List.of(document.group()));
     }
 
     private static String formatRegions(Map<String, GroupDetail> details) {

@@ -15,6 +15,7 @@ import dev.custody.cli.client.MergedGroup;
 import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.NameLists;
 import dev.custody.model.Stall;
+import dev.custody.model.WriteRestriction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,7 +32,7 @@ final class GroupTable {
         for (MergedGroup group : groups) {
             List<String> cells = new ArrayList<>(List.of(
                     group.name(),
-                    formatEnum(group.protection()),
+                    formatProtection(group),
                     formatSeconds(group.lagSeconds()),
                     formatSeconds(group.ageSeconds())));
             regionNames.forEach(
@@ -53,6 +54,13 @@ final class GroupTable {
                         formatCount(groups.size(), "group"),
                         formatCounts(countByName(groups.stream().map(MergedGroup::protection))),
                         remainingBytes == 0 ? "" : " (%s in transfer)".formatted(formatBytes(remainingBytes)));
+    }
+
+    static String formatProtection(MergedGroup group) {
+        return formatEnum(group.protection())
+                + (group.writeRestriction() == WriteRestriction.NONE
+                        ? ""
+                        : ", writes " + formatEnum(group.writeRestriction()));
     }
 
     static String formatCustody(MergedGroup.@Nullable Side side) {

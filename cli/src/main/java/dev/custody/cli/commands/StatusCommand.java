@@ -12,6 +12,7 @@ import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MergedGroup;
 import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.Protection;
+import dev.custody.model.WriteRestriction;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -24,7 +25,9 @@ final class StatusCommand extends ClusterCommand {
             Map<String, @Nullable RegionStatus> regions,
             int groupCount,
             Map<String, Integer> groupCountByProtection,
-            List<ServerProblem> serversNotRunning) {}
+            List<ServerProblem> serversNotRunning,
+            List<String> heldGroups,
+            List<String> pacedGroups) {}
 
     @Override
     int runCommand(ClusterClient cluster) {
@@ -39,11 +42,15 @@ final class StatusCommand extends ClusterCommand {
                         statuses.mapAllRegions(),
                         groups.size(),
                         countByName(groups.stream().map(MergedGroup::protection)),
-                        serverProblems),
+                        serverProblems,
+                        WriteRestrictionReport.listNames(groups, WriteRestriction.HELD),
+                        WriteRestrictionReport.listNames(groups, WriteRestriction.PACED)),
                 () -> "%s%n%s%n%s"
                         .formatted(
                                 formatRegions(statuses),
-                                GroupTable.formatSummary(groups) + ServerProblem.formatProblems(serverProblems),
+                                GroupTable.formatSummary(groups)
+                                        + WriteRestrictionReport.formatLines(groups)
+                                        + ServerProblem.formatProblems(serverProblems),
                                 suggestNextStep(statuses, groups)));
         return ExitCode.DONE;
     }

@@ -1,6 +1,7 @@
 package dev.custody.cli.commands;
 
 import static dev.custody.cli.ApiSamples.createView;
+import static dev.custody.cli.ApiSamples.replaceStatusField;
 import static dev.custody.model.CustodyState.ACTIVE;
 import static dev.custody.model.CustodyState.STANDBY;
 import static dev.custody.model.Protection.PROTECTED;
@@ -57,6 +58,20 @@ final class PlanCommandsTest {
         assertThat(plan.requiredAt("/totals/south/takeover_count").asInt()).isZero();
         assertThat(plan.required("estimated_seconds").asDouble()).isEqualTo(4096 / 1024.0);
         assertThat(result.stderr()).contains("left out, because not split: d");
+    }
+
+    @Test
+    void chargesNothingForZeroedRanges() throws IOException {
+        cluster.setGroups(
+                List.of(replaceStatusField(createSplit("a", 1), "diverged_bytes", 1L << 44)),
+                List.of(replaceStatusField(createSplit("a", 2), "diverged_bytes", 1L << 44)));
+
+        JsonNode plan = cluster.runCommand("resync plan a --keep south --json").parseJson();
+
+        assertThat(plan.requiredAt("/totals/south/required_bytes").asLong()).isEqualTo(4096);
+        assertThat(plan.requiredAt("/totals/south/backup_bytes").asLong()).isEqualTo(4096);
+        assertThat(plan.required("estimated_seconds").asDouble()).isEqualTo(4);
+        assertThat(cluster.runCommand("group list").stdout()).contains("4.0 KiB + 16.0 TiB zeroed");
     }
 
     @Test

@@ -17,6 +17,43 @@ tests:
           - exp_labels: {severity: critical, region: north}
             exp_annotations: {summary: "5 groups in north have unmirrored writes older than their RPO"}
 
+  - name: held writes fire at once, and paced writes only if they last
+    interval: 1m
+    input_series:
+      - series: 'custody_write_restricted_groups{region="north", node="north-1", restriction="held"}'
+        values: 0 2 0x8
+      - series: 'custody_write_restricted_groups{region="north", node="north-1", restriction="paced"}'
+        values: 3x10
+      - series: 'custody_write_restricted_group{region="north", group="orders", restriction="held"}'
+        values: 1x10
+      - series: 'custody_write_restricted_group{region="north", group="ledger", restriction="held"}'
+        values: 1x10
+      - series: 'custody_write_restricted_group{region="south", group="billing", restriction="held"}'
+        values: 1x10
+      - series: 'custody_write_restricted_group{region="north", group="search", restriction="paced"}'
+        values: 1x10
+    alert_rule_test:
+      - {alertname: CustodyWritesHeld, eval_time: 0m, exp_alerts: []}
+      - alertname: CustodyWritesHeld
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations:
+              summary: "2 groups in north acknowledge no writes, to hold their RPO"
+              description: >-
+                To release their writes and give up the RPO: `custody mirror pause ledger orders`.
+                `custody status` names any others.
+      - {alertname: CustodyWritesPaced, eval_time: 4m, exp_alerts: []}
+      - alertname: CustodyWritesPaced
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, region: north}
+            exp_annotations:
+              summary: "3 groups in north are slowed to the link's rate"
+              description: >-
+                To release their writes and give up the RPO: `custody mirror pause search`.
+                `custody status` names any others.
+
   - name: a server that keeps crashing fires, unlike one crash or a pending start
     interval: 1m
     input_series:

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 /** The node's meter registry; docs/monitoring.md lists its content. Not thread-safe. */
 final class NodeMetrics {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final RestrictedGroupGauge restrictedGroups;
     private NodeSample sample;
 
     NodeMetrics(MonitoredNode node, BooleanSupplier readiness) {
@@ -27,6 +28,7 @@ final class NodeMetrics {
         var sampleGauges = new SampleGauges(registry, () -> sample);
         sampleGauges.registerGroupGauges();
         sampleGauges.registerRegionGauges();
+        restrictedGroups = new RestrictedGroupGauge(registry);
         node.instruments().registerMeters(registry);
         registerNodeGauges(node, readiness);
         new JvmMemoryMetrics().bindTo(registry);
@@ -38,6 +40,7 @@ final class NodeMetrics {
 
     String formatMetrics(NodeSample newSample) {
         sample = newSample;
+        restrictedGroups.updateSeries(newSample.statuses());
         return registry.scrape();
     }
 

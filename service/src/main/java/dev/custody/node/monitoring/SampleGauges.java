@@ -9,6 +9,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
+import dev.custody.model.WriteRestriction;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -48,6 +49,14 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
                     "protection",
                     formatLabel(protection));
         }
+        for (WriteRestriction restriction : List.of(WriteRestriction.PACED, WriteRestriction.HELD)) {
+            registerGauge(
+                    "write.restricted.groups",
+                    "Groups that this node leads whose writes are paced or held for their RPO",
+                    sample -> sample.countGroups(group -> group.writeRestriction() == restriction),
+                    "restriction",
+                    formatLabel(restriction));
+        }
         for (ServerCondition.State state : ServerCondition.State.values()) {
             registerGauge(
                     "not.running.servers",
@@ -77,7 +86,7 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
         registerGauge(
                 "unmirrored.bytes",
                 "An upper bound of the changed data that the peer region lacks",
-                sample -> sample.sumOverGroups(Status::divergedBytes));
+                sample -> sample.sumOverGroups(Status::divergedDataBytes));
         registerGauge(
                 "resync.remaining.bytes",
                 "Data that the current deltas of resyncing groups have yet to send",
@@ -139,7 +148,7 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
                 && group.ageSeconds() * MILLIS_PER_SECOND > group.rpoMillis();
     }
 
-    private static String formatLabel(Enum<?> constant) {
+    static String formatLabel(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 }
