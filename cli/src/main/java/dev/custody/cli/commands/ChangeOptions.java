@@ -35,6 +35,10 @@ final class ChangeOptions {
 
     private final String generatedRequestId = UUID.randomUUID().toString();
 
+    boolean hasExplicitRequestId() {
+        return requestId != null;
+    }
+
     String getRequestId() {
         return getRequestIdOrElse(generatedRequestId);
     }

@@ -31,6 +31,8 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
     @Spec
     private CommandSpec command;
 
+    private @Nullable ClusterClient client;
+
     /** Returns an {@link ExitCode}. */
     abstract int runCommand(ClusterClient cluster) throws IOException;
 
@@ -43,6 +45,7 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
                     "no client configuration: pass --config FILE or set CUSTODY_CONFIG (custody local up writes DIR/client.yaml)");
         }
         ClusterClient cluster = ClusterClient.createFromFile(configurationFile, findChangeRequestId());
+        client = cluster;
         try {
             return runCommand(cluster);
         } finally {
@@ -51,6 +54,10 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
                     .filter(Objects::nonNull)
                     .forEach(output::printWarning);
         }
+    }
+
+    final ClusterClient getClient() {
+        return Objects.requireNonNull(client);
     }
 
     /** Only the last command runs, so the first option in {@code resync --dry-run apply FILE} would be ignored. */

@@ -12,6 +12,7 @@ import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.IncompleteException;
 import dev.custody.cli.client.JobRunner;
 import dev.custody.cli.client.MergedGroup;
+import dev.custody.cli.client.RequestIdCheck;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
@@ -55,6 +56,9 @@ abstract class JobCommand extends ClusterCommand {
     /** Returns the exit code of {@code steps}, or reports how they were interrupted or came into conflict. */
     final int reportErrors(List<ApiClient> regions, JobRunner.Order order, IntSupplier steps) {
         try {
+            if (changeOptions.hasExplicitRequestId()) {
+                RequestIdCheck.checkAction(getClient(), order);
+            }
             return steps.getAsInt();
         } catch (IncompleteException exception) {
             throw new CommandException(

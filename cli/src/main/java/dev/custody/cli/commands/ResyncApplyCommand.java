@@ -63,6 +63,9 @@ final class ResyncApplyCommand extends JobCommand {
                 cluster, output, requestId, losingRegions, mapRows(rows, PlanRow::findLosingRegion)::get));
         Deadline deadline = changeOptions.startDeadline();
         return reportErrors(losingRegions, standDowns, () -> {
+            if (!raisedRegions.isEmpty() && changeOptions.hasExplicitRequestId()) {
+                checkEarlierResyncs(losingRegions, standDowns, deadline);
+            }
             runTakeovers(
                     raisedRegions,
                     JobRunner.Order.createPlanStep(takeoverRequestId, JobAction.TAKEOVER, rows, changeOptions.dryRun),
@@ -105,6 +108,15 @@ final class ResyncApplyCommand extends JobCommand {
         UnwrittenSurvivors unwritten = report.findUnwrittenSurvivors();
         unwritten.printWarning(output);
         confirmChange(unwritten.formatQuestion("Apply the plan to " + formatCount(survivors.size(), "group")));
+    }
+
+    /** A dry run throws the conflict with another resync's request ID, before the plan's takeovers change anything. */
+    private void checkEarlierResyncs(List<ApiClient> regions, JobRunner.Order order, Deadline deadline) {
+        for (ApiClient region : regions) {
+            if (region.findJob(order.requestId()).isPresent()) {
+                new JobRunner(region, deadline, output::printWarning).submitJob(order.asDryRun());
+            }
+        }
     }
 
     private static Map<String, String> mapRows(List<PlanRow> rows, Function<PlanRow, String> getRegion) {

@@ -108,6 +108,29 @@ class JobCommandsTest {
         assertThat(result.parseJson().requiredAt("/results/0/reason").asText()).isEqualTo("request_id_conflict");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"takeover orders --region north", "release orders --region north", "failover orders --to south"})
+    void refusesRequestIdOfAnotherActionInOtherRegion(String command) throws IOException {
+        cluster.south.setHandler("/v1/jobs/" + REQUEST_ID, _ -> createJob(List.of()));
+
+        FakeCluster.Result result = cluster.runCommand(command, "--request-id", REQUEST_ID, "--yes", "--json");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.REFUSED);
+        assertThat(result.parseJson().requiredAt("/results/0/reason").asText()).isEqualTo("request_id_conflict");
+        assertThat(cluster.north.listRequests("/v1/jobs")).isEmpty();
+    }
+
+    @Test
+    void takesOverWithRequestIdWhileOtherRegionIsFrozen() {
+        cluster.south.freezeNode();
+        setResults(List.of(createResult("orders", Outcome.DONE)));
+
+        FakeCluster.Result result = cluster.runCommand("takeover orders --region north", "--request-id", REQUEST_ID);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.DONE);
+    }
+
     @Test
     void groupsThousandsOfRefusalsByReason() {
         setResults(IntStream.range(0, 4000)

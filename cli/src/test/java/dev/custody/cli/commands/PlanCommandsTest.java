@@ -9,7 +9,9 @@ import static dev.custody.model.Protection.SPLIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupView;
+import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
 import dev.custody.model.Protection;
 import java.io.IOException;
@@ -99,6 +101,18 @@ final class PlanCommandsTest {
 
         assertThat(result.stderr()).contains(expectedMessage);
         assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+    }
+
+    @Test
+    void runsNoTakeoverIfRequestIdBelongsToAnotherResync() {
+        cluster.runCommand("resync plan --split --keep north -o", file);
+        cluster.south.setHandler("/v1/jobs/earlier", _ -> ApiSamples.createJob(List.of()));
+        cluster.south.setHandler("/v1/jobs", _ -> new ApiError(ApiError.Code.REQUEST_ID_CONFLICT, "other parameters"));
+
+        FakeCluster.Result result = cluster.runCommand("resync apply --yes --request-id earlier", file);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.REFUSED);
+        assertThat(cluster.north.listRequests("/v1/jobs")).isEmpty();
     }
 
     @Test
