@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.ReleaseArchive;
 import dev.custody.lab.harness.TestCluster;
+import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,6 +69,34 @@ class RunbookIT {
                 .extracting(side -> side.required("state").asText())
                 .containsOnly("active");
         cluster.runCustody("group", "verify", "--all").assertSuccess();
+
+        loseSurvivorDuringResync();
+        assertThat(runSection(5).stdout()).contains("The later writes of north are in backup billing.");
+        assertBlock(NORTH, "billing", "before the loss");
+    }
+
+    /** South's changes need 80 s on the slowed link, so north is still at the fork when it is cut off. */
+    private void loseSurvivorDuringResync() throws IOException {
+        for (JsonNode backup :
+                cluster.runCustodyJson("backup", "list", "billing").required("backups")) {
+            cluster.runCustody(
+                            "backup",
+                            "delete",
+                            backup.required("id").asText(),
+                            "--region",
+                            backup.required("stored_in").asText(),
+                            "--yes")
+                    .assertSuccess();
+        }
+        cluster.runCustody("takeover", "billing", "--region", SOUTH, "--force").assertSuccess();
+        writeBlock(NORTH, "billing", "before the loss");
+        try (NbdClient disk = cluster.connectExport(SOUTH, "billing/data")) {
+            disk.write(0, Payloads.createPayload(1, 1 << 20));
+        }
+        cluster.connectLink().updateSettings(new LinkSettings(LinkSettings.DEFAULT.rttMillis(), 100_000));
+        cluster.runCustody("resync", "billing", "--stand-down", NORTH, "--until", "stood-down", "--yes")
+                .assertSuccess();
+        cluster.connectLink().cutLink();
     }
 
     private void stageIncident() throws Exception {
