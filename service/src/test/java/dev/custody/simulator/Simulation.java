@@ -13,6 +13,7 @@ import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
 import dev.custody.transport.Message;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,9 @@ final class Simulation implements SeededRun {
     private final Site north;
     private final Site south;
     private final List<Site> sites;
+
+    /** Empty, or the first failover job of each site. */
+    private final List<Job> failovers = new ArrayList<>();
 
     Simulation(long seed) {
         deployment = new Deployment(seed, groups);
@@ -105,6 +109,7 @@ final class Simulation implements SeededRun {
     private void failOver(String groupName) {
         sites.forEach(site -> submitWhenAnswered(site, groupName, JobAction.FAILOVER));
         sites.forEach(Site::awaitJobs);
+        sites.forEach(site -> failovers.add(site.operator().listJobs().getLast()));
         deployment.resolveGroup(groupName);
     }
 
@@ -201,7 +206,9 @@ final class Simulation implements SeededRun {
     }
 
     private void reuseRequestId(Site site) {
-        List<Job> jobs = chooseSite().operator().listJobs();
+        List<Job> jobs = !failovers.isEmpty() && random.nextInt(4) > 0
+                ? List.of(failovers.get(sites.indexOf(deployment.getPeer(site))))
+                : chooseSite().operator().listJobs();
         if (jobs.isEmpty()) {
             return;
         }
