@@ -21,7 +21,11 @@ Recovering from the backup here too would save a command, but the operator has j
 entered them again elsewhere. The takeover serves the fork and names the backup. A flagged region may now restore in place unless the
 peer answers and holds custody: the restore keeps the fork and backs up what it replaces, so the flag guarded no data.
 
-## A wrong guess
+## Wrong guesses
 
 A replacement was expected to answer any standby's queries. It placed a group only for a peer that held custody or was sealing, so
 a region at the fork never learned that its peer was empty, and could not create the name again. Two directed tests showed it.
+
+The simulator first assumed that a replacement never holds custody. In one seed it was paired before the takeover, received the final
+snapshot of a pending failover and took over, just as the old region took custody back: the documented split of an abandoned failover.
+The scenario now lets that failover complete, fails back, and makes the same checks.

@@ -3,6 +3,8 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.GroupReply.Status;
+import dev.custody.group.GroupRequest;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
@@ -18,11 +20,16 @@ class FirstContactTest {
 
     @Test
     void takeoverAsksPeerJustAfterRestart() {
+        Status status = pair.south.awaitStatus(GROUP_NAME);
         pair.cutLink();
         pair.restartRegion(pair.south, _ -> {});
-        pair.scheduler.schedule(Duration.ofMillis(500), pair.link::healPartitions);
+        pair.scheduler.schedule(Duration.ofSeconds(1), pair.link::healPartitions);
+        var dryRun = new GroupRequest.Attempt(
+                "takeover", 1, status.term(), status.epoch(), status.requestRecordCount(), "operator", true);
 
-        CommandResult result = pair.south.runJob(GROUP_NAME, JobAction.TAKEOVER, false, JobTarget.NONE);
+        CommandResult result = pair.south
+                .awaitReply(GROUP_NAME, new GroupRequest.TakeOver(dryRun, false))
+                .result();
 
         assertThat(result.reason()).isEqualTo(RefusalReason.PEER_ACTIVE);
     }

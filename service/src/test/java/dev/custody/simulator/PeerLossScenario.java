@@ -60,6 +60,9 @@ final class PeerLossScenario {
         // Only a complete delta of newer custody supersedes the region's own writes.
         Version expected = client.getAttachedEpoch() >= transferredEpoch ? client.getAcknowledged() : mirrored;
         Site replacement = random.nextBoolean() ? replaceRegion() : null;
+        if (replacement != null && !remaining.operator().isIdle(JobAction.FAILOVER)) {
+            failBackFrom(replacement);
+        }
         activateGroup();
         Version recovered = remaining.awaitVerifiedDisks(groupName);
         assertThat(recovered.includes(expected))
@@ -118,6 +121,17 @@ final class PeerLossScenario {
         }
     }
 
+    /** A failover that has released custody completes in the replacement. A takeover meanwhile could split the group. */
+    private void failBackFrom(Site replacement) {
+        remaining.awaitJobs(JobAction.FAILOVER);
+        if (RandomOperations.isPlaced(replacement, groupName)
+                && replacement.awaitStatus(groupName).state() == CustodyState.ACTIVE) {
+            awaitProtection(replacement);
+            CommandResult failback = replacement.runJob(groupName, JobAction.FAILOVER, false, JobTarget.NONE);
+            assertThat(failback.outcome()).as("failback: %s", failback).isEqualTo(Outcome.DONE);
+        }
+    }
+
     /** A stand-down refuses the takeover until its servers have stopped. */
     private void activateGroup() {
         long deadlineMillis = deployment.scheduler.getTimeMillis() + Site.RECOVERY_TIMEOUT.toMillis();
@@ -146,16 +160,20 @@ final class PeerLossScenario {
         return Site.create(deployment.scheduler, pair, deployment.link, List.of(), deployment::record);
     }
 
-    private void checkReprotection(Site replacement) {
+    private void awaitProtection(Site active) {
         long deadlineMillis = deployment.scheduler.getTimeMillis() + Site.RECOVERY_TIMEOUT.toMillis();
-        for (Status status = remaining.awaitStatus(groupName);
+        for (Status status = active.awaitStatus(groupName);
                 status.protection() != Protection.PROTECTED;
-                status = remaining.awaitStatus(groupName)) {
+                status = active.awaitStatus(groupName)) {
             assertThat(deployment.scheduler.getTimeMillis())
                     .as("time while at %s", status)
                     .isLessThan(deadlineMillis);
             deployment.runUpTo(500);
         }
+    }
+
+    private void checkReprotection(Site replacement) {
+        awaitProtection(remaining);
         deployment.awaitZeroLag(remaining, groupName);
         deployment.cutLink();
         replacement.forceTakeover(groupName);
