@@ -1,5 +1,6 @@
 package dev.custody.cli;
 
+import dev.custody.api.model.ApiError;
 import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.IncompleteException;
 import java.io.IOException;
@@ -65,7 +66,7 @@ final class ErrorReporter {
     }
 
     private int printError(String message, int exitCode) {
-        stderr.println("error: " + escapeControlCharacters(message));
+        stderr.println("error: " + escapeControlCharacters(ApiError.abbreviateMessage(message)));
         return exitCode;
     }
 

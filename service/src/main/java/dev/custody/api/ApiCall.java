@@ -5,13 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
-import dev.custody.api.model.ApiError;
 import dev.custody.api.model.Json;
-import dev.custody.model.Units;
 import dev.custody.security.Caller;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -85,9 +82,8 @@ final class ApiCall {
         return value;
     }
 
-    /** Returns a missing node if the body is empty. */
-    JsonNode readBodyTree() {
-        return parseBody(Json.MAPPER::readTree);
+    BodySummary summarizeBody(int maxTextLength) {
+        return parseBody(body -> BodySummary.scanBody(body, maxTextLength));
     }
 
     /** Jackson leaves an absent component null, whatever its declaration says. */
@@ -101,7 +97,7 @@ final class ApiCall {
         try {
             byte[] body = context.attribute(BODY_ATTRIBUTE);
             if (body == null) {
-                body = readBodyBytes();
+                body = RequestBodies.readBody(context.req());
                 context.attribute(BODY_ATTRIBUTE, body);
             }
             return parser.parseBytes(body);
@@ -110,18 +106,6 @@ final class ApiCall {
         } catch (IOException exception) {
             throw ApiException.createInvalidRequest("request body cannot be read: " + exception.getMessage());
         }
-    }
-
-    private byte[] readBodyBytes() throws IOException {
-        if (context.req().getContentLengthLong() <= Json.MAX_REQUEST_BYTES) {
-            byte[] body = context.req().getInputStream().readNBytes(Json.MAX_REQUEST_BYTES + 1);
-            if (body.length <= Json.MAX_REQUEST_BYTES) {
-                return body;
-            }
-        }
-        throw new ApiException(
-                ApiError.Code.REQUEST_TOO_LARGE,
-                "request body exceeds the limit of " + Units.formatBytes(Json.MAX_REQUEST_BYTES));
     }
 
     private String getQueryParameter(String name, String defaultValue) {

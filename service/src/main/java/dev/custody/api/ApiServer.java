@@ -13,6 +13,7 @@ import dev.custody.control.RegionException;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.RequestIdConflictException;
 import dev.custody.group.GroupClient;
+import dev.custody.runtime.DescriptorBudget;
 import dev.custody.security.AccessTokens;
 import dev.custody.security.Caller;
 import dev.custody.security.Role;
@@ -22,9 +23,12 @@ import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Server;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +36,7 @@ import org.slf4j.LoggerFactory;
 /** A node's HTTP API. It speaks for the node's own region. Each request runs on its own virtual thread, and may block. */
 public final class ApiServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+    private static final Duration IDLE_TIMEOUT_AT_CONNECTION_LIMIT = Duration.ofSeconds(1);
 
     /** A {@code port} of 0 picks a free one. A null {@code tls} means plain HTTP. */
     public record Settings(
@@ -39,11 +44,13 @@ public final class ApiServer implements AutoCloseable {
             String bindHost,
             int port,
             AccessTokens tokens,
-            @Nullable SSLContext tls) {}
+            @Nullable SSLContext tls,
+            long maxRequestMemoryBytes) {}
 
     private final Settings settings;
     private final NodeMonitor monitor;
     private final List<Route> routes = new ArrayList<>();
+    private final RequestMemory memory;
     private final RequestAuditor auditor;
     private final ConsolePages console;
     private final Javalin javalin;
@@ -58,6 +65,7 @@ public final class ApiServer implements AutoCloseable {
             NodeMonitor monitor) {
         this.settings = settings;
         this.monitor = monitor;
+        memory = new RequestMemory(settings.maxRequestMemoryBytes());
         auditor = new RequestAuditor(auditTrail);
         console = new ConsolePages(region, settings.tls() != null);
         GroupCalls calls = new GroupCalls(groupClient);
@@ -110,6 +118,7 @@ public final class ApiServer implements AutoCloseable {
         config.concurrency.useVirtualThreads = true;
         config.http.compressionStrategy = CompressionStrategy.NONE;
         config.jsonMapper(new JavalinJackson(Json.MAPPER, true));
+        config.jetty.modifyServer(ApiServer::limitConnections);
         SSLContext tls = settings.tls();
         if (tls != null) {
             config.jetty.addConnector(new HttpsConnector(tls, settings.bindHost(), settings.port())::createConnector);
@@ -123,11 +132,24 @@ public final class ApiServer implements AutoCloseable {
         config.routes.exception(Exception.class, ApiServer::serveError);
     }
 
+    /** At the limit, new connections wait in the listen queue while idle ones are closed. */
+    private static void limitConnections(Server server) {
+        var limit = new NetworkConnectionLimit(DescriptorBudget.MAX_API_CONNECTION_COUNT, server);
+        limit.setEndPointIdleTimeout(IDLE_TIMEOUT_AT_CONNECTION_LIMIT.toMillis());
+        server.addBean(limit);
+    }
+
     private void serveRoute(Route route, Context context) throws Exception {
         Role role = route.role();
-        if (role != null) {
+        if (role == null) {
+            runHandler(route, context);
+        } else {
             checkAccess(role, context);
+            memory.runRequest(context, _ -> runHandler(route, context));
         }
+    }
+
+    private void runHandler(Route route, Context context) throws Exception {
         if (!route.servedWhileStarting()) {
             checkStarted();
             Double cacheAgeSeconds = monitor.findCacheAgeSeconds();
@@ -182,7 +204,7 @@ public final class ApiServer implements AutoCloseable {
             LOG.error("{} {} failed", context.method(), context.path(), exception);
             message = "internal error; the node's log has the details: " + exception;
         }
-        context.status(code.getHttpStatus()).json(new ApiError(code, message));
+        context.status(code.getHttpStatus()).json(new ApiError(code, ApiError.abbreviateMessage(message)));
     }
 
     static ApiError.Code classifyError(Exception exception) {

@@ -27,6 +27,9 @@ final class DiskStreamer {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(25);
     private static final int READ_AHEAD_COUNT = 8;
 
+    /** The batches that are read ahead and the one being sent, of about 1 MiB each. */
+    private static final long READ_AHEAD_MEMORY_BYTES = (READ_AHEAD_COUNT + 1L) << 20;
+
     private final GroupCalls calls;
     private final String groupName;
     private final Attachment attachment;
@@ -35,6 +38,7 @@ final class DiskStreamer {
 
     /** Unless {@code skipsLostBlocks}, the stream ends with an error at the first lost block. */
     DiskStreamer(GroupCalls calls, String groupName, Attachment attachment, boolean skipsLostBlocks) {
+        RequestMemory.reserveOutput(READ_AHEAD_MEMORY_BYTES);
         this.calls = calls;
         this.groupName = groupName;
         this.attachment = attachment;

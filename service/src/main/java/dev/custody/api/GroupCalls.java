@@ -29,6 +29,9 @@ final class GroupCalls {
 
     private static final Duration MAX_BATCH_DURATION = Duration.ofMinutes(10);
 
+    /** The estimated heap for one group's call, its reply and its part of the response. */
+    private static final long BYTES_PER_CALL = 4 << 10;
+
     private final GroupClient groupClient;
 
     GroupCalls(GroupClient groupClient) {
@@ -69,6 +72,7 @@ final class GroupCalls {
             Function<K, String> getGroupName,
             Function<K, GroupRequest<R>> createRequest,
             Duration idleTimeout) {
+        RequestMemory.reserveOutput(keys.size() * BYTES_PER_CALL);
         Map<K, CompletableFuture<R>> calls = new HashMap<>();
         Semaphore completions = new Semaphore(0);
         for (K key : keys) {

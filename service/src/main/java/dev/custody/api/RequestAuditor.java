@@ -1,11 +1,7 @@
 package dev.custody.api;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.GroupRecoveryView;
-import dev.custody.api.model.Json;
 import dev.custody.control.AuditTrail;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Names;
@@ -37,9 +33,9 @@ record RequestAuditor(AuditTrail trail) {
 
     void runAudited(Route route, String action, Context context) throws Exception {
         ApiCall call = new ApiCall(context);
-        JsonNode body = call.readBodyTree();
+        BodySummary body = call.summarizeBody(MAX_DETAIL_LENGTH);
         // A route that does not know dry_run refuses it, whether in the query or in the body.
-        if (call.getFlag(DRY_RUN) || body.path(DRY_RUN).booleanValue()) {
+        if (call.getFlag(DRY_RUN) || body.dryRun()) {
             route.handler().handle(context);
             return;
         }
@@ -79,23 +75,19 @@ record RequestAuditor(AuditTrail trail) {
                 .orElse(AuditEvent.DONE);
     }
 
-    private static String resolveRequestId(Context context, JsonNode body) {
+    private static String resolveRequestId(Context context, BodySummary body) {
         String requestId = Stream.of(
-                        body.path(REQUEST_ID).asText(null),
-                        context.pathParamMap().get(REQUEST_ID),
-                        context.header(REQUEST_ID_HEADER))
+                        body.requestId(), context.pathParamMap().get(REQUEST_ID), context.header(REQUEST_ID_HEADER))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseGet(() -> UUID.randomUUID().toString());
         return ApiException.validateInput(() -> Names.checkId("request", requestId));
     }
 
-    private static String describeRequest(Context context, JsonNode body) throws JsonProcessingException {
-        // A managed server's parameters may hold its secrets.
-        body.findParents("parameters").forEach(server -> ((ObjectNode) server).remove("parameters"));
+    private static String describeRequest(Context context, BodySummary body) {
         String text = context.path()
                 + (context.queryString() == null ? "" : "?" + context.queryString())
-                + (body.isEmpty() ? "" : " " + Json.MAPPER.writeValueAsString(body));
+                + (body.text().isEmpty() ? "" : " " + body.text());
         return truncateDetail(escapeInvisibleCharacters(truncateDetail(text)));
     }
 

@@ -2,7 +2,9 @@ package dev.custody.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.custody.api.model.Json;
 import dev.custody.security.Role;
+import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
@@ -84,7 +86,10 @@ record Route(
         return context -> {
             Object response = operation.apply(new ApiCall(context));
             context.attribute(RESPONSE_ATTRIBUTE, response);
-            context.json(response);
+            byte[] json = Json.MAPPER.writeValueAsBytes(response);
+            // The attribute keeps the records, which take about as much again.
+            RequestMemory.reserveOutput(2L * json.length);
+            context.contentType(ContentType.APPLICATION_JSON).result(json);
         };
     }
 }

@@ -40,7 +40,7 @@ public final class NbdServer {
 
     /** Binds {@code address} and returns the bound address. Call it once, not from a loop. */
     public InetSocketAddress start(InetSocketAddress address) {
-        Channel listener = loops.openListener(address, this::acceptChannel);
+        Channel listener = loops.openClientListener(address, this::acceptChannel);
         shards.forEach(shard -> shard.loop().scheduleRepeatedly(clientTimeout, shard.budget()::evictStalledClients));
         return (InetSocketAddress) listener.localAddress();
     }

@@ -88,7 +88,12 @@ public final class Node {
                 dataPlane.getInstruments(),
                 security.tls()));
         var apiSettings = new ApiServer.Settings(
-                nodeId.name(), configuration.bindHost(), configuration.apiPort(), security.tokens(), socketContext);
+                nodeId.name(),
+                configuration.bindHost(),
+                configuration.apiPort(),
+                security.tokens(),
+                socketContext,
+                Runtime.getRuntime().maxMemory() / 4);
         ApiServer.start(
                 apiSettings,
                 region,

@@ -5,6 +5,8 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
@@ -33,6 +35,8 @@ public final class ShardLoops implements AutoCloseable {
             Executors.newCachedThreadPool(new DefaultThreadFactory("background", true));
 
     private final List<IoEventLoopGroup> threadGroups = new ArrayList<>();
+    private final ConnectionLimit<Channel> clientLimit =
+            new ConnectionLimit<>("nbd_port", DescriptorBudget.MAX_NBD_CONNECTION_COUNT, Channel::close);
     private final IoEventLoop acceptorThread;
     private final NettyEventLoop acceptorLoop;
     private final List<NettyEventLoop> shardLoops;
@@ -62,16 +66,44 @@ public final class ShardLoops implements AutoCloseable {
     }
 
     /**
-     * Listens on {@code address}. Accepted channels start on the acceptor thread, where {@code initializer} runs, and
+     * Listens for nodes on {@code address}. Accepted channels start on the acceptor thread, where {@code initializer} runs, and
      * move to a shard with {@link NettyEventLoop#adoptChannel}.
      *
      * @throws UncheckedIOException if the address cannot be bound
      */
     public Channel openListener(InetSocketAddress address, Consumer<Channel> initializer) {
+        var limit = new ConnectionLimit<Channel>(
+                "port " + address.getPort(), DescriptorBudget.MAX_HANDSHAKE_COUNT, Channel::close);
+        // The connections of authenticated nodes are bounded by the regions' sizes, and must never be refused.
+        return bindListener(address, limit, limit::removeConnection, initializer);
+    }
+
+    /** Like {@link #openListener}, but for clients, whose connections are limited after their handshake too. */
+    public Channel openClientListener(InetSocketAddress address, Consumer<Channel> initializer) {
+        return bindListener(address, clientLimit, clientLimit::markEstablished, initializer);
+    }
+
+    private Channel bindListener(
+            InetSocketAddress address,
+            ConnectionLimit<Channel> limit,
+            Consumer<Channel> onAdopted,
+            Consumer<Channel> initializer) {
         ChannelFuture binding = Sockets.createServerBootstrap(acceptorThread)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        if (!limit.tryAddConnection(channel)) {
+                            return;
+                        }
+                        channel.closeFuture().addListener(_ -> limit.removeConnection(channel));
+                        channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+                            @Override
+                            public void channelUnregistered(ChannelHandlerContext context) {
+                                onAdopted.accept(channel);
+                                context.pipeline().remove(this);
+                                context.fireChannelUnregistered();
+                            }
+                        });
                         initializer.accept(channel);
                     }
                 })

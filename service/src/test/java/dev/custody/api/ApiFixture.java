@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 /** A real {@link ApiServer} on loopback, in front of a {@link FakeRegion}. JSON bodies are written with single quotes. Every response is checked against the OpenAPI document. */
 final class ApiFixture implements AutoCloseable {
     private static final String TOKEN = "test-token";
+    static final int REQUEST_MEMORY_BYTES = 128 << 20;
     static final String VIEWER_TOKEN = "viewer-token";
     static final String EXPIRED_TOKEN = "expired-token";
     private static final TokenFile TOKENS = new TokenFile(List.of(
@@ -34,7 +35,8 @@ final class ApiFixture implements AutoCloseable {
     final InMemoryAuditTrail auditTrail = new InMemoryAuditTrail();
     final FakeMonitor monitor = new FakeMonitor();
     final ApiServer server = ApiServer.start(
-            new ApiServer.Settings("north-1", "127.0.0.1", 0, new AccessTokens(() -> TOKENS), null),
+            new ApiServer.Settings(
+                    "north-1", "127.0.0.1", 0, new AccessTokens(() -> TOKENS), null, REQUEST_MEMORY_BYTES),
             region,
             /* maintenance= */ null,
             region,

@@ -2,6 +2,22 @@ package dev.custody.api.model;
 
 /** The body of every error response. {@code message} is written for the operator. */
 public record ApiError(Code error, String message) {
+    private static final int MAX_MESSAGE_LENGTH = 2000;
+
+    /** Omits the middle of a message that quotes a large value. Its start names the field, and its end the problem. */
+    public static String abbreviateMessage(String message) {
+        int omittedCount = message.codePointCount(0, message.length()) - MAX_MESSAGE_LENGTH;
+        if (omittedCount <= 0) {
+            return message;
+        }
+        int startIndex = message.offsetByCodePoints(0, MAX_MESSAGE_LENGTH / 2);
+        return "%s[%d characters omitted]%s"
+                .formatted(
+                        message.substring(0, startIndex),
+                        omittedCount,
+                        message.substring(message.offsetByCodePoints(startIndex, omittedCount)));
+    }
+
     /** Only a request that failed with {@code UNAVAILABLE} or {@code INTERNAL_ERROR} may have taken effect. */
     public enum Code {
         INVALID_REQUEST(400),

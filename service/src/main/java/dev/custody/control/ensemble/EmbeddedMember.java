@@ -1,6 +1,7 @@
 package dev.custody.control.ensemble;
 
 import dev.custody.control.ensemble.MemberReport.Phase;
+import dev.custody.runtime.DescriptorBudget;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,10 @@ public final class EmbeddedMember implements Closeable {
                         "zookeeper.commitProcessor.numWorkerThreads", "2",
                         "zookeeper.preAllocSize", "1024")
                 .forEach(System::setProperty);
+        System.setProperty("zookeeper.maxCnxns", Integer.toString(DescriptorBudget.MAX_ZOOKEEPER_CLIENT_COUNT));
+        System.setProperty(
+                NettyServerCnxnFactory.OUTSTANDING_HANDSHAKE_LIMIT,
+                Integer.toString(DescriptorBudget.MAX_HANDSHAKE_COUNT));
         QuorumPeerConfig.setStandaloneEnabled(false);
     }
 

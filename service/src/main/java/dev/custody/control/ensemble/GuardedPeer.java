@@ -1,15 +1,21 @@
 package dev.custody.control.ensemble;
 
 import dev.custody.control.ensemble.MemberReport.Phase;
+import dev.custody.runtime.DescriptorBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.zookeeper.common.IOUtils;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.SyncedLearnerTracker;
@@ -26,10 +32,11 @@ final class GuardedPeer extends QuorumPeer {
     private static final int INITIAL_SYNC_TICKS = 20;
     private static final int HEARTBEAT_TIMEOUT_TICKS = 5;
     private static final int FAST_LEADER_ELECTION = 3;
-    private static final int UNLIMITED_CONNECTIONS = 0;
+    private static final int UNLIMITED_CONNECTIONS_PER_HOST = 0;
     private static final int DEFAULT_BACKLOG = -1;
 
     private final History requiredHistory;
+    private final ZKDatabase database;
     private volatile boolean synchronizedOnce;
     private volatile @Nullable History electingHistory;
 
@@ -51,14 +58,16 @@ final class GuardedPeer extends QuorumPeer {
         setMinSessionTimeout(2 * TICK_MILLIS);
         setMaxSessionTimeout(60 * TICK_MILLIS);
         setTxnFactory(directory.openLog());
-        setZKDatabase(new ZKDatabase(getTxnFactory()));
+        database = new ZKDatabase(getTxnFactory());
+        setZKDatabase(database);
         setQuorumVerifier(new QuorumMaj(describeServers(ensemble)), false);
         initConfigInZKDatabase();
         // Otherwise the quorum and election ports bind the member's host, which must then be bindHost.
         setQuorumListenOnAllIPs(clientAddress.getAddress().isAnyLocalAddress());
         setMultiAddressEnabled(false);
         ServerCnxnFactory clientListener = ServerCnxnFactory.createFactory();
-        clientListener.configure(clientAddress, UNLIMITED_CONNECTIONS, DEFAULT_BACKLOG, EnsembleTls.isEnabled());
+        clientListener.configure(
+                clientAddress, UNLIMITED_CONNECTIONS_PER_HOST, DEFAULT_BACKLOG, EnsembleTls.isEnabled());
         setCnxnFactory(clientListener);
         setSslQuorum(EnsembleTls.isEnabled());
         initialize();
@@ -96,6 +105,20 @@ final class GuardedPeer extends QuorumPeer {
         GuardedElection election = new GuardedElection(connections);
         election.start();
         return election;
+    }
+
+    /** ZooKeeper starts a thread for every connection to the quorum port, and has no setting that limits them. */
+    @Override
+    protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+        return new Leader(this, new LeaderZooKeeperServer(log, this, database)) {
+            @Override
+            public void addLearnerHandler(LearnerHandler handler) {
+                super.addLearnerHandler(handler);
+                if (getLearners().size() > DescriptorBudget.MAX_HANDSHAKE_COUNT) {
+                    IOUtils.closeStream(handler.getSocket());
+                }
+            }
+        };
     }
 
     private static Map<Long, QuorumServer> describeServers(Ensemble ensemble) {

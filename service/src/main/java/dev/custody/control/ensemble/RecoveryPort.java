@@ -1,5 +1,7 @@
 package dev.custody.control.ensemble;
 
+import dev.custody.runtime.ConnectionLimit;
+import dev.custody.runtime.DescriptorBudget;
 import dev.custody.transport.wire.ProtobufCodec;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.zookeeper.common.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +27,8 @@ final class RecoveryPort implements Closeable {
     private static final int MAX_REPORT_BYTES = 64 << 10;
 
     private final ServerSocket listener = new ServerSocket();
+    private final ConnectionLimit<Socket> limit =
+            new ConnectionLimit<>("recovery_port", DescriptorBudget.MAX_HANDSHAKE_COUNT, IOUtils::closeStream);
 
     RecoveryPort(InetSocketAddress address) throws IOException {
         listener.setReuseAddress(true);
@@ -71,7 +76,9 @@ final class RecoveryPort implements Closeable {
                 try {
                     Socket socket = listener.accept();
                     // A client that stalls its TLS handshake must not delay the others.
-                    Thread.startVirtualThread(() -> sendReport(socket, reportSource));
+                    if (limit.tryAddConnection(socket)) {
+                        Thread.startVirtualThread(() -> sendReport(socket, reportSource));
+                    }
                 } catch (IOException exception) {
                     LOG.debug("cannot accept a connection", exception);
                 }
@@ -84,7 +91,7 @@ final class RecoveryPort implements Closeable {
         listener.close();
     }
 
-    private static void sendReport(Socket accepted, Supplier<MemberReport> reportSource) {
+    private void sendReport(Socket accepted, Supplier<MemberReport> reportSource) {
         try (accepted) {
             accepted.setSoTimeout(TIMEOUT_MILLIS);
             try (Socket socket = EnsembleTls.secureSocket(accepted, true)) {
@@ -98,6 +105,8 @@ final class RecoveryPort implements Closeable {
             }
         } catch (IOException exception) {
             LOG.debug("cannot send a report", exception);
+        } finally {
+            limit.removeConnection(accepted);
         }
     }
 

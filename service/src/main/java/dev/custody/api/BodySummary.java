@@ -1,0 +1,43 @@
+package dev.custody.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.custody.api.model.Json;
+import java.io.IOException;
+import java.io.StringWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the audit trail needs of a JSON body, read without building its tree.
+ *
+ * @param text the start of the body, without the managed servers' {@code parameters}, which may hold secrets
+ */
+record BodySummary(@Nullable String requestId, boolean dryRun, String text) {
+    /** The result's text ends with the first token that takes it past {@code maxTextLength}. */
+    static BodySummary scanBody(byte[] body, int maxTextLength) throws IOException {
+        String requestId = null;
+        boolean dryRun = false;
+        var text = new StringWriter();
+        try (JsonParser parser = RequestBodies.createScanner(body);
+                JsonGenerator generator = Json.MAPPER.createGenerator(text)) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                String name = parser.currentName();
+                if (token == JsonToken.FIELD_NAME && name.equals("parameters")) {
+                    parser.nextToken();
+                    parser.skipChildren();
+                    continue;
+                }
+                if (token.isScalarValue() && parser.getParsingContext().getNestingDepth() == 1) {
+                    requestId = "request_id".equals(name) ? parser.getValueAsString() : requestId;
+                    dryRun |= "dry_run".equals(name) && token == JsonToken.VALUE_TRUE;
+                }
+                if (text.getBuffer().length() <= maxTextLength) {
+                    generator.copyCurrentEvent(parser);
+                    generator.flush();
+                }
+            }
+        }
+        return new BodySummary(requestId, dryRun, text.toString().equals("{}") ? "" : text.toString());
+    }
+}
