@@ -2,6 +2,9 @@ package dev.custody.storage;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
+import dev.custody.model.Shards;
+import dev.custody.runtime.DescriptorBudget;
+import dev.custody.runtime.KernelVersion;
 import dev.custody.storage.OpenFileCache.OpenFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,7 +23,8 @@ import java.util.stream.Stream;
 /** A {@link Volume} on a directory of a Linux file system. */
 public final class FileVolume implements Volume, AutoCloseable {
     /** Each takes two descriptors. */
-    private static final int MAX_OPEN_FILE_COUNT = 1024;
+    private static final int MAX_OPEN_FILE_COUNT =
+            Math.min(1024, DescriptorBudget.MAX_STORAGE_DESCRIPTOR_COUNT / Shards.COUNT / 2);
 
     /** Above this count, one sync of the whole file system is cheaper than one sync per file. */
     private static final int MAX_INDIVIDUAL_SYNC_COUNT = 128;
@@ -31,6 +35,9 @@ public final class FileVolume implements Volume, AutoCloseable {
     private final Path directory;
     private final FileStore fileStore;
     private final OpenFileCache openFiles;
+
+    /** Before Linux 5.8, {@code syncfs} reports success after a failed writeback. */
+    private final boolean syncfsReportsErrors = KernelVersion.isAtLeast(5, 8);
 
     /** Creates {@code directory} durably if it is missing. */
     public FileVolume(Path directory) {
@@ -87,8 +94,11 @@ public final class FileVolume implements Volume, AutoCloseable {
     public void read(String name, long position, ByteBuffer target) {
         int firstPosition = target.position();
         useFile("read", name, file -> {
+            // Advice applies to one descriptor. Only a read of several transfers gains from the channel's readahead.
+            boolean avoidsReadahead = file.isReadaheadDisabled() && target.remaining() <= LinuxFileCalls.MAX_READ_BYTES;
             while (target.hasRemaining()) {
-                int byteCount = readChannel(file.channel(), name, position + target.position() - firstPosition, target);
+                int byteCount =
+                        readTransfer(file, avoidsReadahead, name, position + target.position() - firstPosition, target);
                 if (byteCount < 0) {
                     target.put(new byte[target.remaining()]);
                 } else {
@@ -102,7 +112,7 @@ public final class FileVolume implements Volume, AutoCloseable {
     public boolean readIfCached(String name, long position, ByteBuffer target) {
         try (OpenFile file = openFiles.acquireIfOpen(name)) {
             return file != null
-                    && target.remaining() <= LinuxFileCalls.MAX_CACHED_READ_BYTES
+                    && target.remaining() <= LinuxFileCalls.MAX_READ_BYTES
                     && LinuxFileCalls.readIfCached(file.descriptor(), position, target);
         } catch (IOException exception) {
             throw translateFailure("close", name, exception);
@@ -181,7 +191,7 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     @Override
     public void syncFiles(Collection<String> names) {
-        if (names.size() <= MAX_INDIVIDUAL_SYNC_COUNT) {
+        if (names.size() <= MAX_INDIVIDUAL_SYNC_COUNT || !syncfsReportsErrors) {
             names.forEach(name -> useFile("sync", name, file -> file.channel().force(false)));
             return;
         }
@@ -244,10 +254,13 @@ public final class FileVolume implements Volume, AutoCloseable {
     }
 
     /** An unreadable sector is damage, which a rewrite repairs. Halting would recur at every read of it. */
-    private static int readChannel(FileChannel channel, String name, long position, ByteBuffer target)
+    private static int readTransfer(
+            OpenFile file, boolean avoidsReadahead, String name, long position, ByteBuffer target)
             throws ClosedChannelException {
         try {
-            return channel.read(sliceTransfer(target), position);
+            return avoidsReadahead
+                    ? LinuxFileCalls.readBytes(file.descriptor(), position, target)
+                    : file.channel().read(sliceTransfer(target), position);
         } catch (ClosedChannelException exception) {
             throw exception;
         } catch (IOException exception) {

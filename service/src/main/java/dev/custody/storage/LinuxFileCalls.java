@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.custody.runtime.OpenFlags;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -16,12 +15,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
-/** The system calls that {@code FileChannel} lacks. */
+/** The system calls that {@code FileChannel} lacks, with the constants of x86-64. */
 final class LinuxFileCalls {
-    /** The longest {@link #readIfCached}. */
-    static final int MAX_CACHED_READ_BYTES = 256 << 10;
+    /** The longest {@link #readIfCached} and {@link #readBytes}. */
+    static final int MAX_READ_BYTES = 256 << 10;
 
     private static final int O_RDWR = 2;
+    private static final int O_DIRECT = 0x4000;
     private static final int O_CLOEXEC = 0x80000;
     private static final int FALLOC_FL_KEEP_SIZE = 1;
     private static final int FALLOC_FL_PUNCH_HOLE = 2;
@@ -37,7 +37,7 @@ final class LinuxFileCalls {
     private static final int EOPNOTSUPP = 95;
 
     private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
-    private static final long ERRNO_OFFSET = CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
+    static final long ERRNO_OFFSET = CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
     private static final MethodHandle OPEN = link("open", JAVA_INT, ADDRESS, JAVA_INT);
     private static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
     private static final MethodHandle FALLOCATE = link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
@@ -53,7 +53,7 @@ final class LinuxFileCalls {
     private record CallMemory(MemorySegment state, MemorySegment vector, MemorySegment buffer) {
         static CallMemory allocate() {
             Arena arena = Arena.ofAuto();
-            MemorySegment buffer = arena.allocate(MAX_CACHED_READ_BYTES);
+            MemorySegment buffer = arena.allocate(MAX_READ_BYTES);
             MemorySegment vector = arena.allocateFrom(JAVA_LONG, buffer.address(), 0);
             return new CallMemory(arena.allocate(CALL_STATE), vector, buffer);
         }
@@ -72,7 +72,7 @@ final class LinuxFileCalls {
      * support it at this alignment, and can also be too few when the volume is full.
      */
     static int writeDirectly(Path path, long position, ByteBuffer source) throws IOException {
-        long openResult = callOpen(path, OpenFlags.O_DIRECT);
+        long openResult = callOpen(path, O_DIRECT);
         if (openResult == -EINVAL) {
             return 0;
         }
@@ -88,20 +88,37 @@ final class LinuxFileCalls {
     }
 
     static void closeFile(int descriptor) throws IOException {
-        checkResult("close", invokeCall(state -> (int) CLOSE.invokeExact(state, descriptor)));
+        invokeClose(state -> (int) CLOSE.invokeExact(state, descriptor));
+    }
+
+    /** Linux releases the descriptor even if {@code close} fails, so a retry could close another thread's file. */
+    static void invokeClose(SystemCall close) throws IOException {
+        long result = invokeOnce(close);
+        if (result != -EINTR) {
+            checkResult("close", result);
+        }
     }
 
     /** Fills {@code target} from the page cache. After any failure it returns false, and a blocking read tells why. */
     static boolean readIfCached(int descriptor, long position, ByteBuffer target) {
+        return callRead(descriptor, position, target, RWF_NOWAIT) == target.remaining();
+    }
+
+    /** Returns how many bytes it read, or -1 at the end of the file. It does not advance {@code target}. */
+    static int readBytes(int descriptor, long position, ByteBuffer target) throws IOException {
+        int byteCount = (int) checkResult("preadv2", callRead(descriptor, position, target, 0));
+        return byteCount == 0 ? -1 : byteCount;
+    }
+
+    private static long callRead(int descriptor, long position, ByteBuffer target, int flags) {
         CallMemory memory = CALL_MEMORY.get();
-        int length = target.remaining();
-        memory.vector().setAtIndex(JAVA_LONG, 1, length);
-        long byteCount = invokeCall(
-                state -> (long) PREADV2.invokeExact(state, descriptor, memory.vector(), 1, position, RWF_NOWAIT));
-        if (byteCount == length) {
-            MemorySegment.copy(memory.buffer(), 0, MemorySegment.ofBuffer(target), 0, length);
+        memory.vector().setAtIndex(JAVA_LONG, 1, Math.min(target.remaining(), MAX_READ_BYTES));
+        long byteCount =
+                invokeCall(state -> (long) PREADV2.invokeExact(state, descriptor, memory.vector(), 1, position, flags));
+        if (byteCount > 0) {
+            MemorySegment.copy(memory.buffer(), 0, MemorySegment.ofBuffer(target), 0, byteCount);
         }
-        return byteCount == length;
+        return byteCount;
     }
 
     /** Starts reading a range into the page cache. It is advice, so a failure is ignored. */
@@ -154,14 +171,20 @@ final class LinuxFileCalls {
         return result != -EOPNOTSUPP && checkResult("fallocate", result) == 0;
     }
 
-    /** Returns the call's result, or the negated error number if it failed. */
+    /** Like {@link #invokeOnce}, but repeats a call that a signal interrupted. */
     private static long invokeCall(SystemCall call) {
+        long result;
+        do {
+            result = invokeOnce(call);
+        } while (result == -EINTR);
+        return result;
+    }
+
+    /** Returns the call's result, or the negated error number if it failed. */
+    private static long invokeOnce(SystemCall call) {
         MemorySegment state = CALL_MEMORY.get().state();
         try {
-            long result;
-            do {
-                result = call.invoke(state);
-            } while (result < 0 && state.get(JAVA_INT, ERRNO_OFFSET) == EINTR);
+            long result = call.invoke(state);
             return result < 0 ? -state.get(JAVA_INT, ERRNO_OFFSET) : result;
         } catch (Throwable throwable) {
             throw new IllegalStateException("cannot invoke a native function", throwable);
@@ -183,7 +206,7 @@ final class LinuxFileCalls {
                 Linker.Option.captureCallState("errno"));
     }
 
-    private interface SystemCall {
+    interface SystemCall {
         long invoke(MemorySegment state) throws Throwable;
     }
 }

@@ -17,8 +17,10 @@ final class OpenFileCache {
      * The cache and each user hold one reference, so eviction never closes a file in use.
      *
      * @param descriptor a second descriptor for {@link LinuxFileCalls}, because the channel hides its own
+     * @param isReadaheadDisabled applies to {@code descriptor} alone
      */
-    record OpenFile(FileChannel channel, int descriptor, AtomicInteger referenceCount) implements AutoCloseable {
+    record OpenFile(FileChannel channel, int descriptor, boolean isReadaheadDisabled, AtomicInteger referenceCount)
+            implements AutoCloseable {
         @Override
         public void close() throws IOException {
             if (referenceCount.decrementAndGet() == 0) {
@@ -81,10 +83,11 @@ final class OpenFileCache {
         FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
         try {
             int descriptor = LinuxFileCalls.openFile(path);
-            if (FileKind.isShared(path.getFileName().toString())) {
+            boolean isShared = FileKind.isShared(path.getFileName().toString());
+            if (isShared) {
                 LinuxFileCalls.disableReadahead(descriptor);
             }
-            return new OpenFile(channel, descriptor, new AtomicInteger(2));
+            return new OpenFile(channel, descriptor, isShared, new AtomicInteger(2));
         } catch (IOException exception) {
             channel.close();
             throw exception;
