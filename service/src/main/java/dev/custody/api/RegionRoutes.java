@@ -129,7 +129,9 @@ final class RegionRoutes {
 
     private static RegionStatus.@Nullable Seeding estimateSeeding(List<GroupReply.Status> statuses) {
         List<GroupReply.Status> seeding = statuses.stream()
-                .filter(status -> status.state() != CustodyState.STANDBY && status.protection() == Protection.SEEDING)
+                .filter(status -> status.state() != CustodyState.STANDBY)
+                .filter(status ->
+                        status.protection() == Protection.SEEDING || status.protection() == Protection.CATCHING_UP)
                 .toList();
         if (seeding.isEmpty()) {
             return null;

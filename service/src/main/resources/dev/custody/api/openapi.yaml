@@ -1045,6 +1045,7 @@ components:
       type: string
       enum: [up, down, unknown]
     RegionStatus.Seeding:
+      description: The sending groups that are seeding or catching_up
       type: object
       properties:
         group_count: {type: integer}

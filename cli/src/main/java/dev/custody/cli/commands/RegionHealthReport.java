@@ -46,7 +46,7 @@ final class RegionHealthReport {
                         .formatted(status.region(), kind + "s", formatCount(groupCount, "group"))));
         RegionStatus.Seeding seeding = status.seeding();
         if (seeding != null) {
-            text.append("Seeding from %s: %s, %s left, about %s at the full link_rate.%n"
+            text.append("Seeding or catching up from %s: %s, %s left, about %s at the full link_rate.%n"
                     .formatted(
                             status.region(),
                             formatCount(seeding.groupCount(), "group"),

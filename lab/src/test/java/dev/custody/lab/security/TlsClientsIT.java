@@ -22,6 +22,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
@@ -61,6 +63,36 @@ class TlsClientsIT {
                         .stderr())
                 .as("how libnbd reports NBD_REP_ERR_TLS_REQD")
                 .contains("Operation not supported");
+    }
+
+    @Test
+    void importsImagesWithTheManualsCommands() throws Exception {
+        CLUSTER.createGroup("orders", NORTH, "4MiB", "db-data", "db-log");
+        URI server = issueNbdClient("importer", "orders");
+        byte[] content = new byte[4 << 20];
+        new Random(2).nextBytes(content);
+        Files.write(CLUSTER.getWorkingDirectory().resolve("log.raw"), content);
+        CLUSTER.runProgram("qemu-img", "convert", "-O", "qcow2", "log.raw", "db.qcow2")
+                .assertSuccess();
+        Matcher example = Pattern.compile("(?s)## Importing an image.*?```sh\nhost=[^\n]*(.*?)```")
+                .matcher(Files.readString(Path.of("../docs/nbd.md")));
+        assertThat(example.find()).isTrue();
+
+        CLUSTER.runProgram(
+                        "env",
+                        "host=" + server.getHost(),
+                        "port=" + server.getPort(),
+                        "certificates=" + NbdUrls.findTlsDirectory(server),
+                        "sh",
+                        "-ec",
+                        example.group(1))
+                .assertSuccess();
+
+        for (String exportName : List.of("orders/db-data", "orders/db-log")) {
+            try (NbdClient disk = NbdClient.connect(server, exportName)) {
+                assertThat(disk.read(0, content.length)).isEqualTo(content);
+            }
+        }
     }
 
     @Test

@@ -25,7 +25,7 @@ public record RegionStatus(
         Map<String, Integer> groupCountByState,
         Map<String, Integer> groupCountByProtection) {
     /**
-     * The groups whose first snapshot this region has yet to send.
+     * The sending groups that are {@code seeding} or, as after an import into a paused mirror, {@code catching_up}.
      *
      * @param remainingBytes an upper bound of their data that the standby has not confirmed
      * @param remainingSeconds the time that {@code remainingBytes} take at the whole {@code link_rate}, uncompressed
