@@ -17,7 +17,10 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.options>
+    <!-- The service module unpacks the native libraries here. -->
+    <native.directory>${project.basedir}/../service/target/native</native.directory>
+    <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
+      "-Djava.library.path=${native.directory}" "-DZstdNativePath=${native.directory}/libzstd-jni.so"</test.jvm.options>
     <!-- How many test classes run at once. ./test derives it from the core count. -->
     <test.fork.count>1</test.fork.count>
   </properties>

@@ -14,12 +14,14 @@ add_class_archive_options() {
   fi
 }
 
-# Usage: exec_custody CLASS_PATH ARGUMENT... JAVA_HOME must be set.
+# Usage: exec_custody CLASS_PATH NATIVE_DIRECTORY ARGUMENT... JAVA_HOME must be set.
 # CUSTODY_JAVA_OPTIONS holds further JVM options, separated by spaces. They come last, and so take precedence.
 exec_custody() {
-  local class_path=$1 user_options
-  shift
+  local class_path=$1 native_directory=$2 user_options
+  shift 2
   local jvm_options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
+  # By default the libraries extract themselves to the temporary directory, which may be full or mounted noexec.
+  jvm_options+=("-Djava.library.path=$native_directory" "-DZstdNativePath=$native_directory/libzstd-jni.so")
   case " $* " in
     *" node run "*)
       jvm_options+=("@$(dirname "${BASH_SOURCE[0]}")/node.options")

@@ -7,7 +7,6 @@ import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.SampleJob;
 import dev.custody.group.Shard;
-import dev.custody.mirror.ChunkPayload;
 import dev.custody.model.JobAction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +20,6 @@ public final class JobWarmUp {
 
     public static void runWarmUp(JobStore store) {
         Shard.prepareCommandCodec();
-        ChunkPayload.loadCompressor();
         try {
             var sample = new JobRequest("warm-up", JobAction.RESYNC, GroupSelection.SPLIT, false, true, "user", 1);
             JobRequest request = Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(sample), JobRequest.class);

@@ -6,14 +6,10 @@ import com.github.luben.zstd.util.Native;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Wire;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A chunk's blocks as they cross the link: either {@code blocks}, or {@code zstdFrame} with their encoded form. */
 public record ChunkPayload(
         @Wire(1) BlockBatch blocks, @Wire(2) byte @Nullable [] zstdFrame) {
-    private static final Logger LOG = LoggerFactory.getLogger(ChunkPayload.class);
-
     static final ChunkPayload EMPTY = createUncompressed(BlockBatch.EMPTY);
 
     /** On database pages, level 3 saves 4% more at half the speed. */
@@ -27,13 +23,8 @@ public record ChunkPayload(
 
     /** Loads the native library and links its functions, which would otherwise delay a node's first large chunk by 0.1 to 1 s. */
     public static void loadCompressor() {
-        try {
-            Native.load();
-            Zstd.decompress(Zstd.compress(new byte[1], ZSTD_LEVEL), 1);
-        } catch (LinkageError error) {
-            // A node whose temporary directory is full must still start. The first chunk loads the library again.
-            LOG.warn("cannot load the zstd library: {}", error.toString());
-        }
+        Native.load();
+        Zstd.decompress(Zstd.compress(new byte[1], ZSTD_LEVEL), 1);
     }
 
     static ChunkPayload createUncompressed(BlockBatch blocks) {

@@ -44,6 +44,7 @@ public final class Node {
      */
     public static void run(Path configurationFile) throws IOException, InterruptedException {
         NodeConfiguration configuration = NodeConfiguration.load(configurationFile);
+        HostChecks.checkHost();
         var reloader = new FileReloader();
         NodeSecurity security = NodeSecurity.readFiles(configuration, reloader);
         LongSupplier linkBytesPerSecond = watchLinkRate(configurationFile, reloader);
@@ -128,8 +129,9 @@ public final class Node {
         Thread.currentThread().join();
     }
 
-    /** Reads the credentials that {@code configuration} names, and throws if a node could not start with them. */
-    public static void checkCredentials(NodeConfiguration configuration) {
+    /** Throws if a node could not start on this host with the credentials that {@code configuration} names. */
+    public static void checkPrerequisites(NodeConfiguration configuration) {
+        HostChecks.checkHost();
         NodeSecurity.readFiles(configuration, new FileReloader());
     }
 

@@ -7,27 +7,22 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.RecvByteBufAllocator;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 
-/** Selects epoll or NIO, and sets the options that all of a node's sockets share. */
+/** Sets the options that all of a node's sockets share. */
 final class Sockets {
-    private static final boolean USE_EPOLL = Epoll.isAvailable();
 
     private Sockets() {}
 
     static IoHandlerFactory createIoHandlerFactory() {
-        return USE_EPOLL ? PersistentEpollHandler.createFactory() : NioIoHandler.newFactory();
+        return PersistentEpollHandler.createFactory();
     }
 
     static Bootstrap createClientBootstrap(EventLoopGroup loop) {
         return new Bootstrap()
                 .group(loop)
-                .channel(USE_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+                .channel(EpollSocketChannel.class)
                 // Netty's default resolver blocks the event loop.
                 .disableResolver()
                 .option(ChannelOption.ALLOCATOR, ShardLoops.ALLOCATOR)
@@ -38,7 +33,7 @@ final class Sockets {
     static ServerBootstrap createServerBootstrap(EventLoopGroup loop) {
         return new ServerBootstrap()
                 .group(loop)
-                .channel(USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.ALLOCATOR, ShardLoops.ALLOCATOR)
                 .childOption(ChannelOption.TCP_NODELAY, true)

@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "check",
-        description = "Validate a node's configuration and credentials. --json shows it with all defaults.")
+        description = "Validate a node's configuration, credentials and native libraries. --json adds all defaults.")
 final class NodeCheckCommand implements Runnable {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's configuration file.")
     private Path configurationFile;
@@ -22,7 +22,7 @@ final class NodeCheckCommand implements Runnable {
     @Override
     public void run() {
         NodeConfiguration configuration = NodeConfiguration.load(configurationFile);
-        Node.checkCredentials(configuration);
+        Node.checkPrerequisites(configuration);
         output.printResult(
                 YamlFiles.convertToTree(configuration),
                 () -> "the configuration of node %s is valid".formatted(configuration.name()));

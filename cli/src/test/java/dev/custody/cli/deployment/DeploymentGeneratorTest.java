@@ -31,7 +31,7 @@ class DeploymentGeneratorTest {
         assertThat(nodeDirectories).hasSize(6);
         Path installed = Files.move(nodeDirectories.getLast(), directory.resolve("etc"));
         NodeConfiguration configuration = NodeConfiguration.load(installed.resolve("node.yaml"));
-        Node.checkCredentials(configuration);
+        Node.checkPrerequisites(configuration);
         assertThat(configuration)
                 .extracting(
                         NodeConfiguration::name,
@@ -52,7 +52,7 @@ class DeploymentGeneratorTest {
         Path file = Files.copy(
                 EXAMPLES.resolve("node.yaml"), generateFiles("", "").getFirst().resolve("example.yaml"));
 
-        Node.checkCredentials(NodeConfiguration.load(file));
+        Node.checkPrerequisites(NodeConfiguration.load(file));
     }
 
     @Test

@@ -21,6 +21,9 @@ public final class JavaCommands {
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+UseCompactObjectHeaders");
 
+    /** The launcher points these at the installation's native libraries. */
+    private static final List<String> NATIVE_LIBRARY_PROPERTIES = List.of("java.library.path", "ZstdNativePath");
+
     /** For processes that do little work: fewer threads, less memory and a faster start. */
     private static final List<String> SMALL_PROCESS_OPTIONS =
             List.of("-Xms16m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
@@ -72,6 +75,9 @@ public final class JavaCommands {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(COMMON_OPTIONS);
+        for (String property : NATIVE_LIBRARY_PROPERTIES) {
+            command.add("-D%s=%s".formatted(property, System.getProperty(property)));
+        }
         command.addAll(options);
         command.addAll(List.of("-cp", getAbsoluteClassPath(), mainClass.getName()));
         command.addAll(List.of(arguments));

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs {@code custody demo} from the unpacked release archive. */
+/** Runs {@code custody demo} from the unpacked lab archive. */
 class DemoIT {
     private static ReleaseArchive archive;
 
@@ -27,7 +27,7 @@ class DemoIT {
 
     @BeforeAll
     static void unpackArchive(@TempDir Path directory) throws IOException, InterruptedException {
-        archive = ReleaseArchive.unpackInto(directory);
+        archive = ReleaseArchive.unpackLabInto(directory);
     }
 
     @BeforeEach

@@ -35,7 +35,7 @@ final class NodeProbes implements AutoCloseable {
 
     void waitUntilRestartIsSafe(LocalNode node) {
         awaitCondition(node.name() + " is ready for a restart")
-                .ignoreException(IOException.class)
+                .ignoreExceptionsInstanceOf(IOException.class)
                 .untilAsserted(
                         () -> assertThat(sendRequest(node, "/v1/ready/restart").body())
                                 .contains("\"ready\":true"));

@@ -8,11 +8,18 @@ import dev.custody.lab.harness.ReleaseArchive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Checks the files that an operator installs. {@code DemoIT} runs a cluster from the same archive. */
+/** Checks the files that an operator installs. {@code DemoIT} runs a cluster from the lab archive. */
 class ReleaseArchiveIT {
     private static ReleaseArchive archive;
 
@@ -72,6 +79,69 @@ class ReleaseArchiveIT {
 
         runProgram("promtool", "check", "rules", "--lint-fatal", "alerts.yaml");
         runProgram("promtool", "test", "rules", "alerts-test.yaml");
+    }
+
+    @Test
+    void containsNeitherTheLabNorLibrariesOfOtherPlatforms() throws Exception {
+        assertThat(runProgram(archive.getPath("bin/custody"), "--help").stdout())
+                .contains("resync")
+                .doesNotContainPattern("(?m)^  (bench|check|demo|local) ");
+        for (Path jar : listFiles(".jar")) {
+            try (var zip = new ZipFile(jar.toFile())) {
+                assertThat(zip.stream().map(ZipEntry::getName))
+                        .filteredOn(name -> !name.startsWith("linux/amd64/"))
+                        .noneMatch(name -> name.matches("dev/custody/lab/.*|.*\\.(so|dll|dylib|jnilib|a)"));
+            }
+        }
+        assertThat(listFiles(".so")).hasSize(3);
+    }
+
+    @Test
+    void resolvesEveryRelativeLinkInsideTheArchive() throws IOException {
+        Pattern link = Pattern.compile("]\\((?!https?:)([^)#]+)");
+        assertThat(listFiles(".md"))
+                .contains(archive.root().resolve("README.md"))
+                .allSatisfy(page -> assertThat(link.matcher(Files.readString(page))
+                                .results()
+                                .map(match -> page.resolveSibling(match.group(1))))
+                        .allSatisfy(target -> assertThat(target).exists()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "libzstd-jni.so, zstd",
+        "libnetty_transport_native_epoll_x86_64.so, epoll",
+        "libnetty_tcnative_linux_x86_64.so, BoringSSL"
+    })
+    void refusesToCheckOrStartNodeWithoutNativeLibrary(String fileName, String libraryName) throws Exception {
+        String launcher = archive.getPath("bin/custody");
+        // The addresses are loopback ones, in case the node does start.
+        Files.writeString(
+                workingDirectory.resolve("deployment.yaml"),
+                Files.readString(archive.root().resolve("examples/deployment.yaml"))
+                        .replace("host: 10.", "host: 127."));
+        runProgram(launcher, "deployment", "generate", "-f", "deployment.yaml", "--dir", "site");
+        String configuration = "--config=site/nodes/north/north-1/node.yaml";
+        runProgram(launcher, "node", "check", configuration);
+        Path library = archive.root().resolve("lib/native").resolve(fileName);
+
+        Path movedLibrary = Files.move(library, workingDirectory.resolve(fileName));
+        try {
+            for (String command : List.of("check", "run")) {
+                assertThat(CommandOutput.runProgram(workingDirectory, launcher, "node", command, configuration)
+                                .assertExitCode(1)
+                                .stderr())
+                        .contains("cannot load the native %s library".formatted(libraryName));
+            }
+        } finally {
+            Files.move(movedLibrary, library);
+        }
+    }
+
+    private static List<Path> listFiles(String suffix) throws IOException {
+        try (Stream<Path> files = Files.walk(archive.root())) {
+            return files.filter(file -> file.toString().endsWith(suffix)).toList();
+        }
     }
 
     private CommandOutput runProgram(String... command) throws IOException, InterruptedException {
