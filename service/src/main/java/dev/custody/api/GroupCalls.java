@@ -32,6 +32,9 @@ final class GroupCalls {
     /** The estimated heap for one group's call, its reply and its part of the response. */
     private static final long BYTES_PER_CALL = 4 << 10;
 
+    /** The heap for a full page of backups, each with its spec. */
+    private static final long DETAIL_PAGE_BYTES = 8 << 20;
+
     private final GroupClient groupClient;
 
     GroupCalls(GroupClient groupClient) {
@@ -94,10 +97,12 @@ final class GroupCalls {
 
     /** Returns the first page of each available group's detail. */
     Map<String, GroupReply.Detail> readDetails(Collection<String> groupNames, Duration idleTimeout) {
+        RequestMemory.reserveOutput(DETAIL_PAGE_BYTES);
         return callGroups(groupNames, _ -> new GroupRequest.GetDetail(null), idleTimeout);
     }
 
     GroupReply.Detail readDetail(String groupName) {
+        RequestMemory.reserveOutput(DETAIL_PAGE_BYTES);
         return callGroup(groupName, new GroupRequest.GetDetail(null), COMMAND_TIMEOUT);
     }
 

@@ -2,6 +2,7 @@ package dev.custody.api;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.model.Units;
+import dev.custody.security.Role;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
@@ -15,23 +16,23 @@ final class RequestMemory {
     /** Covers a request's thread, its buffers and the small objects that nothing else charges. */
     private static final long BASE_BYTES = 1 << 20;
 
-    /** Only a request of at most this size may use the last eighth, so large ones cannot lock out an operator. */
+    /** Only a request of at most this size may use the last eighth of its limit. */
     private static final long MAX_SMALL_REQUEST_BYTES = 2 << 20;
 
     private static final ScopedValue<Reservation> CURRENT_RESERVATION = ScopedValue.newInstance();
 
-    private final long limitBytes;
-    private final long largeRequestLimitBytes;
+    private final long totalBytes;
     private long reservedBytes;
 
-    RequestMemory(long limitBytes) {
-        this.limitBytes = limitBytes;
-        this.largeRequestLimitBytes = limitBytes - limitBytes / 8;
+    RequestMemory(long totalBytes) {
+        this.totalBytes = totalBytes;
     }
 
     /** Runs {@code handler} under a reservation, which lasts until the response has been sent or abandoned. */
     void runRequest(Context context, Handler handler) throws Exception {
-        var reservation = new Reservation();
+        // Viewers leave a quarter free, so that they cannot lock out an operator's job.
+        boolean isOperator = new ApiCall(context).getCaller().role() == Role.OPERATOR;
+        var reservation = new Reservation(isOperator ? totalBytes : totalBytes / 4 * 3);
         Request.addCompletionListener(
                 ServletContextRequest.getServletContextRequest(context.req()), _ -> reservation.releaseBytes());
         try {
@@ -65,8 +66,15 @@ final class RequestMemory {
     }
 
     private final class Reservation {
+        private final long limitBytes;
+        private final long largeRequestLimitBytes;
         private long heldBytes;
         private long outputBytes;
+
+        Reservation(long limitBytes) {
+            this.limitBytes = limitBytes;
+            this.largeRequestLimitBytes = limitBytes / 8 * 7;
+        }
 
         void addBytes(long byteCount) {
             synchronized (RequestMemory.this) {

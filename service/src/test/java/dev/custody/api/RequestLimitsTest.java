@@ -67,10 +67,17 @@ class RequestLimitsTest {
             sender.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), api.server.getPort()));
             String header =
                     "POST /v1/groups/query HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-                            .formatted(ApiFixture.VIEWER_TOKEN, 32 * MIB);
-            sender.getOutputStream().write((header + " ".repeat(32 * MIB - 1)).getBytes(UTF_8));
+                            .formatted(ApiFixture.VIEWER_TOKEN, 24 * MIB);
+            sender.getOutputStream().write((header + " ".repeat(24 * MIB - 1)).getBytes(UTF_8));
 
             api.expectError("POST", "/v1/groups/query", largeQuery, ApiError.Code.UNAVAILABLE);
+            String mediumQuery = largeQuery.substring(8 * MIB);
+            assertThat(api.post("/v1/groups/query", mediumQuery, GroupList.class)
+                            .groups())
+                    .hasSize(1);
+
+            api.authorization = "Bearer " + ApiFixture.VIEWER_TOKEN;
+            api.expectError("POST", "/v1/groups/query", mediumQuery, ApiError.Code.UNAVAILABLE);
             assertThat(api.get("/v1/groups", GroupList.class).groups()).hasSize(1);
         }
 
