@@ -110,6 +110,12 @@ final class JobRequests {
                         "groups must name exactly the group of backup \"%s\"".formatted(backupId));
             }
         }
+        if (target.requirePeerCopy() && action != JobAction.DELETE_BACKUP) {
+            throw ApiException.createInvalidRequest("target.require_peer_copy applies only to action delete_backup");
+        }
+        if (target.purge() && action != JobAction.DELETE_GROUP) {
+            throw ApiException.createInvalidRequest("target.purge applies only to action delete_group");
+        }
         if (action == JobAction.RESTORE_AS_GROUP) {
             ApiCall.checkPresent("target.new_group", target.newGroup());
             ApiException.validateInput(() -> Names.checkNewGroupName(target.newGroup()));

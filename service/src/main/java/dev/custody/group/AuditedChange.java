@@ -38,6 +38,14 @@ record AuditedChange(
             case GroupCommand.DeleteGroup deletion -> describeResult(deletion.request());
             case GroupCommand.DeleteBackup deletion -> describeResult(deletion.request());
             case GroupCommand.EndOutgoingCopy(RequestTable.Entry request) -> describeResult(request);
+            case GroupCommand.ExpireBackup(String backupId, long timeMillis) ->
+                new AuditedChange(
+                        "expire_backup",
+                        timeMillis,
+                        AuditEvent.AUTOMATIC_ACTOR,
+                        "",
+                        "backup %s has expired".formatted(backupId),
+                        AuditEvent.DONE);
             case GroupCommand.SetHold hold -> describeResult(hold.request());
             case GroupCommand.SetPaused pause -> describeResult(pause.request());
             case GroupCommand.ObservePeer observation ->
@@ -63,6 +71,8 @@ record AuditedChange(
                     GroupCommand.PinSnapshot _,
                     GroupCommand.UnpinSnapshot _,
                     GroupCommand.RecordComparison _,
+                    GroupCommand.ResetComparison _,
+                    GroupCommand.RecordLostRanges _,
                     GroupCommand.BeginOutgoingCopy _,
                     GroupCommand.RebaseOutgoingCopy _,
                     GroupCommand.BeginIncomingCopy _,

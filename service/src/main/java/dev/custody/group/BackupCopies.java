@@ -3,8 +3,10 @@ package dev.custody.group;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.mirror.SnapshotChain.LayerEditor;
+import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
 import dev.custody.model.Stored;
+import dev.custody.storage.Layers;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,19 +80,30 @@ final class BackupCopies {
         }
     }
 
-    /** The base stands in for the fork, which this region no longer retains. */
+    /**
+     * The base stands in for the fork, which this region no longer retains. The base of a replaced or deleted state may
+     * be a snapshot of that state, so the changes of such a copy are all its data.
+     */
     private void beginIncoming(long logIndex, GroupCommand.BeginIncomingCopy begin, LayerEditor editor) {
         editor.createLayer(logIndex, begin.baseLayerId());
-        var backup = new StoredBackup(begin.label(), begin.layout(), logIndex, begin.baseLayerId());
+        Backup label = begin.label().withLostRanges(List.of());
+        boolean listsAllData = label.replacedBy() != null || label.cause() == Backup.Cause.DELETE_GROUP;
+        var backup =
+                new StoredBackup(label, begin.layout(), logIndex, listsAllData ? Layers.EMPTY : begin.baseLayerId());
         incoming = new Incoming(begin.copyId(), backup, 0, begin.timeMillis());
     }
 
     private void stageChunk(GroupCommand.StageCopyChunk chunk, BackupTable backups, LayerEditor editor) {
         Incoming current = requireNonNull(incoming, "a chunk is staged after its copy has begun");
         editor.writeBlocks(current.backup().layerId());
-        incoming = new Incoming(current.copyId(), current.backup(), chunk.endAddress(), chunk.timeMillis());
+        StoredBackup backup = current.backup();
+        if (chunk.lostRanges() != null) {
+            backup = backup.withLostRanges(
+                    BackupLosses.mergeRanges(backup.label().lostRanges(), chunk.lostRanges()));
+        }
+        incoming = new Incoming(current.copyId(), backup, chunk.endAddress(), chunk.timeMillis());
         if (chunk.endAddress() == Blocks.END_ADDRESS) {
-            backups.addBackup(current.backup());
+            backups.addBackup(backup);
             incoming = null;
         }
     }

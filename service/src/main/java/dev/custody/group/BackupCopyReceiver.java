@@ -3,11 +3,14 @@ package dev.custody.group;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.mirror.Delta;
+import dev.custody.mirror.Layout;
 import dev.custody.mirror.MirrorMessage.CopyAnswer;
 import dev.custody.mirror.MirrorMessage.CopyOffer;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.model.LostRange;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +31,8 @@ final class BackupCopyReceiver implements ChunkReceiver.Target {
         GroupState state = context.getProposed();
         Retained base = state.getChain().findSnapshot(offer.baseSnapshotId());
         CopyAnswer.State answer = CopyAnswer.State.STAGING;
-        if (state.findBackup(offer.label().id()) != null) {
+        StoredBackup stored = state.findBackup(offer.label().id());
+        if (stored != null) {
             answer = CopyAnswer.State.COMPLETE;
         } else if (context.getLog().getAvailableBytes() <= 0) {
             answer = CopyAnswer.State.NO_SPACE;
@@ -46,7 +50,11 @@ final class BackupCopyReceiver implements ChunkReceiver.Target {
         }
         BackupCopies.Incoming incoming = findIncoming(offer.copyId());
         var message = new CopyAnswer(
-                context.getGroupId(), offer.copyId(), answer, incoming == null ? 0 : incoming.endAddress());
+                context.getGroupId(),
+                offer.copyId(),
+                answer,
+                incoming == null ? 0 : incoming.endAddress(),
+                stored == null ? List.of() : stored.label().lostRanges());
         context.publish(() -> context.getShard().context().linkNetwork().send(peerNode, message));
     }
 
@@ -79,8 +87,12 @@ final class BackupCopyReceiver implements ChunkReceiver.Target {
 
     @Override
     public GroupCommand createCommand(DeltaChunk chunk) {
+        Layout layout =
+                requireNonNull(findIncoming(chunk.delta().targetId())).backup().layout();
+        List<LostRange> lostRanges =
+                BackupLosses.listLostRanges(layout, chunk.payload().blocks());
         return new GroupCommand.StageCopyChunk(
-                chunk.endAddress(), context.getLoop().getWallClockMillis());
+                chunk.endAddress(), context.getLoop().getWallClockMillis(), lostRanges.isEmpty() ? null : lostRanges);
     }
 
     /** A chunk does not name its backup, so the sender is asked to repeat its offer, which does. */
@@ -91,7 +103,8 @@ final class BackupCopyReceiver implements ChunkReceiver.Target {
                 .linkNetwork()
                 .send(
                         peerNode,
-                        new CopyAnswer(context.getGroupId(), delta.targetId(), CopyAnswer.State.NOT_STAGING, 0));
+                        new CopyAnswer(
+                                context.getGroupId(), delta.targetId(), CopyAnswer.State.NOT_STAGING, 0, List.of()));
     }
 
     private BackupCopies.@Nullable Incoming findIncoming(UUID copyId) {

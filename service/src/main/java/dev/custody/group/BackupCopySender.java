@@ -12,7 +12,9 @@ import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.link.Precedence;
 import dev.custody.model.CommandResult;
+import dev.custody.model.LostRange;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +51,10 @@ final class BackupCopySender {
         for (BackupCopies.Outgoing copy : context.getProposed().getCopies().listOutgoing()) {
             if (copy.backupId().equals(backupId)) {
                 finishCopy(
-                        copy, Outcome.FAILED, "backup %s was deleted before its copy was complete".formatted(backupId));
+                        copy,
+                        Outcome.FAILED,
+                        null,
+                        "backup %s was deleted before its copy was complete".formatted(backupId));
             }
         }
     }
@@ -78,12 +83,12 @@ final class BackupCopySender {
         String peerRegion = context.getRegions().peerRegion();
         switch (answer.state()) {
             case STAGING -> startTransfer(peerNode, copy, answer.stagedAddress());
-            case COMPLETE ->
-                finishCopy(copy, Outcome.DONE, "backup %s is stored in %s too".formatted(copy.backupId(), peerRegion));
+            case COMPLETE -> completeCopy(copy, answer.lostRanges());
             case NO_SPACE ->
                 finishCopy(
                         copy,
                         Outcome.FAILED,
+                        null,
                         "%s has no space for backup %s. Next: free space there, and repeat the command with a new request ID"
                                 .formatted(peerRegion, copy.backupId()));
             case UNKNOWN_BASE -> changeBase(copy);
@@ -139,10 +144,11 @@ final class BackupCopySender {
                     peerNode);
             transfer = context.getShard()
                     .transfers()
-                    .startTransfer(plan, startAddress, Precedence.BACKGROUND, context.getLayers(), damage -> {
-                        context.reportCorruption(damage);
-                        return context.isRepairExpected();
-                    });
+                    .startTransfer(
+                            plan, startAddress, Precedence.BACKGROUND, context.getLayersWithLostBlocks(), damage -> {
+                                context.reportCorruption(damage);
+                                return context.isRepairExpected();
+                            });
         }
     }
 
@@ -156,12 +162,28 @@ final class BackupCopySender {
         }
     }
 
-    private void finishCopy(BackupCopies.Outgoing copy, Outcome outcome, String message) {
+    private void completeCopy(BackupCopies.Outgoing copy, List<LostRange> lostRanges) {
+        String message = "backup %s is stored in %s too"
+                .formatted(copy.backupId(), context.getRegions().peerRegion());
+        if (lostRanges.isEmpty()) {
+            finishCopy(copy, Outcome.DONE, null, message);
+        } else {
+            finishCopy(
+                    copy,
+                    Outcome.FAILED,
+                    RefusalReason.BLOCKS_LOST,
+                    "%s, except for the lost %s. Next: custody backup verify %s"
+                            .formatted(message, LostRange.abbreviateRanges(lostRanges), copy.backupId()));
+        }
+    }
+
+    private void finishCopy(
+            BackupCopies.Outgoing copy, Outcome outcome, @Nullable RefusalReason reason, String message) {
         closeTransfer();
         nextOfferMillis = Long.MIN_VALUE;
         GroupState state = context.getProposed();
         var result = new CommandResult(
-                outcome, null, message, state.getCustody().current().epoch(), null, null);
+                outcome, reason, message, state.getCustody().current().epoch(), null, null);
         context.propose(new GroupCommand.EndOutgoingCopy(
                 requireNonNull(state.getRequests().findEntry(copy.requestId()))
                         .withResult(result, context.getLoop().getWallClockMillis())));

@@ -1,8 +1,10 @@
 package dev.custody.group;
 
 import dev.custody.model.Backup;
+import dev.custody.model.LostRange;
 import dev.custody.model.Names;
 import dev.custody.model.Stored;
+import dev.custody.storage.Layers;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,6 +83,13 @@ final class BackupTable {
                 requests.putEntry(request);
                 backups.remove(backupId);
             }
+            case GroupCommand.ExpireBackup expiry -> backups.remove(expiry.backupId());
+            case GroupCommand.RecordLostRanges(String backupId, List<LostRange> ranges) ->
+                backups.computeIfPresent(backupId, (_, backup) -> backup.withLostRanges(ranges));
+            case GroupCommand.ResetComparison(String backupId) ->
+                backups.computeIfPresent(
+                        backupId,
+                        (_, backup) -> backup.withForkLayer(Layers.EMPTY).withSizes(0, null));
             case GroupCommand.RecordComparison(String backupId, long divergedBytes, long differingBytes) ->
                 backups.computeIfPresent(backupId, (_, backup) -> backup.withSizes(divergedBytes, differingBytes));
         }

@@ -162,6 +162,32 @@ record ChangeRules(PrimaryContext context) {
                 .orElse(null);
     }
 
+    /** {@code report} is the peer's fresh answer, or null. */
+    @Nullable
+    Refusal checkPeerCopy(String backupId, @Nullable PeerReport report) {
+        if (report == null) {
+            return refuse(
+                    RefusalReason.PEER_UNREACHABLE,
+                    "{peer} did not confirm its copy of backup " + backupId
+                            + ". Next: restore the link and repeat this command");
+        }
+        return report.keptBackupIds().contains(backupId)
+                ? null
+                : refuse(
+                        RefusalReason.NO_PEER_COPY,
+                        "{peer} has no complete copy of backup " + backupId
+                                + ", or is deleting it. Next: custody backup list {group}");
+    }
+
+    /** Checks that a deletion can keep the disks as a backup. */
+    @Nullable
+    Refusal checkFinalBackup() {
+        Refusal refusal = checkIndependence();
+        return refusal == null
+                ? null
+                : new Refusal(refusal.reason(), refusal.message() + ", or delete it with --purge");
+    }
+
     private @Nullable Refusal checkNotFlagged() {
         return context.getProposed().getCustody().splitBrainRisk()
                 ? refuse(

@@ -133,9 +133,12 @@ final class CloneSource {
     }
 
     private CommandResult describeResult(BackupTable.Clone clone, CommandResult creation) {
+        StoredBackup backup = context.getProposed().findBackup(clone.backupId());
         String message = creation.outcome() == Outcome.DONE
                 ? "group %s is writable in %s"
-                        .formatted(clone.groupName(), context.getRegions().localRegion())
+                                .formatted(
+                                        clone.groupName(), context.getRegions().localRegion())
+                        + (backup == null ? "" : BackupLosses.describeLosses(backup))
                 : creation.message();
         return new CommandResult(creation.outcome(), creation.reason(), message, getEpoch(), null, null);
     }

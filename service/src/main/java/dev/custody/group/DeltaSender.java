@@ -308,7 +308,7 @@ final class DeltaSender {
                         plan,
                         startAddress,
                         computePrecedence(report),
-                        context.getLayers(),
+                        context.getLayers().markLostBlocks(damage::isLostInBackup),
                         exception -> damage.reportDamage(target.layerId(), exception));
         transfer.deductStagedBytes(startAddress == 0 ? 0 : report.stagedBytes());
         transferStartMillis = context.getLoop().getMonotonicMillis();

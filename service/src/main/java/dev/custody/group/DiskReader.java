@@ -17,6 +17,7 @@ import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.BlockSlice;
 import dev.custody.storage.Layers.ExtentSlice;
+import dev.custody.storage.LostBlockException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +54,7 @@ final class DiskReader {
         long endAddress = Blocks.toEndAddress(diskNumber, offset + length);
         for (long address = startAddress; address < endAddress; ) {
             BlockSlice slice = layers.readChanges(Layers.EMPTY, layerId, address, endAddress, EXPORT_BLOCK_COUNT);
+            LostBlockException.checkNoneLost(slice.blocks());
             slice.blocks().copyTo(startAddress, (int) (offset % BLOCK_BYTES), data);
             address = slice.endAddress();
         }
@@ -177,16 +179,20 @@ final class DiskReader {
             fail.accept(error);
             return;
         }
-        context.getLayers()
+        Layers.Query query = createQuery(Layers.EMPTY, attachment, request.offset(), attachment.sizeBytes());
+        context.getLayersWithLostBlocks()
                 .readChangesInBackground(
-                        createQuery(Layers.EMPTY, attachment, request.offset(), attachment.sizeBytes()),
+                        query,
                         _ -> {},
-                        slice -> respond.accept(new AllocatedData(
-                                null,
-                                slice.blocks(),
-                                Math.min(
-                                        attachment.sizeBytes(),
-                                        Blocks.toOffset(attachment.diskNumber(), slice.endAddress())))),
+                        slice -> {
+                            BackupLosses.recordRead(context, attachment, query.startAddress(), slice);
+                            respond.accept(new AllocatedData(
+                                    null,
+                                    slice.blocks(),
+                                    Math.min(
+                                            attachment.sizeBytes(),
+                                            Blocks.toOffset(attachment.diskNumber(), slice.endAddress()))));
+                        },
                         damage -> reportDamage(damage, fail));
     }
 

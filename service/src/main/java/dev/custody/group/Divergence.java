@@ -70,6 +70,12 @@ final class Divergence {
             return;
         }
         for (StoredBackup backup : context.getCommitted().listBackups()) {
+            if (backup.needsNewComparison()) {
+                isComparingBackup = true;
+                context.propose(new GroupCommand.ResetComparison(backup.label().id()));
+                context.getLog().runAfterCommit(() -> isComparingBackup = false);
+                return;
+            }
             if (backup.label().differingBytes() == null) {
                 if (comparisonStartMillis == NOT_SCHEDULED) {
                     comparisonStartMillis = nowMillis + COMPARISON_DELAY_MILLIS;
@@ -121,7 +127,8 @@ final class Divergence {
 
     private void compareBackup(StoredBackup backup) {
         isComparingBackup = true;
-        LayerComparison comparison = new LayerComparison(context.getLayers(), backup.layout(), backup.forkLayerId());
+        LayerComparison comparison =
+                new LayerComparison(context.getLayersWithLostBlocks(), backup.layout(), backup.forkLayerId());
         Runnable logResult = () -> {
             List<GroupReply.DiskDiff> disks = comparison.listResults();
             context.propose(new GroupCommand.RecordComparison(

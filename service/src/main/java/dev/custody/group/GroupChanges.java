@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.mirror.SnapshotChain;
+import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
@@ -40,11 +41,14 @@ final class GroupChanges {
         switch (run.action()) {
             case PAUSE_MIRROR -> setPaused(run, true);
             case RESUME_MIRROR -> setPaused(run, false);
-            case DELETE_GROUP, STOP_DRILL -> deleteGroup(run);
+            case DELETE_GROUP, STOP_DRILL ->
+                deleteGroup(run, target.purge() || Names.isDrillName(context.getGroupName()));
             case START_DRILL -> clones.startDrill(run, target);
             case HOLD_BACKUP -> setHold(run, getBackup(target), true);
             case UNHOLD_BACKUP -> setHold(run, getBackup(target), false);
-            case DELETE_BACKUP -> deleteBackup(run, getBackup(target));
+            case DELETE_BACKUP ->
+                new BackupDeletions(context, mirror)
+                        .deleteBackup(run, requireNonNull(backupId), target.requirePeerCopy());
             case COPY_BACKUP -> copyBackup(run, requireNonNull(backupId));
             case RESTORE_IN_PLACE -> {
                 StoredBackup backup = getBackup(target);
@@ -88,25 +92,16 @@ final class GroupChanges {
                 entry -> new GroupCommand.SetHold(entry, backupId, held));
     }
 
-    private void deleteBackup(AttemptRun run, StoredBackup backup) {
-        String backupId = backup.label().id();
-        if (isAllowed(run, () -> rules.checkBackupDeletion(backup))) {
-            if (!run.attempt().dryRun()) {
-                mirror.getCopySender().cancelCopies(backupId);
-            }
-            run.finish(
-                    createDone("backup %s is deleted".formatted(backupId)),
-                    entry -> new GroupCommand.DeleteBackup(entry, backupId));
-        }
-    }
-
     /** A drill exists in one region only, so its peer is not asked. */
-    private void deleteGroup(AttemptRun run) {
-        Supplier<@Nullable Refusal> check =
-                () -> rules.checkDeletion(run.attempt().expectedEpoch());
+    private void deleteGroup(AttemptRun run, boolean purges) {
+        Supplier<@Nullable Refusal> check = () -> {
+            Refusal refusal = rules.checkDeletion(run.attempt().expectedEpoch());
+            return refusal != null || purges ? refusal : rules.checkFinalBackup();
+        };
         Consumer<List<String>> logDeletion = unstoppedServers -> run.finish(
-                describeDeletion(unstoppedServers),
-                entry -> new GroupCommand.DeleteGroup(entry, context.generateId()),
+                describeDeletion(purges ? null : generateBackupId(run), unstoppedServers),
+                entry -> new GroupCommand.DeleteGroup(
+                        entry, context.generateId(), context.getRegions().localRegion()),
                 SnapshotChain.ERASURE);
         if (Names.isDrillName(context.getGroupName())) {
             runWithStoppedServers(run, check, logDeletion);
@@ -131,14 +126,10 @@ final class GroupChanges {
         runWithStoppedServers(run, check, unstoppedServers -> {
             RegionCustody custody = context.getProposed().getCustody();
             long epoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
-            String newBackupId = run.attempt().dryRun()
-                    ? null
-                    : Names.formatBackupId(
-                            context.getGroupName(),
-                            custody.current().epoch(),
-                            context.getLoop().getRandom().nextInt());
+            String newBackupId = generateBackupId(run);
             String message = "restored from backup %s at epoch %d".formatted(backupId, epoch)
                     + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
+                    + BackupLosses.describeLosses(backup)
                     + CommandResults.describeUnstopped(unstoppedServers);
             run.finish(
                     new CommandResult(Outcome.DONE, null, message, epoch, null, newBackupId),
@@ -146,7 +137,8 @@ final class GroupChanges {
                             entry,
                             backupId,
                             context.generateId(),
-                            context.getRegions().localRegion()));
+                            context.getRegions().localRegion(),
+                            true));
         });
     }
 
@@ -192,15 +184,32 @@ final class GroupChanges {
     }
 
     /** {@link ReleaseCompletion} ends the deletion of a group that is mirrored. */
-    private CommandResult describeDeletion(List<String> unstoppedServers) {
-        CommandResult done = createDone("deleted" + CommandResults.describeUnstopped(unstoppedServers));
-        return Names.isDrillName(context.getGroupName())
-                ? done
-                : CommandResults.createRunning(done.message(), done.epoch());
+    private CommandResult describeDeletion(@Nullable String backupId, List<String> unstoppedServers) {
+        String message = "deleted"
+                + (backupId == null
+                        ? ""
+                        : "; backup %s keeps the final state for %d hours"
+                                .formatted(backupId, Backup.DELETED_GROUP_RETENTION.toHours()))
+                + CommandResults.describeUnstopped(unstoppedServers);
+        Outcome outcome = Names.isDrillName(context.getGroupName()) ? Outcome.DONE : Outcome.RUNNING;
+        return new CommandResult(outcome, null, message, getEpoch(), null, backupId);
+    }
+
+    /** Returns null in a dry run. */
+    private @Nullable String generateBackupId(AttemptRun run) {
+        return run.attempt().dryRun()
+                ? null
+                : Names.formatBackupId(
+                        context.getGroupName(),
+                        getEpoch(),
+                        context.getLoop().getRandom().nextInt());
+    }
+
+    private long getEpoch() {
+        return context.getProposed().getCustody().current().epoch();
     }
 
     private CommandResult createDone(String message) {
-        return CommandResults.createDone(
-                message, context.getProposed().getCustody().current().epoch());
+        return CommandResults.createDone(message, getEpoch());
     }
 }

@@ -8,6 +8,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.mirror.Snapshot;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.LostRange;
 import dev.custody.model.Stored;
 import java.util.List;
 import java.util.UUID;
@@ -93,19 +94,29 @@ sealed interface GroupCommand {
     @Stored("EndClone")
     record EndClone(@Stored("requestId") String requestId) implements BackupCommand {}
 
-    /** Erases the disks with the entry's blocks and releases custody, so that the peer follows as after any release. */
+    /**
+     * Erases the disks with the entry's blocks and releases custody, so that the peer follows as after any release. If
+     * the request's result has a backup ID, that backup keeps the final state, and {@code region} is not null.
+     */
     @Stored("DeleteGroup")
     record DeleteGroup(
             @Stored("request") RequestTable.Entry request,
-            @Stored("finalSnapshotId") UUID finalSnapshotId) implements GroupCommand {}
+            @Stored("finalSnapshotId") UUID finalSnapshotId,
+            @Stored("region") @Nullable String region)
+            implements GroupCommand {}
 
-    /** The request's result has the new epoch, and the ID of the backup that keeps the replaced state. */
+    /**
+     * The request's result has the new epoch, and the ID of the backup that keeps the replaced state.
+     *
+     * @param comparesWithRestored false only in the entries of the first release
+     */
     @Stored("RestoreInPlace")
     record RestoreInPlace(
             @Stored("request") RequestTable.Entry request,
             @Stored("backupId") String backupId,
             @Stored("takeoverId") UUID takeoverId,
-            @Stored("region") String region)
+            @Stored("region") String region,
+            @Stored("comparesWithRestored") boolean comparesWithRestored)
             implements GroupCommand {}
 
     @Stored("BeginOutgoingCopy")
@@ -132,7 +143,9 @@ sealed interface GroupCommand {
     @Stored("StageCopyChunk")
     record StageCopyChunk(
             @Stored("endAddress") long endAddress,
-            @Stored("timeMillis") long timeMillis) implements CopyCommand {}
+            @Stored("timeMillis") long timeMillis,
+            @Stored("lostRanges") @Nullable List<LostRange> lostRanges)
+            implements CopyCommand {}
 
     @Stored("DiscardIncomingCopy")
     record DiscardIncomingCopy() implements CopyCommand {}
@@ -237,4 +250,18 @@ sealed interface GroupCommand {
             @Stored("divergedBytes") long divergedBytes,
             @Stored("differingBytes") long differingBytes)
             implements BackupCommand {}
+
+    /** Makes all the backup's data count as its changes. */
+    @Stored("ResetComparison")
+    record ResetComparison(@Stored("backupId") String backupId) implements BackupCommand {}
+
+    @Stored("RecordLostRanges")
+    record RecordLostRanges(
+            @Stored("backupId") String backupId,
+            @Stored("ranges") List<LostRange> ranges) implements BackupCommand {}
+
+    @Stored("ExpireBackup")
+    record ExpireBackup(
+            @Stored("backupId") String backupId,
+            @Stored("timeMillis") long timeMillis) implements BackupCommand {}
 }

@@ -423,7 +423,8 @@ final class GroupMirror {
                 measureAgeMillis(),
                 sender.estimateDataBytes(chain.getOldest().layerId()),
                 sender.estimateDataBytes(Layers.EMPTY),
-                servers.listServersNotRunning());
+                servers.listServersNotRunning(),
+                BackupDeletions.listKeptIds(context));
     }
 
     private @Nullable Integer findResyncPriority() {

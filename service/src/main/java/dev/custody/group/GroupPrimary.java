@@ -31,6 +31,7 @@ final class GroupPrimary {
     private final CloneSource cloneSource;
     private final CloneRequests cloneRequests;
     private final CloneCompletion cloneCompletion;
+    private final BackupDeletions backupDeletions;
     private final GroupChanges changes;
     private final AutomaticTakeover automaticTakeover;
 
@@ -60,6 +61,7 @@ final class GroupPrimary {
         this.cloneSource = new CloneSource(context);
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest);
         this.cloneCompletion = new CloneCompletion(context, cloneBlocks);
+        this.backupDeletions = new BackupDeletions(context, mirror);
         this.changes = new GroupChanges(context, mirror, servers, cloneSource);
         this.automaticTakeover = new AutomaticTakeover(context, mirror, commands);
         markBusy();
@@ -172,6 +174,7 @@ final class GroupPrimary {
         audit.advance();
         cloneSource.advance();
         cloneCompletion.advance();
+        backupDeletions.expireBackups();
         divergence.compareNewBackups(nowMillis);
         digests.releaseIdlePins(nowMillis);
     }

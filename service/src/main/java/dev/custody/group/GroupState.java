@@ -412,6 +412,9 @@ final class GroupState {
     private void applyDeletion(GroupCommand.DeleteGroup deletion, LayerEditor editor) {
         GroupSpec spec =
                 requireNonNull(chain.getLayout(), "an active group has a spec").spec();
+        if (deletion.request().result().backupId() != null) {
+            backups.addBackup(StoredBackup.captureDeletedHead(chain, custody, deletion));
+        }
         chain.replaceHead(
                 logIndex,
                 chain.getNewest().layerId(),
@@ -441,12 +444,7 @@ final class GroupState {
         RequestTable.Entry request = restore.request();
         StoredBackup backup = requireNonNull(backups.findBackup(restore.backupId()));
         requests.putEntry(request);
-        keepHeadAsBackup(
-                requireNonNull(request.result().backupId()),
-                Backup.Cause.RESTORE_IN_PLACE,
-                chain.getOldest(),
-                request,
-                restore.region());
+        backups.addBackup(StoredBackup.captureReplacedHead(chain, custody, restore, backup.layerId()));
         chain.replaceHead(logIndex, backup.layerId(), backup.layout(), request.timeMillis(), editor);
         custody = custody.restart(request.result().epoch(), restore.takeoverId(), request.requestId());
         enforcing = false;
@@ -469,6 +467,6 @@ final class GroupState {
     private void keepHeadAsBackup(
             String backupId, Backup.Cause cause, Retained fork, RequestTable.Entry request, String region) {
         backups.addBackup(StoredBackup.captureHead(
-                chain, custody, fork, new StoredBackup.Order(backupId, cause, request, region)));
+                chain, custody, fork, new StoredBackup.Order(backupId, cause, request, region, null)));
     }
 }

@@ -57,6 +57,12 @@ final class LayerComparison {
         int readCount = 0;
         long readBlockCount = 0;
         for (Extent extent : changes.extents()) {
+            if (forkLayerId == Layers.EMPTY) {
+                // A block of zeroes is never stored as data, so every listed block differs.
+                divergedBlockCount += extent.countBlocks();
+                differingBlockCount += extent.countBlocks();
+                continue;
+            }
             if (extent.zero() && extent.endAddress() <= forkHoleEndAddress) {
                 divergedBlockCount += extent.countBlocks();
                 continue;
@@ -86,7 +92,7 @@ final class LayerComparison {
 
     /** Zeroes in a hole of the fork cannot differ from it, so a thin disk's trims are counted without any read. */
     private void findForkHole(long diskEndAddress) {
-        if (forkLayerId == Layers.EMPTY || address == diskEndAddress) {
+        if (address == diskEndAddress) {
             forkHoleEndAddress = diskEndAddress;
             return;
         }
@@ -101,9 +107,8 @@ final class LayerComparison {
         long startAddress = extent.startAddress();
         BlockSlice current =
                 layers.readChanges(Layers.EMPTY, layerId, startAddress, extent.endAddress(), STEP_BLOCK_COUNT);
-        BlockSlice fork = forkLayerId == Layers.EMPTY
-                ? new BlockSlice(BlockBatch.EMPTY, current.endAddress())
-                : layers.readChanges(Layers.EMPTY, forkLayerId, startAddress, current.endAddress(), STEP_BLOCK_COUNT);
+        BlockSlice fork =
+                layers.readChanges(Layers.EMPTY, forkLayerId, startAddress, current.endAddress(), STEP_BLOCK_COUNT);
         Map<Long, ByteBuffer> currentBlocks = indexBlocks(current.blocks(), fork.endAddress());
         Map<Long, ByteBuffer> forkBlocks = indexBlocks(fork.blocks(), fork.endAddress());
         differingBlockCount += Stream.concat(currentBlocks.keySet().stream(), forkBlocks.keySet().stream())

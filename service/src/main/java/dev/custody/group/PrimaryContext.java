@@ -12,6 +12,8 @@ import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class PrimaryContext {
     private final Layers layers;
     private final ShardServices shard;
     private final AdmissionQueue admission;
+    private final List<String> pendingDeletionIds = new ArrayList<>();
     private boolean stopped;
     private boolean isRepairExpected;
 
@@ -74,6 +77,16 @@ final class PrimaryContext {
 
     Layers getLayers() {
         return layers;
+    }
+
+    /** Returns the layers for work that continues past the blocks that no running replica can supply. */
+    Layers getLayersWithLostBlocks() {
+        return layers.markLostBlocks(log::isLost);
+    }
+
+    /** Returns one backup ID for each deletion that awaits the peer's answer. Such a deletion ends with the term. */
+    List<String> getPendingDeletionIds() {
+        return pendingDeletionIds;
     }
 
     ShardServices getShard() {

@@ -14,6 +14,7 @@ import dev.custody.model.Extent;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.BlockSlice;
+import dev.custody.storage.LostBlockException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.HashMap;
@@ -118,6 +119,7 @@ final class SnapshotDigests {
                             Blocks.toEndAddress(diskNumber, request.endOffset()),
                             STEP_BLOCK_COUNT);
             BlockBatch blocks = slice.blocks();
+            LostBlockException.checkNoneLost(blocks);
             int blockIndex = 0;
             for (Extent extent : blocks.listExtents()) {
                 for (long address = extent.startAddress(); address < extent.endAddress(); address++) {

@@ -6,12 +6,13 @@ import dev.custody.model.Blocks;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.Layers;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Handles damage that a delta's read finds. A block that no replica can supply blocks its snapshot for good, but once a
- * client has overwritten it, a newer snapshot can be sent instead.
+ * client has overwritten it, a newer snapshot can be sent instead. A block that a restore took from a backup is sent as lost.
  */
 final class SourceDamage {
     private static final Logger LOG = LoggerFactory.getLogger(SourceDamage.class);
@@ -43,13 +44,28 @@ final class SourceDamage {
         return isRepairExpected;
     }
 
+    /** Returns whether {@code block} is lost, and the delta's target shares it with a backup or with restored content. */
+    boolean isLostInBackup(DamagedBlocks block) {
+        // The read may have outlasted its transfer, and the target's layer with it.
+        return context.getLog().isLost(block)
+                && context.getCommitted().listRetainedLayerIds().contains(block.layerId())
+                && context.getCommitted().listBackups().stream()
+                        .flatMap(backup -> Stream.of(backup.layerId(), backup.forkLayerId()))
+                        .anyMatch(layerId ->
+                                layerId != Layers.EMPTY && !isChanged(layerId, block.layerId(), block.startAddress()));
+    }
+
+    private boolean isChanged(long baseLayerId, long layerId, long address) {
+        return !context.getLayers()
+                .listChanges(baseLayerId, layerId, address, address + 1, 1)
+                .extents()
+                .isEmpty();
+    }
+
     private boolean isOverwritten(long layerId, long address) {
         long headLayerId = context.getCommitted().getChain().getHeadLayerId();
         try {
-            return !context.getLayers()
-                    .listChanges(layerId, headLayerId, address, address + 1, 1)
-                    .extents()
-                    .isEmpty();
+            return isChanged(layerId, headLayerId, address);
         } catch (CorruptDataException exception) {
             context.reportCorruption(exception);
             return false;

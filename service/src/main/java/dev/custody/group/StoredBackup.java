@@ -6,18 +6,29 @@ import dev.custody.custody.RegionCustody;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.Backup;
+import dev.custody.model.LostRange;
 import dev.custody.model.Stored;
+import dev.custody.storage.Layers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A backup's label and the layers that it pins: its own and, to list what changed, the fork's, if any. */
+/**
+ * A backup's label and the layers that it pins.
+ *
+ * @param forkLayerId what the backup is compared with: the fork, the content that replaced it, or {@link Layers#EMPTY}
+ */
 record StoredBackup(
         @Stored("label") Backup label,
         @Stored("layout") Layout layout,
         @Stored("layerId") long layerId,
         @Stored("forkLayerId") long forkLayerId) {
     /** The part of a new backup's label that the group's state does not determine. */
-    record Order(String backupId, Backup.Cause cause, RequestTable.Entry request, String region) {}
+    record Order(
+            String backupId,
+            Backup.Cause cause,
+            RequestTable.Entry request,
+            String region,
+            @Nullable String replacedBy) {}
 
     static StoredBackup captureHead(
             SnapshotChain chain, RegionCustody custody, SnapshotChain.Retained fork, Order order) {
@@ -40,14 +51,52 @@ record StoredBackup(
                 null,
                 order.cause(),
                 false,
-                null,
+                order.replacedBy(),
                 List.of());
         return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId());
+    }
+
+    static StoredBackup captureReplacedHead(
+            SnapshotChain chain, RegionCustody custody, GroupCommand.RestoreInPlace restore, long restoredLayerId) {
+        var order = new Order(
+                requireNonNull(restore.request().result().backupId()),
+                Backup.Cause.RESTORE_IN_PLACE,
+                restore.request(),
+                restore.region(),
+                restore.comparesWithRestored() ? restore.backupId() : null);
+        StoredBackup backup = captureHead(chain, custody, chain.getOldest(), order);
+        return restore.comparesWithRestored() ? backup.withForkLayer(restoredLayerId) : backup;
+    }
+
+    static StoredBackup captureDeletedHead(
+            SnapshotChain chain, RegionCustody custody, GroupCommand.DeleteGroup deletion) {
+        var order = new Order(
+                requireNonNull(deletion.request().result().backupId()),
+                Backup.Cause.DELETE_GROUP,
+                deletion.request(),
+                requireNonNull(deletion.region()),
+                null);
+        return captureHead(chain, custody, chain.getOldest(), order).withForkLayer(Layers.EMPTY);
     }
 
     StoredBackup withSizes(long divergedBytes, @Nullable Long differingBytes) {
         return new StoredBackup(
                 label.withState(divergedBytes, differingBytes, label.held()), layout, layerId, forkLayerId);
+    }
+
+    /** Returns whether a restore's backup is compared with a snapshot of its own history, which understates what it holds. */
+    boolean needsNewComparison() {
+        return label.cause() == Backup.Cause.RESTORE_IN_PLACE
+                && label.replacedBy() == null
+                && forkLayerId != Layers.EMPTY;
+    }
+
+    StoredBackup withForkLayer(long newForkLayerId) {
+        return new StoredBackup(label, layout, layerId, newForkLayerId);
+    }
+
+    StoredBackup withLostRanges(List<LostRange> ranges) {
+        return new StoredBackup(label.withLostRanges(ranges), layout, layerId, forkLayerId);
     }
 
     StoredBackup withHold(boolean held) {

@@ -1,8 +1,10 @@
 package dev.custody.mirror;
 
 import dev.custody.model.Backup;
+import dev.custody.model.LostRange;
 import dev.custody.model.Wire;
 import dev.custody.transport.Message;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +99,9 @@ public sealed interface MirrorMessage extends Message {
             @Wire(1) UUID groupId,
             @Wire(2) UUID copyId,
             @Wire(3) State state,
-            @Wire(4) long stagedAddress) implements MirrorMessage {
+            @Wire(4) long stagedAddress,
+            @Wire(5) List<LostRange> lostRanges)
+            implements MirrorMessage {
         /** The receiver's committed state. */
         public enum State {
             @Wire(1)

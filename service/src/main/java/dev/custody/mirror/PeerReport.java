@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param ageMillis the age of the sender's oldest write that its oldest snapshot lacks; 0 without one
  * @param unmirroredBytes an upper bound on the data that the sender would have to mirror
  * @param storedBytes the same for a full copy
+ * @param keptBackupIds the complete backups that the sender is not about to delete
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,
@@ -30,4 +31,5 @@ public record PeerReport(
         @Wire(8) long ageMillis,
         @Wire(9) long unmirroredBytes,
         @Wire(10) long storedBytes,
-        @Wire(11) List<ServerCondition> serversNotRunning) {}
+        @Wire(11) List<ServerCondition> serversNotRunning,
+        @Wire(12) List<String> keptBackupIds) {}

@@ -8,14 +8,27 @@ import org.jspecify.annotations.Nullable;
  * @param backupId the backup of the group to which a backup action applies
  * @param newGroup the name of the group that {@link JobAction#RESTORE_AS_GROUP} creates
  * @param startServers whether a restored group or drill keeps its drivers; otherwise its servers are managed externally
+ * @param requirePeerCopy whether a backup may be deleted only while the peer region keeps a complete copy
+ * @param purge whether a group is deleted without a backup of its final state
  */
 public record JobTarget(
         @Wire(1) @Stored("backupId") @Nullable String backupId,
         @Wire(2) @Stored("newGroup") @Nullable String newGroup,
-        @Wire(3) @Stored("startServers") boolean startServers) {
+        @Wire(3) @Stored("startServers") boolean startServers,
+        @Wire(4) @Stored("requirePeerCopy") boolean requirePeerCopy,
+        @Wire(5) @Stored("purge") boolean purge) {
     public static final JobTarget NONE = new JobTarget(null, null, false);
+    public static final JobTarget PURGE = new JobTarget(null, null, false, false, true);
+
+    public JobTarget(@Nullable String backupId, @Nullable String newGroup, boolean startServers) {
+        this(backupId, newGroup, startServers, false, false);
+    }
 
     public static JobTarget selectBackup(String backupId) {
         return new JobTarget(backupId, null, false);
+    }
+
+    public static JobTarget selectRedundantBackup(String backupId) {
+        return new JobTarget(backupId, null, false, true, false);
     }
 }

@@ -78,10 +78,20 @@ public enum RefusalReason {
     NOT_PROTECTED,
     @Wire(23)
     @Stored("TAKEOVER_PENDING")
-    TAKEOVER_PENDING;
+    TAKEOVER_PENDING,
+    @Wire(27)
+    @Stored("NO_PEER_COPY")
+    NO_PEER_COPY,
+    @Wire(28)
+    @Stored("LIMIT_EXCEEDED")
+    LIMIT_EXCEEDED,
+    /** Of a failed copy, which has stored every other block. */
+    @Wire(26)
+    @Stored("BLOCKS_LOST")
+    BLOCKS_LOST;
 
     /** Returns whether repeating the request with the same ID evaluates the group again. */
     public boolean isRetryable() {
-        return this == PEER_UNREACHABLE || this == TAKEOVER_PENDING || this == NOT_PROTECTED;
+        return this == PEER_UNREACHABLE || this == LIMIT_EXCEEDED || this == TAKEOVER_PENDING || this == NOT_PROTECTED;
     }
 }

@@ -564,7 +564,8 @@ components:
              final_snapshot_missing,
              stand_down_in_progress, invalid_spec_change, unknown_driver, servers_not_running,
              not_standby, split_brain_risk, group_exists,
-             restore_in_progress, unknown_backup, backup_held, backup_in_use, not_protected, takeover_pending]
+             restore_in_progress, unknown_backup, backup_held, backup_in_use, not_protected, takeover_pending,
+             no_peer_copy, limit_exceeded, blocks_lost]
     JobAction:
       type: string
       enum: [takeover, release, resync, reseed, failover, pause_mirror, resume_mirror, delete_group, start_drill,
@@ -581,6 +582,12 @@ components:
           type: [string, 'null']
         start_servers:
           description: Whether the servers of a restored group or drill keep their drivers
+          type: boolean
+        require_peer_copy:
+          description: Refuses delete_backup unless the peer region confirms that it keeps a complete copy
+          type: boolean
+        purge:
+          description: Makes delete_group keep no backup of the final state
           type: boolean
     ApiError:
       type: object

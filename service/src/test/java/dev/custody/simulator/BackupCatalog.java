@@ -21,6 +21,7 @@ final class BackupCatalog {
     private final GroupOracle versions;
     private final Map<String, Content> contentsById = new HashMap<>();
     private final Set<List<String>> readCopies = new HashSet<>();
+    private final Set<String> emptyIds = new HashSet<>();
 
     BackupCatalog(GroupOracle versions) {
         this.versions = versions;
@@ -29,6 +30,10 @@ final class BackupCatalog {
     Content getContent(String backupId) {
         assertThat(contentsById).as("backups that were listed").containsKey(backupId);
         return contentsById.get(backupId);
+    }
+
+    boolean wasListedAsEmpty(String backupId) {
+        return emptyIds.contains(backupId);
     }
 
     /** A copy that was read before is not read again, because its deletion may be under way. */
@@ -42,6 +47,9 @@ final class BackupCatalog {
 
     /** Returns false if the read did not finish in time. */
     boolean tryRead(Site site, Backup label) {
+        if (label.divergedBytes() == 0 || Long.valueOf(0).equals(label.differingBytes())) {
+            emptyIds.add(label.id());
+        }
         Version version = null;
         if (!label.spec().describesDeletedGroup()) {
             CompletableFuture<byte[]> image = new CompletableFuture<>();

@@ -160,6 +160,7 @@ final class ContentOracle {
                 }
                 case "restore_in_place" -> {
                     checkBackup(event);
+                    checkFigures(event);
                     expectSource(event);
                 }
                 case "restore_as_group" -> {
@@ -170,7 +171,12 @@ final class ContentOracle {
                 case "start_drill" ->
                     drillSubmitTimeMillis =
                             region.getJob(event.requestId()).definition().submitTimeMillis();
-                case "delete_group", "stop_drill" -> expectation = Expectation.UNKNOWN;
+                case "delete_group", "stop_drill" -> {
+                    if (RegionRecord.hasKeptFinalState(region.getJob(event.requestId()))) {
+                        checkBackup(event);
+                    }
+                    expectation = Expectation.UNKNOWN;
+                }
                 default -> {
                     // The disks are unaffected.
                 }
@@ -211,6 +217,18 @@ final class ContentOracle {
                     .isEqualTo(List.of(region.regionName(), event.requestId()));
             if (backup.version() != null || !expectation.exact().isEmpty()) {
                 checkImage("backup " + label.id(), label.epoch(), backup.version(), label.spec());
+            }
+        }
+
+        /** The backup of a restore may show 0 B only if it equals what replaced it. */
+        private void checkFigures(HistoryEvent restore) {
+            String backupId =
+                    RegionRecord.getResult(region.getJob(restore.requestId())).backupId();
+            Version version = backups.getContent(backupId).version();
+            if (version != null && backups.wasListedAsEmpty(backupId)) {
+                assertThat(version)
+                        .as("backup %s, which shows 0 B", backupId)
+                        .isEqualTo(getSource(region, restore).version());
             }
         }
 

@@ -2,12 +2,9 @@ package dev.custody.simulator;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.Protection;
-import dev.custody.simulation.InMemoryVolume;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,23 +62,6 @@ class DamagedSourceTest {
     }
 
     private void flipBlock(List<SimulatedNode> nodes) {
-        for (SimulatedNode node : nodes) {
-            InMemoryVolume volume = node.getVolume();
-            int flipCount = 0;
-            for (String fileName : volume.listFiles()) {
-                int position = fileName.endsWith(".run") ? findBlock(volume, fileName) : -1;
-                if (position >= 0) {
-                    volume.flipBit(fileName, position);
-                    flipCount++;
-                }
-            }
-            assertThat(flipCount).as("copies on %s", node.getName()).isPositive();
-        }
-    }
-
-    private int findBlock(InMemoryVolume volume, String fileName) {
-        ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(volume.getFileSize(fileName)));
-        volume.read(fileName, 0, content);
-        return new String(content.array(), ISO_8859_1).indexOf(new String(block, ISO_8859_1));
+        StoredBlocks.flipBlock(nodes, block);
     }
 }

@@ -69,7 +69,11 @@ final class ModelDisk {
     }
 
     DiskError tryWrite() {
-        return awaitCallback(callback -> handle.writeData(0, new byte[] {1}, callback));
+        return tryWrite(0);
+    }
+
+    DiskError tryWrite(int offset) {
+        return awaitCallback(callback -> handle.writeData(offset, new byte[] {1}, callback));
     }
 
     void checkRandomRange() {

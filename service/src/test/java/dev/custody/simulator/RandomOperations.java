@@ -60,7 +60,8 @@ final class RandomOperations {
             case 22, 23 -> submitJob(site, Names.formatDrillName(spec.name()), chooseDrillAction());
             case 24 -> submitJob(site, groupName, JobAction.PAUSE_MIRROR);
             case 25 -> submitInBothRegions(groupName, JobAction.RESUME_MIRROR);
-            case 26, 27 -> submitJob(site, groupName, JobAction.DELETE_GROUP);
+            case 26 -> submitJob(site, groupName, JobAction.DELETE_GROUP);
+            case 27 -> purgeGroup(site, groupName);
             case 28, 29 -> createIfDeleted(site);
             case 30 -> site.clients().values().forEach(DiskClient::disconnect);
             default -> useBackup(site, groupName);
@@ -122,6 +123,15 @@ final class RandomOperations {
                         new JobParameters(JobAction.RESYNC, false, groupName),
                         lost,
                         new PlannedCustody(lostSide, keptSide, takeoverId));
+    }
+
+    private static void purgeGroup(Site site, String groupName) {
+        Status status = findStatus(site, groupName);
+        if (status != null) {
+            site.operator()
+                    .submitJob(
+                            new JobParameters(JobAction.DELETE_GROUP, false, groupName, JobTarget.PURGE), status, null);
+        }
     }
 
     private void createIfDeleted(Site site) {

@@ -40,6 +40,12 @@ record RegionRecord(String regionName, Detail detail, List<Session> sessions, Li
                                 || result.reason() == RefusalReason.FINAL_SNAPSHOT_MISSING));
     }
 
+    static boolean hasKeptFinalState(Job job) {
+        return getAction(job) == JobAction.DELETE_GROUP
+                && hasActed(job)
+                && !getTarget(job).purge();
+    }
+
     static JobTarget getTarget(Job job) {
         return job.definition().parameters().target();
     }

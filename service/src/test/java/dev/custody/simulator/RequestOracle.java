@@ -81,6 +81,9 @@ record RequestOracle(RegionRecord local, RegionRecord peer, BackupCatalog backup
                 local.listDoneJobs(JobAction.RESYNC, JobAction.RESEED, JobAction.RESTORE_IN_PLACE).stream()
                         .map(job -> getResult(job).backupId())
                         .collect(Collectors.toSet());
+        local.listOwnJobs().stream()
+                .filter(RegionRecord::hasKeptFinalState)
+                .forEach(job -> expectedIds.add(getResult(job).backupId()));
         expectedIds.addAll(listTargetIds(peer.listDoneJobs(JobAction.COPY_BACKUP)));
         expectedIds.removeAll(listTargetIds(local.listDoneJobs(JobAction.DELETE_BACKUP)));
         Set<String> allowedIds = new HashSet<>(expectedIds);

@@ -121,7 +121,7 @@ final class MessageFuzzTest {
                                         Backup.Cause.STAND_DOWN,
                                         false),
                                 Layout.create(spec)),
-                        new MirrorMessage.CopyAnswer(id, id, MirrorMessage.CopyAnswer.State.STAGING, 0),
+                        new MirrorMessage.CopyAnswer(id, id, MirrorMessage.CopyAnswer.State.STAGING, 0, List.of()),
                         new GroupMessage.Call(id, 1, new GroupRequest.PrioritizeResync("r", 1, 1)),
                         new GroupMessage.Call(id, 1, new GroupRequest.GetResyncProgress("r", 1)),
                         new GroupMessage.Response(1, new GroupReply.Acknowledged()),

@@ -8,6 +8,7 @@ import dev.custody.cli.client.JobRunner;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -18,11 +19,28 @@ final class BackupDeleteCommand extends BackupJobCommand {
 
     @Override
     int runCommand(ClusterClient cluster) {
-        JobRunner.Order order = createOrder(JobAction.DELETE_BACKUP, JobTarget.selectBackup(backupId));
+
         ClusterClient candidates = regionFilter.restrictClient(cluster);
         ApiClient region = chooseRegion(candidates, () -> findOnlyHolder(candidates));
-        confirmChange("Delete backup %s in %s? It cannot be recomputed.".formatted(backupId, region.getRegionName()));
+        boolean hasOtherCopy = hasCompleteCopyElsewhere(cluster, region);
+        JobRunner.Order order = createOrder(
+                JobAction.DELETE_BACKUP,
+                hasOtherCopy ? JobTarget.selectRedundantBackup(backupId) : JobTarget.selectBackup(backupId));
+        confirmChange("Delete backup %s in %s? %s"
+                .formatted(
+                        backupId,
+                        region.getRegionName(),
+                        hasOtherCopy
+                                ? "The other region keeps its copy."
+                                : "No other complete copy is known, and it cannot be recomputed."));
         return runJob(region, order, FollowUp.NONE);
+    }
+
+    private boolean hasCompleteCopyElsewhere(ClusterClient cluster, ApiClient region) {
+        return cluster.queryRegions(client -> client.findBackup(backupId)).responses().values().stream()
+                .flatMap(Optional::stream)
+                .anyMatch(copy -> !copy.storedIn().equals(region.getRegionName())
+                        && copy.lostRanges().isEmpty());
     }
 
     private ApiClient findOnlyHolder(ClusterClient cluster) {

@@ -10,6 +10,7 @@ import dev.custody.cli.client.JobRunner;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.RefusalReason;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
@@ -66,12 +67,21 @@ final class BackupRestoreCommand extends BackupJobCommand {
                 && region.findBackup(backupId).isEmpty()) {
             JobView copy = copyBackup(findHolders(cluster).getFirst(), order.requestId());
             JobReport report = new JobReport(copy);
-            if (copy.dryRun() || report.computeExitCode() != ExitCode.DONE) {
+            boolean isCopied = report.computeExitCode() == ExitCode.DONE
+                    || copy.results().stream().anyMatch(result -> result.reason() == RefusalReason.BLOCKS_LOST);
+            if (copy.dryRun() || !isCopied) {
                 report.printResult(output);
                 return report.computeExitCode();
             }
         }
-        return runJob(region, order, FollowUp.NONE);
+        return runJob(region, order, (_, _) -> hasLostRanges(region) ? ExitCode.ERROR : ExitCode.DONE);
+    }
+
+    /** The job's message lists them. */
+    private boolean hasLostRanges(ApiClient region) {
+        return region.findBackup(backupId)
+                .filter(backup -> !backup.lostRanges().isEmpty())
+                .isPresent();
     }
 
     /** The job runs in the other region, so its ID is derived from the restore's, and a repeated command joins it. */

@@ -18,6 +18,7 @@ import dev.custody.model.Protection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,10 @@ class BackupUseIT {
                 .isEqualTo(replacedId);
         assertContent(SOUTH, "undone/data", loserContent);
         assertContent(SOUTH, "backup:" + replacedId + "/data", survivorContent);
+        assertThat(CLUSTER.runCustodyJson("backup", "show", replacedId)
+                        .required("diverged_bytes")
+                        .asLong())
+                .isEqualTo(2L * DIVERGED_BYTES + 4 * KIB);
         JsonNode verification = CLUSTER.runCustodyJson("backup", "verify", backupId);
         assertThat(verification.findValuesAsText("region")).containsExactly(NORTH, SOUTH);
         assertThat(verification.findValues("data_bytes")).allMatch(bytes -> bytes.asLong() == SHARED_BYTES + 4 * KIB);
@@ -68,8 +73,10 @@ class BackupUseIT {
         CLUSTER.runCustody("backup", "delete", backupId, "--yes").assertExitCode(ExitCode.USAGE);
         assertRefused("backup_held", "backup", "delete", backupId, "--region", SOUTH, "--yes", "--json");
         CLUSTER.runCustody("backup", "unhold", backupId).assertSuccess();
-        CLUSTER.runCustody("backup", "delete", backupId, "--region", NORTH, "--yes")
-                .assertSuccess();
+        assertThat(CLUSTER.runCustodyJson("backup", "delete", backupId, "--region", NORTH, "--yes")
+                        .requiredAt("/results/0/message")
+                        .asText())
+                .endsWith("south keeps its copy");
         assertContent(SOUTH, "backup:" + backupId + "/data", loserContent);
         CLUSTER.runCustody("backup", "copy", backupId, "--to", NORTH).assertSuccess();
         assertContent(NORTH, "backup:" + backupId + "/data", loserContent);
@@ -81,11 +88,24 @@ class BackupUseIT {
     void restoresABackupOfADeletedGroupAndReusesItsName() throws IOException {
         String backupId = resolveSplit("deleted");
         String[] delete = {"group", "delete", "deleted", "--yes", "--request-id", "delete"};
-        CLUSTER.runCustody(delete).assertSuccess();
+        String finalStateId = CLUSTER.runCustodyJson(delete)
+                .requiredAt("/results/0/backup_id")
+                .asText();
         CLUSTER.runCustody("group", "list", "deleted").assertExitCode(ExitCode.ERROR);
         assertThatThrownBy(() -> CLUSTER.connectExport(SOUTH, "deleted/data")).isInstanceOf(IOException.class);
         assertThat(new Operator(CLUSTER, "deleted").listBackups().findValuesAsText("id"))
-                .containsExactly(backupId);
+                .containsExactlyInAnyOrder(backupId, finalStateId);
+        JsonNode finalState = CLUSTER.runCustodyJson("backup", "show", finalStateId);
+        assertThat(finalState.required("expiry_time_millis").asLong()
+                        - finalState.required("seal_time_millis").asLong())
+                .isEqualTo(Duration.ofHours(24).toMillis());
+
+        CLUSTER.runCustody("backup", "restore", finalStateId, "--as-group", "deleted")
+                .assertSuccess();
+        assertContent(SOUTH, "deleted/data", survivorContent);
+        new Operator(CLUSTER, "deleted").waitFor("mirrored");
+        CLUSTER.runCustody("group", "delete", "deleted", "--purge", "--yes").assertSuccess();
+        assertThat(new Operator(CLUSTER, "deleted").listBackups()).hasSize(2);
 
         CLUSTER.runCustody("backup", "restore", backupId, "--as-group", "recovered")
                 .assertSuccess();

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -95,8 +96,10 @@ class FlippedBitIT {
             assertThat(range.required("length_bytes").asLong()).isEqualTo(BLOCK_BYTES);
         });
 
-        cluster.runCustody("resync", "orders", "--stand-down", SOUTH, "--reseed", "--yes")
-                .assertSuccess();
+        String backupId = cluster.runCustodyJson("resync", "orders", "--stand-down", SOUTH, "--reseed", "--yes")
+                .requiredAt("/results/0/backup_id")
+                .asText();
+        assertOnlyLostBlock(south, backupId, damagedOffset);
         north.getOperator().waitFor("mirrored");
         cluster.runCustody("group", "verify", "orders").assertSuccess();
 
@@ -115,6 +118,28 @@ class FlippedBitIT {
 
         north.getOperator().activateStandby(SOUTH);
         south.assertDiskContent();
+    }
+
+    private void assertOnlyLostBlock(TestGroup group, String backupId, int lostOffset) throws IOException {
+        Path outputDirectory = cluster.getWorkingDirectory().resolve("export");
+        JsonNode verification = cluster.runCustody("backup", "verify", backupId, "--json")
+                .assertExitCode(ExitCode.ERROR)
+                .parseJson();
+        JsonNode manifest = cluster.runCustody(
+                        "backup", "export", backupId, "--output-directory", outputDirectory.toString(), "--json")
+                .assertExitCode(ExitCode.ERROR)
+                .parseJson();
+
+        assertThat(manifest.required("lost_ranges"))
+                .isEqualTo(verification.requiredAt("/disks/0/lost_ranges"))
+                .hasSize(1);
+        assertThat(manifest.requiredAt("/lost_ranges/0/offset_bytes").asInt()).isEqualTo(lostOffset);
+        byte[] image = Files.readAllBytes(
+                outputDirectory.resolve(manifest.requiredAt("/disks/0/file").asText()));
+        for (int offset = 0; offset < DATA_BYTES; offset += BLOCK_BYTES) {
+            assertThat(Arrays.copyOfRange(image, offset, offset + BLOCK_BYTES))
+                    .isEqualTo(offset == lostOffset ? new byte[BLOCK_BYTES] : group.getBlock(offset));
+        }
     }
 
     private static List<StoredByte> flipBlocks(TestGroup group, LocalNode node, int baseOffset, int runOffset)

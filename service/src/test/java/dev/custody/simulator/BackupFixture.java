@@ -1,0 +1,66 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.Attachment;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.Backup;
+import dev.custody.model.Blocks;
+import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
+
+/** A resolved split in which each side wrote a range of its own. South survived, and north holds the backup. */
+final class BackupFixture {
+    static final int DISK_BYTES = 1 << 20;
+    static final int LOSER_BYTES = 160 * Blocks.BLOCK_BYTES;
+    static final int SURVIVOR_BYTES = 3 * Blocks.BLOCK_BYTES;
+
+    final PairFixture pair;
+    final Site north;
+    final Site south;
+    final String backupId;
+    final byte[] backupContent;
+    final ModelDisk survivor;
+
+    BackupFixture(long seed) {
+        pair = new PairFixture(seed, DISK_BYTES);
+        north = pair.north;
+        south = pair.south;
+        pair.cutLink();
+        pair.runJob(south, JobAction.TAKEOVER);
+        ModelDisk loser = new ModelDisk(north, GROUP_NAME, null, new byte[DISK_BYTES]);
+        loser.writeDenseRange(0, LOSER_BYTES);
+        backupContent = loser.copyContent();
+        survivor = new ModelDisk(south, GROUP_NAME, null, new byte[DISK_BYTES]);
+        survivor.writeDenseRange(LOSER_BYTES, SURVIVOR_BYTES);
+        pair.link.healPartitions();
+        backupId = completeJob(north, JobAction.RESYNC, JobTarget.NONE).backupId();
+        pair.awaitMirrored(south, GROUP_NAME);
+    }
+
+    JobTarget selectBackup() {
+        return JobTarget.selectBackup(backupId);
+    }
+
+    static CommandResult completeJob(Site site, JobAction action, JobTarget target) {
+        CommandResult result = site.runJob(GROUP_NAME, action, false, target);
+        assertThat(result.outcome()).as("%s", result).isEqualTo(Outcome.DONE);
+        return result;
+    }
+
+    /** Returns null if the region does not store the backup. */
+    static Backup findLabel(Site site, String id) {
+        return site.awaitDetail(GROUP_NAME).backups().stream()
+                .filter(backup -> backup.id().equals(id))
+                .findFirst()
+                .orElse(null);
+    }
+
+    static Attachment attachDisk(Site site, String groupName, String backupId) {
+        return site.awaitReply(groupName, new GroupRequest.Attach(GroupOracle.DISK_NAMES.getLast(), null, backupId))
+                .attachment();
+    }
+}

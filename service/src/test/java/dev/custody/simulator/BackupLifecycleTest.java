@@ -1,0 +1,176 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.BackupFixture.LOSER_BYTES;
+import static dev.custody.simulator.BackupFixture.SURVIVOR_BYTES;
+import static dev.custody.simulator.BackupFixture.attachDisk;
+import static dev.custody.simulator.BackupFixture.completeJob;
+import static dev.custody.simulator.BackupFixture.findLabel;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.control.jobs.JobParameters;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.mirror.MirrorMessage;
+import dev.custody.model.Backup;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import dev.custody.simulation.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The figures of backups, their conditional deletion, and the backups that a group's deletion makes. */
+final class BackupLifecycleTest {
+    static LongStream listSeeds() {
+        return LongStream.range(0, 12);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsOneCopyWhenBothRegionsDeleteConditionally(long seed) {
+        var fixture = new BackupFixture(seed);
+        Scheduler scheduler = fixture.pair.scheduler;
+        List<Site> sites = List.of(fixture.north, fixture.south);
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        var deletion = new JobParameters(
+                JobAction.DELETE_BACKUP, false, GROUP_NAME, JobTarget.selectRedundantBackup(fixture.backupId));
+        List<GroupReply.Status> statuses =
+                sites.stream().map(site -> site.awaitStatus(GROUP_NAME)).toList();
+
+        // Both requests wait for their answers until the link heals.
+        fixture.pair.link.setDropFilter(message -> seed % 3 > 0 && message instanceof MirrorMessage.CustodyQuery);
+        fixture.north.operator().submitJob(deletion, statuses.getFirst(), null);
+        fixture.south.operator().submitJob(deletion, statuses.getLast(), null);
+        scheduler.runFor(scheduler.drawDuration(Duration.ZERO, Duration.ofMillis(400)));
+        if (seed % 3 == 2) {
+            SimulatedNode primary = fixture.pair.findPrimary(sites.get((int) seed % 2));
+            primary.crash();
+            scheduler.schedule(Duration.ofSeconds(3), primary::start);
+        }
+        fixture.pair.link.setDropFilter(_ -> false);
+        sites.forEach(Site::awaitJobs);
+
+        assertThat(sites).anyMatch(site -> findLabel(site, fixture.backupId) != null);
+        for (Site site : sites) {
+            assertThat(site.operator().getLatestResult().outcome() == Outcome.DONE)
+                    .as("%s", site.operator().getLatestResult())
+                    .isEqualTo(findLabel(site, fixture.backupId) == null);
+        }
+    }
+
+    @Test
+    void deletesConditionallyOnlyWhilePeerConfirmsItsCopy() {
+        var fixture = new BackupFixture(1);
+        JobTarget target = JobTarget.selectRedundantBackup(fixture.backupId);
+        Function<Site, RefusalReason> tryDeletion = site ->
+                site.runJob(GROUP_NAME, JobAction.DELETE_BACKUP, false, target).reason();
+        assertThat(tryDeletion.apply(fixture.north)).isEqualTo(RefusalReason.NO_PEER_COPY);
+
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        fixture.pair.cutLink();
+        assertThat(tryDeletion.apply(fixture.north)).isEqualTo(RefusalReason.PEER_UNREACHABLE);
+
+        fixture.pair.link.healPartitions();
+        completeJob(fixture.south, JobAction.DELETE_BACKUP, target);
+        assertThat(tryDeletion.apply(fixture.north)).isEqualTo(RefusalReason.NO_PEER_COPY);
+        new ModelDisk(fixture.north, GROUP_NAME, fixture.backupId, fixture.backupContent).checkAll();
+    }
+
+    @Test
+    void comparesBackupOfRestoreWithWhatReplacedIt() {
+        var fixture = new BackupFixture(1);
+        Site south = fixture.south;
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+
+        String replacedId = completeJob(south, JobAction.RESTORE_IN_PLACE, fixture.selectBackup())
+                .backupId();
+        String unchangedId = completeJob(south, JobAction.RESTORE_IN_PLACE, fixture.selectBackup())
+                .backupId();
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(20));
+
+        long changedBytes = LOSER_BYTES + SURVIVOR_BYTES;
+        assertThat(findLabel(south, replacedId))
+                .extracting(Backup::divergedBytes, Backup::differingBytes, Backup::replacedBy)
+                .containsExactly(changedBytes, changedBytes, fixture.backupId);
+        var listing = new GroupRequest.ListBackupChanges(attachDisk(south, GROUP_NAME, replacedId), 0);
+        assertThat(south.awaitReply(GROUP_NAME, listing).dataRanges())
+                .containsExactly(
+                        new GroupReply.ByteRange(0, LOSER_BYTES),
+                        new GroupReply.ByteRange(LOSER_BYTES, SURVIVOR_BYTES));
+        assertThat(findLabel(south, unchangedId))
+                .extracting(Backup::divergedBytes, Backup::differingBytes)
+                .containsOnly(0L);
+    }
+
+    @Test
+    void recoversDeletedGroupUnderItsName() {
+        var fixture = new BackupFixture(1);
+        Site south = fixture.south;
+        fixture.survivor.writeDenseRange(0, SURVIVOR_BYTES);
+
+        String finalStateId =
+                completeJob(south, JobAction.DELETE_GROUP, JobTarget.NONE).backupId();
+        fixture.pair.restartRegion(south, _ -> {});
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(findLabel(south, finalStateId))
+                .extracting(Backup::cause, Backup::divergedBytes, Backup::differingBytes)
+                .containsExactly(Backup.Cause.DELETE_GROUP, 2L * SURVIVOR_BYTES, 2L * SURVIVOR_BYTES);
+        completeJob(south, JobAction.RESTORE_AS_GROUP, new JobTarget(finalStateId, GROUP_NAME, false));
+        fixture.pair.awaitMirrored(south, GROUP_NAME);
+        fixture.pair.cutLink();
+        fixture.north.forceTakeover(GROUP_NAME);
+        new ModelDisk(fixture.north, GROUP_NAME, null, fixture.survivor.copyContent()).checkAll();
+    }
+
+    @Test
+    void keepsNoFinalStateAfterPurge() {
+        var fixture = new BackupFixture(1);
+
+        assertThat(completeJob(fixture.south, JobAction.DELETE_GROUP, JobTarget.PURGE)
+                        .backupId())
+                .isNull();
+
+        assertThat(fixture.south.awaitDetail(GROUP_NAME).backups()).isEmpty();
+        assertThat(findLabel(fixture.north, fixture.backupId)).isNotNull();
+    }
+
+    @Test
+    void expiresOnlyFinalStateThatIsNotHeld() {
+        var fixture = new BackupFixture(1);
+        String finalStateId = completeJob(fixture.south, JobAction.DELETE_GROUP, JobTarget.NONE)
+                .backupId();
+        JobTarget finalState = JobTarget.selectBackup(finalStateId);
+        completeJob(fixture.south, JobAction.COPY_BACKUP, finalState);
+        completeJob(fixture.north, JobAction.HOLD_BACKUP, finalState);
+
+        advanceWallClocks(fixture, Duration.ofHours(24).minusMinutes(2));
+        assertThat(findLabel(fixture.south, finalStateId)).isNotNull();
+
+        advanceWallClocks(fixture, Duration.ofMinutes(2));
+        assertThat(findLabel(fixture.south, finalStateId)).isNull();
+        assertThat(fixture.south.region().listAuditEvents(GROUP_NAME))
+                .anyMatch(event -> event.action().equals("expire_backup"));
+        new ModelDisk(fixture.north, GROUP_NAME, finalStateId, fixture.survivor.copyContent()).checkAll();
+
+        completeJob(fixture.north, JobAction.UNHOLD_BACKUP, finalState);
+        advanceWallClocks(fixture, Duration.ZERO);
+        assertThat(fixture.north.awaitDetail(GROUP_NAME).backups())
+                .extracting(Backup::id)
+                .containsExactly(fixture.backupId);
+    }
+
+    private static void advanceWallClocks(BackupFixture fixture, Duration step) {
+        for (Site site : List.of(fixture.north, fixture.south)) {
+            site.region().listNodes().forEach(node -> node.getProcess().loop().stepWallClock(step));
+        }
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(10));
+    }
+}

@@ -1,0 +1,155 @@
+package dev.custody.simulator;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.simulator.BackupFixture.DISK_BYTES;
+import static dev.custody.simulator.BackupFixture.attachDisk;
+import static dev.custody.simulator.BackupFixture.completeJob;
+import static dev.custody.simulator.BackupFixture.findLabel;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.Attachment;
+import dev.custody.group.DiskError;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.LostRange;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Two adjacent blocks of north's backup are damaged on its replicas. */
+final class LostBackupBlockTest {
+    private static final String CLONE_NAME = "recovered";
+    private static final int LOST_OFFSET = 5 * BLOCK_BYTES;
+    private static final int LOST_BYTES = 2 * BLOCK_BYTES;
+    private static final LostRange LOST_RANGE =
+            new LostRange(GroupOracle.DISK_NAMES.getLast(), LOST_OFFSET, LOST_BYTES);
+
+    private final BackupFixture fixture = new BackupFixture(1);
+    private final PairFixture pair = fixture.pair;
+    private final Site north = fixture.north;
+    private final Site south = fixture.south;
+
+    @Test
+    void restoresAsGroupAndMirrorsLostBlocksAsUnreadable() {
+        damageBlocks(north.region().listNodes());
+
+        completeJob(north, JobAction.RESTORE_AS_GROUP, new JobTarget(fixture.backupId, CLONE_NAME, false));
+        pair.awaitMirrored(north, CLONE_NAME);
+
+        assertThat(findLabel(north, fixture.backupId).lostRanges()).containsExactly(LOST_RANGE);
+        completeJob(north, JobAction.DELETE_BACKUP, fixture.selectBackup());
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        SimulatedNode rebuilt = pair.findPrimary(north);
+        pair.restartRegion(north, node -> {
+            if (node == rebuilt) {
+                node.wipeDisk();
+            }
+        });
+        checkOnlyLostRangeFails(north, CLONE_NAME, null);
+        pair.cutLink();
+        south.forceTakeover(CLONE_NAME);
+        checkOnlyLostRangeFails(south, CLONE_NAME, null);
+        ModelDisk disk = new ModelDisk(south, CLONE_NAME, null, fixture.backupContent);
+        disk.writeDenseRange(LOST_OFFSET, LOST_BYTES);
+        disk.checkAll();
+    }
+
+    @Test
+    void restoresInPlaceAndMirrorsLostBlocksAsUnreadable() {
+        completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
+        pair.awaitMirrored();
+        damageBlocks(north.region().listNodes());
+
+        completeJob(north, JobAction.RESTORE_IN_PLACE, fixture.selectBackup());
+        pair.awaitMirrored();
+
+        checkOnlyLostRangeFails(north, GROUP_NAME, null);
+        UUID snapshotId =
+                south.awaitReply(GROUP_NAME, new GroupRequest.PinSnapshot(null)).snapshotId();
+        var digest = new GroupRequest.DigestRange(snapshotId, LOST_RANGE.disk(), 0, DISK_BYTES);
+        assertThat(south.awaitReply(GROUP_NAME, digest).error()).isEqualTo(DiskError.CORRUPT_DATA);
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        assertThat(new ModelDisk(south, GROUP_NAME, null, fixture.backupContent).tryWrite(LOST_OFFSET))
+                .as("a write that keeps part of a lost block")
+                .isEqualTo(DiskError.CORRUPT_DATA);
+        checkOnlyLostRangeFails(south, GROUP_NAME, null);
+    }
+
+    @Test
+    void copiesIntactBlocksAndDoesNotCountCopyAsComplete() {
+        damageBlocks(north.region().listNodes());
+
+        CommandResult result = north.runJob(GROUP_NAME, JobAction.COPY_BACKUP, false, fixture.selectBackup());
+
+        assertThat(result)
+                .extracting(CommandResult::outcome, CommandResult::reason)
+                .containsExactly(Outcome.FAILED, RefusalReason.BLOCKS_LOST);
+        assertThat(result.message()).contains(LOST_RANGE.formatRange());
+        assertThat(findLabel(south, fixture.backupId).lostRanges()).containsExactly(LOST_RANGE);
+        checkOnlyLostRangeFails(south, GROUP_NAME, fixture.backupId);
+        assertThat(north.runJob(
+                                GROUP_NAME,
+                                JobAction.DELETE_BACKUP,
+                                false,
+                                JobTarget.selectRedundantBackup(fixture.backupId))
+                        .reason())
+                .isEqualTo(RefusalReason.NO_PEER_COPY);
+        assertThat(completeJob(south, JobAction.RESTORE_IN_PLACE, fixture.selectBackup())
+                        .message())
+                .contains(LOST_RANGE.formatRange());
+    }
+
+    @Test
+    void forgetsLossOnceIntactReplicaReturns() {
+        List<SimulatedNode> nodes = north.region().listNodes();
+        damageBlocks(nodes.subList(0, 2));
+        nodes.getLast().crash();
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+        var read = new GroupRequest.ReadAllocated(attachDisk(north, GROUP_NAME, fixture.backupId), 0);
+        assertThat(north.awaitReply(GROUP_NAME, read).blocks().listLostAddresses())
+                .hasSize(2);
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(findLabel(north, fixture.backupId).lostRanges()).containsExactly(LOST_RANGE);
+
+        nodes.getLast().start();
+        north.awaitFullReplication();
+        // The primary learns of the new in-sync set after the catalog does.
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(north.awaitReply(GROUP_NAME, read).blocks().listLostAddresses())
+                .isEmpty();
+        new ModelDisk(north, GROUP_NAME, fixture.backupId, fixture.backupContent).checkAll();
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(findLabel(north, fixture.backupId).lostRanges()).isEmpty();
+    }
+
+    private void damageBlocks(List<SimulatedNode> nodes) {
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        for (int offset = LOST_OFFSET; offset < LOST_OFFSET + LOST_BYTES; offset += BLOCK_BYTES) {
+            StoredBlocks.flipBlock(nodes, Arrays.copyOfRange(fixture.backupContent, offset, offset + BLOCK_BYTES));
+        }
+    }
+
+    private void checkOnlyLostRangeFails(Site site, String groupName, String backupId) {
+        Attachment disk = attachDisk(site, groupName, backupId);
+        for (int offset = 0; offset < DISK_BYTES; offset += BLOCK_BYTES) {
+            GroupReply.Data reply = site.awaitReply(groupName, new GroupRequest.Read(disk, offset, BLOCK_BYTES));
+            if (offset >= LOST_OFFSET && offset < LOST_OFFSET + LOST_BYTES) {
+                assertThat(reply.error()).as("offset=%d", offset).isEqualTo(DiskError.CORRUPT_DATA);
+            } else {
+                assertThat(reply.data())
+                        .as("offset=%d", offset)
+                        .isEqualTo(Arrays.copyOfRange(fixture.backupContent, offset, offset + BLOCK_BYTES));
+            }
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package dev.custody.simulator;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.simulation.InMemoryVolume;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Damages a block in the files of simulated nodes. */
+final class StoredBlocks {
+    private StoredBlocks() {}
+
+    /** Flips one bit of each copy of {@code block}, which must have reached a packed run on every node. */
+    static void flipBlock(List<SimulatedNode> nodes, byte[] block) {
+        for (SimulatedNode node : nodes) {
+            InMemoryVolume volume = node.getVolume();
+            int flipCount = 0;
+            for (String fileName : volume.listFiles()) {
+                int position = fileName.endsWith(".run") ? findBlock(volume, fileName, block) : -1;
+                if (position >= 0) {
+                    volume.flipBit(fileName, position);
+                    flipCount++;
+                }
+            }
+            assertThat(flipCount).as("copies on %s", node.getName()).isPositive();
+        }
+    }
+
+    private static int findBlock(InMemoryVolume volume, String fileName, byte[] block) {
+        ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(volume.getFileSize(fileName)));
+        volume.read(fileName, 0, content);
+        return new String(content.array(), ISO_8859_1).indexOf(new String(block, ISO_8859_1));
+    }
+}
