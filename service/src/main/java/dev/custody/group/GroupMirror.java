@@ -1,11 +1,8 @@
 package dev.custody.group;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.custody.custody.CustodyRecord;
 import dev.custody.custody.PeerRecord;
 import dev.custody.custody.RegionCustody;
-import dev.custody.mirror.Layout;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.MirrorMessage.CustodyAnswer;
@@ -13,9 +10,7 @@ import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.PeerReport;
-import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
-import dev.custody.model.Names;
 import dev.custody.model.Protection;
 import dev.custody.storage.Layers;
 import dev.custody.transport.Network;
@@ -53,6 +48,7 @@ final class GroupMirror {
     private final BackupCopySender copySender;
     private final BackupCopyReceiver copyReceiver;
     private final PeerSilence silence;
+    private final ProtectionRules rules;
     private final StandbyCompleteness completeness;
     private final long startMillis;
     private final List<Runnable> firstContactTasks = new ArrayList<>();
@@ -81,6 +77,7 @@ final class GroupMirror {
         this.copyReceiver = new BackupCopyReceiver(context);
         this.startMillis = context.getLoop().getMonotonicMillis();
         this.silence = new PeerSilence(startMillis);
+        this.rules = new ProtectionRules(context, this);
         this.completeness = new StandbyCompleteness(context);
         this.newestWriteMillis = startMillis;
     }
@@ -252,7 +249,7 @@ final class GroupMirror {
     /** Under the enforce policy, protection is claimed only once enforcement is committed and so survives a failover. */
     Protection computeProtection() {
         GroupState state = context.getCommitted();
-        Protection protection = computeMirrorState(isPeerReachable() || isPeerFailingOver());
+        Protection protection = rules.computeMirrorState(isPeerReachable() || isPeerFailingOver(), peerReport);
         if (protection == Protection.PROTECTED
                 && !state.isEnforcing()
                 && LagControl.findEnforcedSpec(state) != null
@@ -266,55 +263,7 @@ final class GroupMirror {
 
     /** Judges protection from the two regions' records and the age alone. */
     Protection computeMirrorState() {
-        return computeMirrorState(isPeerReachable());
-    }
-
-    private Protection computeMirrorState(boolean isPeerAvailable) {
-        RegionCustody custody = context.getCommitted().getCustody();
-        SnapshotChain chain = context.getCommitted().getChain();
-        PeerRecord peer = custody.peer();
-        Snapshot acknowledged = chain.getOldest().snapshot();
-        Layout layout = chain.getLayout();
-        if (custody.demotion() != null) {
-            return Protection.RESYNCING;
-        }
-        if (custody.isSplit()) {
-            return Protection.SPLIT;
-        }
-        if (context.getCommitted().isMirrorSuspended()) {
-            return context.getCommitted().getOrigin() == null || Names.isDrillName(context.getGroupName())
-                    ? Protection.PAUSED
-                    : Protection.SEEDING;
-        }
-        if (peer == null || !isPeerAvailable) {
-            return peer == null && isLinkUp() ? Protection.SEEDING : Protection.PEER_UNREACHABLE;
-        }
-        if (custody.atFork() || peer.atFork()) {
-            return Protection.RESYNCING;
-        }
-        if (custody.current().isStandby() || layout == null) {
-            return Protection.UNKNOWN;
-        }
-        if (peer.snapshotIds().getLast().equals(Snapshot.INITIAL.id())) {
-            return Protection.SEEDING;
-        }
-        if (!peer.snapshotIds().contains(acknowledged.id()) && peer.custody().isStandby()) {
-            return Protection.NO_COMMON_SNAPSHOT;
-        }
-        if (peerReport != null && !peerReport.hasSpace()) {
-            return Protection.STANDBY_FULL;
-        }
-        // A takeover that has been heard of counts at once, before the entry that records it commits.
-        PeerRecord latestPeer =
-                requireNonNull(context.getProposed().getCustody().peer());
-        boolean isProtected = peer.custody().isStandby()
-                && latestPeer.custody().isStandby()
-                && acknowledged.epoch() == custody.current().epoch()
-                && measureAgeMillis() <= layout.spec().rpoMillis();
-        if (isProtected) {
-            return Protection.PROTECTED;
-        }
-        return Protection.CATCHING_UP;
+        return rules.computeMirrorState(isPeerReachable(), peerReport);
     }
 
     GroupReply.@Nullable PeerStatus describePeer() {
@@ -357,13 +306,7 @@ final class GroupMirror {
     private boolean isPeerFailingOver() {
         return silence.mayBePeerFailover(context.getLoop().getMonotonicMillis())
                 && isLinkUp()
-                && isEnforcedIfRequired(context.getCommitted())
-                && isEnforcedIfRequired(context.getProposed())
-                && computeMirrorState(true) == Protection.PROTECTED;
-    }
-
-    private static boolean isEnforcedIfRequired(GroupState state) {
-        return state.isEnforcing() || LagControl.findEnforcedSpec(state) == null;
+                && rules.staysProtectedWithoutContact(peerReport);
     }
 
     private void answerQuery(String peerNode, CustodyQuery query) {
