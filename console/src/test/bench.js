@@ -120,10 +120,14 @@ async function resolveIncident(page) {
   await saveScreenshots(page, 'review');
   await findButton(page, 'Apply to 600 groups').click();
   await Promise.all([
-    timeStep('apply_until_stood_down', () =>
-      Promise.all(['200 done', '400 done'].map((text) => waitForText(page, text))),
-    ),
-    timeStep('apply_until_protected', () => waitForText(page, 'Protected now: 600 of 600 groups.')),
+    timeStep('apply_until_stood_down', async () => {
+      await waitForText(page, 'Reprotected by this job');
+      await page
+        .getByText(/^[\d,]+ (queued|running|without a result)$/)
+        .first()
+        .waitFor({ state: 'detached' });
+    }),
+    timeStep('apply_until_protected', () => waitForText(page, 'Reprotected by this job: 600 of 600 groups.')),
     waitForText(page, /^([3-9]\d% received|Transfer complete)/).then(() => saveScreenshots(page, 'job')),
   ]);
 }

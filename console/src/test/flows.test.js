@@ -174,12 +174,12 @@ testStep('resolves the split with mixed survivors by keyboard alone', async () =
   await keyboard.press('Enter');
   const southCard = page.getByRole('region', { name: 'south stands down' });
   await waitForText(southCard, /Link use\s*\d+%/);
-  await tabTo(page, southCard.getByLabel('Link priority'));
+  await tabTo(page, page.getByLabel('Link priority'));
   await keyboard.type('2\n');
-  await waitForText(southCard, 'Now 2.');
+  await findRow(page, 'orders').getByRole('cell', { name: '2', exact: true }).waitFor();
   await cluster.runLocalCommand('link', 'set', '--link-rate', '10gbit');
   await findRow(page, 'web-3').filter({ hasText: 'epoch_changed' }).waitFor();
-  await waitForText(page, 'Protected now: 5 of 6 groups.');
+  await waitForText(page, 'Reprotected by this job: 5 of 6 groups.');
   await saveScreenshots(page, 'job-refusal');
   assert.deepEqual(await cluster.readActiveRegions(), {
     billing: 'north',

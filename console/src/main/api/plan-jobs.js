@@ -1,10 +1,9 @@
 import { mergeFleet } from '../model/fleet.js';
+import { TAKEOVER_SUFFIX } from '../model/jobs.js';
 import { needsTakeover, findLosingRegion } from '../model/plan.js';
 import { getClient } from './session.js';
 
 /** @import { Session } from './session.js' */
-
-const TAKEOVER_SUFFIX = ':takeover';
 
 // A takeover that is unfinished by then delays only its own group, whose stand-down is refused.
 const TAKEOVER_TIMEOUT_MILLIS = 30_000;

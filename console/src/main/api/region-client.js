@@ -97,8 +97,8 @@ export class RegionClient {
   }
 
   /** @returns {Promise<Schema<'JobList'>>} */
-  listJobs(limit = JOB_LIST_LIMIT) {
-    return this.#callApi(`/jobs?limit=${limit}`);
+  listJobs() {
+    return this.#callApi(`/jobs?limit=${JOB_LIST_LIMIT}`);
   }
 
   /** @param {string} requestId @returns {Promise<Schema<'JobView'> | null>} */
@@ -125,9 +125,9 @@ export class RegionClient {
     return this.#callApi(`/jobs/${encodeURIComponent(requestId)}/cancel`, {});
   }
 
-  /** @param {string} requestId @param {number} priority */
-  setJobPriority(requestId, priority) {
-    return this.#callApi(`/jobs/${encodeURIComponent(requestId)}/priority`, { priority });
+  /** @param {string} requestId @param {Partial<Schema<'JobPriorityRequest'>>} change */
+  changeJobPriority(requestId, change) {
+    return this.#callApi(`/jobs/${encodeURIComponent(requestId)}/priority`, change);
   }
 
   /** @param {string} collection @param {string} id */

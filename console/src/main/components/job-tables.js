@@ -2,70 +2,68 @@ import { h } from 'preact';
 import { formatEnum, formatTime } from '../model/format.js';
 import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
 import { Badge, ItemLink } from './basics.js';
-import { OUTCOME_TONES, OutcomeCounts } from './status.js';
+import { formatStatus, JobStateBadge, STATUS_TONES, StatusCounts } from './job-status.js';
 import { renderTable } from './table.js';
 
-const OUTCOME_ORDER = Object.keys(OUTCOME_TONES);
+/** @import { Job, RowStatus } from '../model/jobs.js' */
+/** `status` defaults to the outcome. @typedef {Schema<'JobView.Result'> & {status?: RowStatus}} Result */
 
-/** @param {{polls: import('../model/polls.js').Poll<Schema<'JobList'>>[]}} props */
-export function JobTable({ polls }) {
+const STATUS_ORDER = Object.keys(STATUS_TONES);
+
+/** @satisfies {Record<string, import('./table.js').Column<Result>>} */
+export const RESULT_COLUMNS = {
+  group: {
+    title: 'Group',
+    getValue: (result) => result.group,
+    renderCell: (result) => h(ItemLink, { section: 'groups', id: result.group }),
+  },
+  outcome: {
+    title: 'Outcome',
+    getValue: ({ outcome, status = outcome }) => STATUS_ORDER.indexOf(status),
+    renderCell: ({ outcome, status = outcome, reason }) =>
+      h(Badge, { tone: STATUS_TONES[status] }, formatEnum(formatStatus(status)), reason && `: ${reason}`),
+  },
+  detail: { title: 'Detail', layout: 'wrapping', getValue: (result) => result.message, renderCell: renderMessage },
+};
+
+/** @param {{jobs: Job[], polls: import('../model/polls.js').Poll<unknown>[]}} props */
+export function JobTable({ jobs, polls }) {
   return renderTable({
     label: 'Jobs',
-    rows: polls.flatMap(({ data: list }) => list?.jobs.map((job) => ({ ...job, region: list.region })) ?? []),
-    getKey: (job) => `${job.region}/${job.request_id}`,
+    rows: jobs,
+    getKey: (job) => `${job.action}/${job.requestId}`,
     emptyText: describeEmptyList(listIncompleteRegions(polls), 'job', 'No job has been submitted.'),
     initialOrder: { title: 'Submitted (UTC)', descending: true },
     columns: [
       {
         title: 'Submitted (UTC)',
-        getValue: (job) => job.submit_time_millis,
-        renderCell: (job) => formatTime(job.submit_time_millis),
+        getValue: (job) => job.submitTimeMillis,
+        renderCell: (job) => formatTime(job.submitTimeMillis),
       },
       { title: 'Action', getValue: (job) => formatEnum(job.action) },
-      { title: 'Region', getValue: (job) => job.region },
-      {
-        title: 'Groups',
-        getValue: (job) => job.group_count,
-        renderCell: (job) => h(OutcomeCounts, { counts: job.group_count_by_outcome }),
-      },
+      { title: 'Regions', getValue: (job) => job.regions.join(', ') },
+      { title: 'State', getValue: (job) => job.state, renderCell: (job) => h(JobStateBadge, { job }) },
+      { title: 'Results', getValue: (job) => job.groupCount, renderCell: (job) => h(StatusCounts, job) },
       { title: 'Operator', getValue: (job) => job.operator },
       {
         title: 'Request ID',
-        getValue: (job) => job.request_id,
-        renderCell: (job) => h(ItemLink, { section: 'jobs', id: job.request_id }),
+        getValue: (job) => job.requestId,
+        renderCell: (job) => h(ItemLink, { section: 'jobs', id: job.requestId }),
       },
     ],
   });
 }
 
-/** Lists the groups that need attention first. @param {{results: Schema<'JobView.Result'>[], pageRowCount?: number}} props */
+/** Lists the groups that need attention first. A group can have several results. @param {{results: Result[], pageRowCount?: number}} props */
 export function ResultTable({ results, pageRowCount }) {
   return renderTable({
     label: 'Results',
-    rows: results,
-    getKey: (result) => result.group,
-    emptyText: 'No group matches.',
+    rows: results.map((result, index) => ({ ...result, index })),
+    getKey: (result) => String(result.index),
+    emptyText: 'No result matches.',
     initialOrder: { title: 'Outcome' },
     pageRowCount,
-    columns: [
-      {
-        title: 'Group',
-        getValue: (result) => result.group,
-        renderCell: (result) => h(ItemLink, { section: 'groups', id: result.group }),
-      },
-      {
-        title: 'Outcome',
-        getValue: (result) => OUTCOME_ORDER.indexOf(result.outcome),
-        renderCell: ({ outcome, reason }) =>
-          h(Badge, { tone: OUTCOME_TONES[outcome] }, formatEnum(outcome), reason && `: ${reason}`),
-      },
-      {
-        title: 'Detail',
-        layout: 'wrapping',
-        getValue: (result) => result.message,
-        renderCell: renderMessage,
-      },
-    ],
+    columns: [RESULT_COLUMNS.group, RESULT_COLUMNS.outcome, RESULT_COLUMNS.detail],
   });
 }
 

@@ -1,5 +1,5 @@
 import { h } from 'preact';
-import { formatEnum, formatNumber } from '../model/format.js';
+import { formatEnum } from '../model/format.js';
 import { Badge } from './basics.js';
 
 /** @import { Protection } from '../model/fleet.js' */
@@ -21,31 +21,9 @@ export const PROTECTIONS = {
   protected: { tone: 'good', meaning: 'The standby is within the recovery point objective' },
 };
 
-/** In the order of urgency. @type {Record<Schema<'Outcome'>, Tone>} */
-export const OUTCOME_TONES = {
-  failed: 'danger',
-  refused: 'danger',
-  interrupted: 'warning',
-  cancelled: 'neutral',
-  running: 'busy',
-  queued: 'neutral',
-  done: 'good',
-};
-
 /** @param {{protection: Protection}} props */
 export function ProtectionBadge({ protection }) {
   return h(Badge, { tone: PROTECTIONS[protection].tone }, formatEnum(protection));
-}
-
-/** @param {{counts: Record<string, number>}} props */
-export function OutcomeCounts({ counts }) {
-  return h(
-    'span',
-    { class: 'badges' },
-    Object.entries(OUTCOME_TONES).map(
-      ([outcome, tone]) => counts[outcome] > 0 && h(Badge, { tone }, `${formatNumber(counts[outcome])} ${outcome}`),
-    ),
-  );
 }
 
 /**

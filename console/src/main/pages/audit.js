@@ -1,8 +1,8 @@
 import { h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
 import { Badge, ItemLink } from '../components/basics.js';
+import { STATUS_TONES } from '../components/job-status.js';
 import { Page } from '../components/page.js';
-import { OUTCOME_TONES } from '../components/status.js';
 import { renderTable } from '../components/table.js';
 import { findJobId, summarizeDetail } from '../model/audit-events.js';
 import { formatTime } from '../model/format.js';
@@ -16,7 +16,7 @@ const FILTER_TITLES = { group: 'Group', actor: 'Actor', action: 'Action', reques
 const END_OF_TRAIL = 'end';
 
 /** Any other outcome is an error code of the API. @type {Record<string, import('../components/basics.js').Tone | undefined>} */
-const TONE_BY_OUTCOME = { ...OUTCOME_TONES, accepted: 'neutral', started: 'neutral' };
+const TONE_BY_OUTCOME = { ...STATUS_TONES, accepted: 'neutral', started: 'neutral' };
 
 /** @param {string} region */
 const formatCursorKey = (region) => `cursor.${region}`;

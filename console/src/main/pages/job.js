@@ -1,145 +1,128 @@
 import { Fragment, h } from 'preact';
-import { useState } from 'preact/hooks';
 import { useOperation, useRegionPolls } from '../api/hooks.js';
 import { announceChange, getClient } from '../api/session.js';
-import { Card, ErrorNotice, Notice, ParentLink } from '../components/basics.js';
+import { ErrorNotice, ItemLink, ParentLink } from '../components/basics.js';
 import { FilterInput } from '../components/filters.js';
+import { formatStatus, JobStateBadge, StatusCounts } from '../components/job-status.js';
 import { ResultTable } from '../components/job-tables.js';
 import { Page } from '../components/page.js';
-import { OutcomeCounts } from '../components/status.js';
-import { hasTransfers, isTransferComplete, TransferProgress } from '../components/transfer.js';
-import { countBy } from '../model/collections.js';
 import { filterItems } from '../model/filter.js';
-import { formatCount, formatEnum, formatNumber, formatTime } from '../model/format.js';
-import { formatLink } from '../routes.js';
+import { formatEnum, formatTime } from '../model/format.js';
+import { hasTransfers, isPlanTakeover, listRows, mergeJobs, summarizeJob, TAKEOVER_SUFFIX } from '../model/jobs.js';
+import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
+import { formatLink, useRouteParameter } from '../routes.js';
+import { ResyncRows } from './resync-rows.js';
+import { ResyncSummary } from './resync-summary.js';
 
 /** @import { PageProps } from '../app.js' */
-/** @typedef {{job: Schema<'JobView'>, progress: Schema<'JobProgress'> | null}} JobReport */
+/** @typedef {{job: Schema<'JobView'>, progress: Schema<'JobProgress'> | null, isCurrent: boolean}} JobReport */
 
-/** Shows the jobs with one request ID. A plan with mixed survivors has one in each region. @param {PageProps} props */
-export function JobPage({ session, fleet, route: { id: requestId } }) {
-  const [filterText, setFilterText] = useState('');
-  const polls = useRegionPolls(session, (client) => readReport(client, requestId));
-  const reports = polls.flatMap((poll) => poll.data ?? []);
-  const firstJob = reports.at(0)?.job;
-  const results = reports.flatMap(({ job }) => job.results);
+const MAX_REQUEST_ID_LENGTH = 128;
+
+/** Shows one request. A plan has up to two jobs in each region: its takeovers and its stand-downs. @param {PageProps} props */
+export function JobPage({ session, fleet, route: { id } }) {
+  const polls = useRegionPolls(session, (client) => readReports(client, id));
+  const reports = polls.flatMap(({ data, isCurrent }) => data?.map((report) => ({ ...report, isCurrent })) ?? []);
+  // The regions' request IDs are independent, so each can have used this one for another action.
+  const jobs = mergeJobs(reports.map(({ job, isCurrent }) => summarizeJob(job, isCurrent)));
   return h(
     Page,
     {
-      title: firstJob ? formatEnum(firstJob.action) : 'Job',
+      title: jobs.map((job) => formatEnum(job.action)).join(', ') || 'Job',
       parent: h(ParentLink, { section: 'jobs', title: 'Jobs' }),
       polls,
     },
-    !firstJob
-      ? h('p', { class: 'empty' }, `No region that answered has a job with the request ID ${requestId}.`)
-      : h(
-          Fragment,
-          null,
-          h(
-            'p',
-            { class: 'muted' },
-            `Submitted by ${firstJob.operator} at ${formatTime(firstJob.submit_time_millis)} UTC. Request ID `,
-            h('code', null, requestId),
-            ' · ',
-            h('a', { href: formatLink('audit', { request_id: requestId }) }, 'Audit trail'),
-          ),
-          hasTransfers(firstJob.action) && h(ResyncSummary, { fleet, results }),
-          h(
-            'div',
-            { class: 'columns' },
-            reports.map((report) => h(JobCard, { key: report.job.region, session, ...report })),
-          ),
-          h(
-            'div',
-            { class: 'toolbar' },
-            h(FilterInput, { placeholder: 'Group, outcome or reason', value: filterText, onChange: setFilterText }),
-          ),
-          h(ResultTable, {
-            results: filterItems(results, filterText, (result) => [result.group, result.outcome, result.reason ?? '']),
-          }),
+    jobs.length === 0 &&
+      h(
+        'p',
+        { class: 'empty' },
+        describeEmptyList(
+          listIncompleteRegions(polls),
+          'such job',
+          `Neither region has a job with the request ID ${id}.`,
         ),
+      ),
+    jobs.map((job) =>
+      h(JobContent, {
+        key: job.action,
+        session,
+        fleet,
+        job,
+        reports: reports.filter((report) => (isPlanTakeover(report.job) ? 'resync' : report.job.action) === job.action),
+      }),
+    ),
   );
 }
 
-/**
- * @param {import('../api/region-client.js').RegionClient} client @param {string} requestId
- * @returns {Promise<JobReport | null>}
- */
-async function readReport(client, requestId) {
-  const job = await client.findJob(requestId);
-  return job && { job, progress: hasTransfers(job.action) ? await client.findProgress(requestId) : null };
+/** Either of a plan's two request IDs finds both of its jobs. @param {import('../api/region-client.js').RegionClient} client @param {string} id */
+async function readReports(client, id) {
+  const otherId = id.endsWith(TAKEOVER_SUFFIX) ? id.slice(0, -TAKEOVER_SUFFIX.length) : id + TAKEOVER_SUFFIX;
+  const requestIds = otherId.length > MAX_REQUEST_ID_LENGTH ? [id] : [id, otherId];
+  const jobs = await Promise.all(requestIds.map((requestId) => client.findJob(requestId)));
+  return Promise.all(
+    jobs
+      .filter((job) => job !== null)
+      .filter((job) => job.request_id === id || job.plan_group_count !== null)
+      .map(async (job) => ({
+        job,
+        progress: hasTransfers(job.action) ? await client.findProgress(job.request_id) : null,
+      })),
+  );
 }
 
-/** @param {{fleet: PageProps['fleet'], results: Schema<'JobView.Result'>[]}} props */
-function ResyncSummary({ fleet, results }) {
-  const names = new Set(results.map((result) => result.group));
-  const protectedCount = fleet.groups.filter(
-    (group) => names.has(group.name) && group.protection === 'protected',
-  ).length;
-  const unresolvedCount = results.filter(({ outcome }) => !['queued', 'running', 'done'].includes(outcome)).length;
+/** @param {Pick<PageProps, 'session' | 'fleet'> & {job: import('../model/jobs.js').Job, reports: JobReport[]}} props */
+function JobContent({ session, fleet, job, reports }) {
+  const [filterText, setFilterText] = useRouteParameter('filter');
+  const allRows = reports.flatMap((report) =>
+    isPlanTakeover(report.job) ? [] : listRows(report.job, report.isCurrent),
+  );
+  const rows = filterItems(allRows, filterText, (row) => [row.group, formatStatus(row.status), row.reason ?? '']);
+  const newGroupName = job.state === 'done' ? reports[0].job.new_group : null;
+  const isResync = hasTransfers(job.action);
   return h(
     Fragment,
     null,
-    h(Notice, {
-      tone: protectedCount === names.size ? 'good' : 'busy',
-      title: `Protected now: ${formatNumber(protectedCount)} of ${formatCount(names.size, 'group')}.`,
-    }),
-    unresolvedCount > 0 &&
-      h(
-        Notice,
-        { tone: 'warning', title: `This job did not stand down ${formatCount(unresolvedCount, 'group')}.` },
-        'The table gives the reasons. Those that are still split can be applied again from ',
-        h('a', { href: formatLink('split') }, 'Split-brain'),
-        '.',
-      ),
+    h(
+      'p',
+      { class: 'muted' },
+      `Submitted by ${job.operator} at ${formatTime(job.submitTimeMillis)} UTC to ${job.regions.join(' and ')}. Request ID `,
+      h('code', null, job.requestId),
+      ' · ',
+      h('a', { href: formatLink('audit', { request_id: job.requestId }) }, 'Audit trail'),
+    ),
+    h(
+      'div',
+      { class: 'toolbar' },
+      h(JobStateBadge, { job }),
+      h(StatusCounts, job),
+      newGroupName && h('span', null, 'The new group is ', h(ItemLink, { section: 'groups', id: newGroupName }), '.'),
+      session.isOperator &&
+        h(CancelButton, { session, jobs: reports.map((report) => report.job).filter(({ finished }) => !finished) }),
+    ),
+    isResync && h(ResyncSummary, { fleet, job, reports, rows: allRows }),
+    h(
+      'div',
+      { class: 'toolbar' },
+      h(FilterInput, { placeholder: 'Group, outcome or reason', value: filterText, onChange: setFilterText }),
+    ),
+    isResync ? h(ResyncRows, { session, fleet, job, reports, rows, filterText }) : h(ResultTable, { results: rows }),
   );
 }
 
-/** @param {JobReport & Pick<PageProps, 'session'>} props */
-function JobCard({ session, job, progress }) {
+/** @param {{session: PageProps['session'], jobs: Schema<'JobView'>[]}} props the unfinished jobs */
+function CancelButton({ session, jobs }) {
   const { isRunning, error, runOperation } = useOperation();
-  const client = getClient(session, job.region);
-  /** @param {() => Promise<unknown>} changeJob */
-  const runChange = (changeJob) => runOperation(() => changeJob().then(() => announceChange(session)));
-
-  /** @param {Event} event */
-  function submitPriority(event) {
-    event.preventDefault();
-    const priority = Number(new FormData(/** @type {HTMLFormElement} */ (event.currentTarget)).get('priority'));
-    runChange(() => client.setJobPriority(job.request_id, priority));
+  async function cancelJobs() {
+    await Promise.all(jobs.map((job) => getClient(session, job.region).cancelJob(job.request_id)));
+    announceChange(session);
   }
-
-  const counts = Object.fromEntries(countBy(job.results, (result) => result.outcome));
-  return h(
-    Card,
-    { title: progress ? `${job.region} stands down` : `In ${job.region}`, actions: h(OutcomeCounts, { counts }) },
-    progress && h(TransferProgress, { progress }),
-    session.isOperator &&
-      progress &&
-      !isTransferComplete(progress) &&
+  return [
+    jobs.length > 0 &&
       h(
-        'form',
-        { class: 'toolbar', onSubmit: submitPriority },
-        h(
-          'label',
-          { class: 'field' },
-          'Link priority',
-          h('input', { name: 'priority', type: 'number', min: 1, required: true }),
-        ),
-        h('button', { disabled: isRunning }, 'Set'),
-        h('span', { class: 'muted' }, `Now ${progress.priority ?? 'each group’s own'}. 1 goes first.`),
+        'button',
+        { class: 'push', disabled: isRunning, onClick: () => runOperation(cancelJobs) },
+        'Cancel the remaining groups',
       ),
-    session.isOperator &&
-      !job.finished &&
-      h(
-        'div',
-        null,
-        h(
-          'button',
-          { disabled: isRunning, onClick: () => runChange(() => client.cancelJob(job.request_id)) },
-          'Cancel the remaining groups',
-        ),
-      ),
-    h(ErrorNotice, { title: 'The change failed.', error }),
-  );
+    h(ErrorNotice, { title: 'A region did not confirm the cancellation.', error }),
+  ];
 }

@@ -2,23 +2,27 @@ import { h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
 import { Badge, Card, Facts, Icon } from '../components/basics.js';
 import { EnsembleNotice, StallNotices } from '../components/health.js';
+import { StatusCounts } from '../components/job-status.js';
 import { JobTable } from '../components/job-tables.js';
 import { Page } from '../components/page.js';
 import { PROTECTIONS, ProtectionBadge } from '../components/status.js';
-import { hasTransfers, isTransferComplete, TransferProgress } from '../components/transfer.js';
 import { WriteRestrictionNotices } from '../components/write-restriction.js';
+import { TransferProgress } from '../components/transfer.js';
 import { countBy } from '../model/collections.js';
 import { isSplit } from '../model/fleet.js';
 import { formatCount, formatDuration, formatEnum, formatNumber, NO_VALUE } from '../model/format.js';
+import { hasTransfers, listParts, mergeJobs } from '../model/jobs.js';
+import { isSettled } from '../model/polls.js';
 import { formatLink } from '../routes.js';
 
 /** @import { Fleet, Group, Protection } from '../model/fleet.js' */
 
-const RECENT_JOB_COUNT = 3;
+const RECENT_JOB_COUNT = 5;
 
 /** @param {import('../app.js').PageProps} props */
 export function OverviewPage({ session, fleet }) {
   const polls = useRegionPolls(session, readActivity);
+  const jobs = mergeJobs(listParts(polls));
   return h(
     Page,
     { title: 'Overview', polls: fleet.polls },
@@ -38,40 +42,49 @@ export function OverviewPage({ session, fleet }) {
         h(RegionCard, { region, fleet, nodes: isCurrent ? data?.nodes : undefined }),
       ),
     ),
-    h(
-      'div',
-      { class: 'columns' },
-      polls.map(
-        ({ region, data, error }) =>
-          !error &&
-          data?.transfers.map((progress) =>
-            h(
-              Card,
-              {
-                title: `Resync into ${region}`,
-                actions: h('a', { href: formatLink('jobs', { id: progress.request_id }) }, 'Show job'),
-              },
-              h(TransferProgress, { progress }),
-            ),
-          ),
-      ),
-    ),
+    jobs.map((job) => job.state === 'running' && h(RunningJobCard, { job, polls })),
     h('h2', null, 'Recent jobs'),
-    h(JobTable, { polls }),
+    (jobs.length > 0 || polls.every(isSettled)) && h(JobTable, { jobs: jobs.slice(0, RECENT_JOB_COUNT), polls }),
   );
 }
 
 /** @param {import('../api/region-client.js').RegionClient} client */
 async function readActivity(client) {
-  const [nodeList, jobs] = await Promise.all([client.listNodes(), client.listJobs(RECENT_JOB_COUNT)]);
-  const progresses = await Promise.all(
-    jobs.jobs.filter((job) => hasTransfers(job.action)).map((job) => client.findProgress(job.request_id)),
+  const [nodeList, { jobs }] = await Promise.all([client.listNodes(), client.listJobs()]);
+  const transfers = await Promise.all(
+    jobs
+      .filter((job) => job.state === 'running' && hasTransfers(job.action))
+      .map((job) => client.findProgress(job.request_id)),
   );
-  return {
-    ...nodeList,
-    ...jobs,
-    transfers: progresses.filter((progress) => progress !== null).filter((progress) => !isTransferComplete(progress)),
-  };
+  return { ...nodeList, jobs, transfers };
+}
+
+/** @param {{job: import('../model/jobs.js').Job, polls: import('../model/polls.js').Poll<Awaited<ReturnType<typeof readActivity>>>[]}} props */
+function RunningJobCard({ job, polls }) {
+  return h(
+    Card,
+    {
+      title: formatEnum(job.action) + (hasTransfers(job.action) ? ` of ${formatCount(job.groupCount, 'group')}` : ''),
+      actions: h('a', { href: formatLink('jobs', { id: job.requestId }) }, 'Show job'),
+    },
+    h(StatusCounts, job),
+    h(
+      'div',
+      { class: 'columns' },
+      polls.map(({ region, data, isCurrent }) => {
+        const progress = isCurrent && data?.transfers.find((transfer) => transfer?.request_id === job.requestId);
+        return (
+          progress &&
+          h(
+            'div',
+            null,
+            h('p', { class: 'muted' }, `Into ${region}`),
+            h(TransferProgress, { progress, state: 'running' }),
+          )
+        );
+      }),
+    ),
+  );
 }
 
 /** @param {{fleet: Fleet}} props */

@@ -1,28 +1,13 @@
-// What the review and a resync's pages state. Each test resolves its own groups of one split.
+// What the review of one split states, and how long its choices last.
 import assert from 'node:assert/strict';
 import { findButton, findRow, openSection, saveScreenshots, signIn, waitForText } from './browser.js';
+import { applyReviewedPlan, reviewChoices } from './plans.js';
 import { startSuite } from './suite.js';
-
-/** @import { Page } from 'playwright-core' */
 
 const GROUP_NAMES = ['late', 'reload-1', 'reload-2'];
 const MIB = 1 << 20;
 
 const { cluster, testPage } = await startSuite(GROUP_NAMES.map((name) => ({ name })));
-
-/** @param {Page} page @param {Record<string, string>} survivorByGroup */
-async function reviewChoices(page, survivorByGroup) {
-  for (const [group, region] of Object.entries(survivorByGroup)) {
-    await findButton(page, `Keep ${region} for ${group}`).click();
-  }
-  await page.getByRole('button', { name: /^Review/ }).click();
-}
-
-/** @param {Page} page */
-async function applyReviewedPlan(page) {
-  await page.getByRole('checkbox', { name: 'I confirm' }).check();
-  await page.getByRole('button', { name: /^Apply/ }).click();
-}
 
 testPage(
   'reviews the current figures, and withdraws the confirmation when a warning appears',
@@ -80,6 +65,11 @@ testPage(
     assert.equal(await findButton(page, 'Keep north for reload-1').getAttribute('aria-pressed'), 'true');
     await waitForText(page, 'The last Apply has not finished for 2 split groups.');
 
+    await openSection(page, 'Jobs');
+    await findRow(page, '2 without a result').filter({ hasText: 'Unconfirmed' }).getByRole('link').click();
+    await waitForText(page, 'No region has reported a stand-down for 2 groups of the plan.');
+
+    await openSection(page, 'Split-brain');
     await findButton(page, 'Sign out').click();
     await signIn(page, cluster.operatorToken);
     await findButton(page, 'Review 2 groups').click();
