@@ -6,17 +6,9 @@ import { startSuite } from './suite.js';
 /** @import { Page } from 'playwright-core' */
 
 const FLEET_NAMES = ['fleet-1', 'fleet-2', 'fleet-3', 'fleet-4', 'fleet-5'];
-const BACKUP_OWNERS = ['held', 'copied', 'restored'];
+const BACKUP_OWNERS = ['held', 'restored'];
 
 const { cluster, testPage } = await startSuite([...FLEET_NAMES, ...BACKUP_OWNERS].map((name) => ({ name })));
-
-/** Splits `group`, writes to it in north, and returns the ID of north's backup. @param {string} group */
-async function createBackup(group, byteCount = 4096) {
-  await cluster.runJob('south', 'takeover', [group], { force: true });
-  await cluster.writeDisks([{ region: 'north', group, byteCount }]);
-  const { results } = await cluster.runCommand('resync', group, '--stand-down', 'north', '--yes');
-  return /** @type {string} */ (results[0].backup_id);
-}
 
 /** Returns the text that explains the dialog's disabled submit button. @param {Page} page */
 async function readBlocker(page) {
@@ -53,7 +45,7 @@ testPage('explains why a dialog cannot be submitted, and checks again', 'groups'
 });
 
 testPage('audits the refused deletion of a held backup as refused', 'audit?request_id=erase', async (page) => {
-  const target = { backup_id: await createBackup('held') };
+  const target = { backup_id: await cluster.createBackup('held') };
   await cluster.runJob('north', 'hold_backup', ['held'], { target });
   await cluster.runJob('north', 'delete_backup', ['held'], { target, request_id: 'erase' });
   await findRow(page, 'submit_job').waitFor();
@@ -86,7 +78,7 @@ testPage(
       ...['Split', 'Fork', 'epoch 1', 'Create', 'Stand down'],
       ...['epoch 2', 'Takeover', 'epoch 4', 'Restore in place'],
     ];
-    const backupId = await createBackup('restored');
+    const backupId = await cluster.createBackup('restored');
     await cluster.runJob('north', 'copy_backup', ['restored'], { target: { backup_id: backupId } });
     await cluster.runJob('south', 'restore_in_place', ['restored'], { target: { backup_id: backupId } });
     const withBackups = await readDrawing(4);

@@ -123,6 +123,14 @@ export class Cluster {
     return job;
   }
 
+  /** Splits `group`, writes to it in north, stands north down, and returns the backup's ID. @param {string} group */
+  async createBackup(group, byteCount = 4096) {
+    await this.runJob('south', 'takeover', [group], { force: true });
+    await this.writeDisks([{ region: 'north', group, byteCount }]);
+    const { results } = await this.runCommand('resync', group, '--stand-down', 'north', '--yes');
+    return /** @type {string} */ (results[0].backup_id);
+  }
+
   /** Writes incompressible data to the start of each disk. @param {{region: string, group: string, byteCount: number}[]} writes */
   async writeDisks(writes) {
     const commands = writes.flatMap(({ region, group, byteCount }) => [

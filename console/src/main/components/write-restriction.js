@@ -16,7 +16,9 @@ const RESTRICTIONS = /** @type {const} */ ([
 export function WriteRestrictionNotices({ groups }) {
   return RESTRICTIONS.map(({ restriction, tone, meaning }) => {
     const names = groups
-      .filter((group) => [...group.sides.values()].some((side) => side.write_restriction === restriction))
+      .filter(
+        (group) => !group.isStale && [...group.sides.values()].some((side) => side.write_restriction === restriction),
+      )
       .map((group) => group.name);
     const command = h('code', null, `custody mirror pause ${names.join(' ')}`);
     return (

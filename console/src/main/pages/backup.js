@@ -1,15 +1,27 @@
 import { h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
-import { Badge, Card, Facts, ItemLink, ParentLink } from '../components/basics.js';
+import { Badge, Card, Facts, ItemLink, Notice, ParentLink } from '../components/basics.js';
 import { useJobDialog } from '../components/job-dialog.js';
 import { Page } from '../components/page.js';
 import { formatBytes, formatEnum, formatTime } from '../model/format.js';
+import { isPending } from '../model/jobs.js';
 import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
+import { formatLink } from '../routes.js';
 import { listBackupProposals } from './backup-proposals.js';
+
+/** What a backup's sizes refer to if it names no replacement. */
+const COMPARISON_BASES = {
+  stand_down: 'The fork',
+  restore_in_place: 'The restored backup',
+  delete_group: 'Empty disks',
+};
 
 /** @param {import('../app.js').PageProps} props */
 export function BackupPage({ session, fleet, route: { id } }) {
   const polls = useRegionPolls(session, (client) => client.findBackup(id));
+  const copyJobs = useRegionPolls(session, (client) => listCopyJobs(client, id)).flatMap(
+    (poll) => (poll.isCurrent && poll.data) || [],
+  );
   const { proposeJob, jobDialog } = useJobDialog(session);
   const copies = polls.flatMap((poll) => poll.data ?? []);
   const incompleteRegions = listIncompleteRegions(polls);
@@ -42,13 +54,25 @@ export function BackupPage({ session, fleet, route: { id } }) {
         h(
           'div',
           { class: 'toolbar' },
-          listBackupProposals(backup, regionWithoutCopy, isActive).map((proposal) =>
-            h('button', { onClick: () => proposeJob(proposal) }, `${proposal.submitLabel}…`),
-          ),
+          listBackupProposals(backup, regionWithoutCopy, isActive)
+            .filter(({ action }) => action !== 'copy_backup' || copyJobs.length === 0)
+            .map((proposal) => h('button', { onClick: () => proposeJob(proposal) }, `${proposal.submitLabel}…`)),
         ),
       session.isOperator &&
         !isActive &&
         h('p', { class: 'muted' }, 'A restore in place uses a copy in the region where the group is active.'),
+      backup.expiry_time_millis !== null &&
+        h(Notice, {
+          tone: 'warning',
+          title: `This copy expires at ${formatTime(backup.expiry_time_millis)} UTC, unless it is held.`,
+        }),
+      backup.lost_ranges.length > 0 &&
+        h(
+          Notice,
+          { tone: 'danger', title: 'Blocks of this copy are lost.' },
+          h('code', null, `custody backup verify ${id}`),
+          ' lists them.',
+        ),
       h('p', { class: 'muted' }, 'Read-only NBD exports: ', h('code', null, `backup:${id}/DISK`)),
     );
   }
@@ -57,6 +81,14 @@ export function BackupPage({ session, fleet, route: { id } }) {
     Page,
     { title: id, parent: h(ParentLink, { section: 'backups', title: 'Backups' }), polls },
     jobDialog,
+    copyJobs.map((job) =>
+      h(
+        Notice,
+        { tone: 'busy', title: `A copy from ${job.region} is running.` },
+        `Submitted by ${job.operator} at ${formatTime(job.submit_time_millis)} UTC. `,
+        h('a', { href: formatLink('jobs', { id: job.request_id }) }, 'Show job'),
+      ),
+    ),
     copies.length === 0
       ? h(
           'p',
@@ -65,6 +97,15 @@ export function BackupPage({ session, fleet, route: { id } }) {
         )
       : [h('div', { class: 'columns' }, copies.map(renderCopy)), h(LabelCard, { backup: copies[0] })],
   );
+}
+
+/** Lists the region's jobs that have yet to copy the backup. @param {import('../api/region-client.js').RegionClient} client @param {string} backupId */
+async function listCopyJobs(client, backupId) {
+  const summaries = (await client.listJobs()).jobs.filter((job) => job.action === 'copy_backup' && !job.finished);
+  const jobs = await Promise.all(summaries.map((job) => client.findJob(job.request_id)));
+  return jobs
+    .filter((job) => job !== null)
+    .filter((job) => job.results.some((result) => result.backup_id === backupId && isPending(result.outcome)));
 }
 
 /** @param {{backup: Schema<'BackupView'>}} props */
@@ -81,9 +122,11 @@ function LabelCard({ backup }) {
         'Request ID': h(ItemLink, { section: 'jobs', id: backup.request_id }),
         'Fork (UTC)': formatTime(backup.fork_time_millis),
         'Sealed (UTC)': formatTime(backup.seal_time_millis),
-        'Written since the fork': formatBytes(backup.diverged_bytes),
-        'Differing from the fork':
-          backup.differing_bytes === null ? 'Not compared yet' : formatBytes(backup.differing_bytes),
+        'Compared with': backup.replaced_by
+          ? h(ItemLink, { section: 'backups', id: backup.replaced_by })
+          : COMPARISON_BASES[backup.cause],
+        Diverged: formatBytes(backup.diverged_bytes),
+        Differing: backup.differing_bytes === null ? 'Not compared yet' : formatBytes(backup.differing_bytes),
         Disks: disks.map((disk) => `${disk.name} (${formatBytes(disk.size_bytes)})`).join(', '),
         'Export to files': h('code', null, `custody backup export ${backup.id} --output-directory DIR`),
       },

@@ -1,0 +1,40 @@
+// One backup's page. Each test continues from the copies that the previous one left.
+import assert from 'node:assert/strict';
+import { findButton, saveScreenshots, waitForText } from './browser.js';
+import { startSuite } from './suite.js';
+
+const { cluster, testPage } = await startSuite([{ name: 'orders' }]);
+
+/** Follows the first link of the Backups page, and returns the backup's ID. @param {import('playwright-core').Page} page */
+async function openBackup(page) {
+  const link = page.getByRole('link', { name: /^orders\.e1/ }).first();
+  const backupId = await link.innerText();
+  await link.click();
+  await page.getByRole('region', { name: 'Label' }).waitFor();
+  return backupId;
+}
+
+testPage('shows a copy that another client has started, until it has arrived', 'backups', async (page) => {
+  await cluster.createBackup('orders', 16 << 20);
+  const backupId = await openBackup(page);
+  await cluster.runLocalCommand('link', 'set', '--link-rate', '500kbit');
+  await cluster.runCommand('backup', 'copy', backupId, '--to', 'south', '--no-wait');
+  await waitForText(page, 'A copy from north is running.');
+  assert.equal(await findButton(page, 'Copy to south…').count(), 0);
+  await saveScreenshots(page, 'backup-copying');
+  await cluster.runLocalCommand('link', 'set', '--link-rate', '10gbit');
+  await waitForText(page, 'Stored in south');
+  await page.getByText('A copy from north is running.').waitFor({ state: 'detached' });
+});
+
+testPage('links a restore to the new group, also on its job’s page', 'backups', async (page) => {
+  await openBackup(page);
+  await findButton(page, 'Restore as new group…').first().click();
+  await page.getByLabel('Name of the new group').fill('recovered');
+  await findButton(page, 'Restore as new group').click();
+  await page.locator('.notice.good').getByRole('link', { name: 'recovered' }).waitFor();
+  await page.getByRole('link', { name: 'Show job' }).click();
+  await page.getByRole('heading', { name: 'Restore as group' }).waitFor();
+  await page.getByRole('link', { name: 'recovered' }).click();
+  await waitForText(page.getByRole('group', { name: 'Custody history' }), 'Create');
+});
