@@ -1,6 +1,6 @@
 // One backup's page. Each test continues from the copies that the previous one left.
 import assert from 'node:assert/strict';
-import { findButton, saveScreenshots, waitForText } from './browser.js';
+import { findButton, listSuccessTexts, saveScreenshots, waitForText } from './browser.js';
 import { startSuite } from './suite.js';
 
 const { cluster, testPage } = await startSuite([{ name: 'orders' }]);
@@ -37,4 +37,24 @@ testPage('links a restore to the new group, also on its job’s page', 'backups'
   await page.getByRole('heading', { name: 'Restore as group' }).waitFor();
   await page.getByRole('link', { name: 'recovered' }).click();
   await waitForText(page.getByRole('group', { name: 'Custody history' }), 'Create');
+});
+
+testPage('keeps the last copy if the other one is deleted while the dialog is open', 'backups', async (page) => {
+  const backupId = await openBackup(page);
+  await cluster.runLocalCommand('link', 'set', '--link-rate', '10gbit');
+  await waitForText(page, 'Stored in south');
+  await page.getByRole('region', { name: 'Stored in north' }).getByRole('button', { name: 'Delete…' }).click();
+  await waitForText(page, 'north would accept this');
+  await cluster.runJob('south', 'delete_backup', ['orders'], { target: { backup_id: backupId } });
+  await page.getByLabel('Type orders to confirm').fill('orders');
+  await findButton(page, 'Delete').click();
+  await waitForText(page, /^(Done|Did not succeed):$/);
+  /** @type {{backups: Schema<'BackupView'>[]}} */
+  const { backups } = await cluster.runCommand('backup', 'list', 'orders');
+  assert.deepEqual(
+    backups.map((backup) => backup.stored_in),
+    ['north'],
+  );
+  await waitForText(page, 'Refused: no_peer_copy');
+  assert.deepEqual(await listSuccessTexts(page), []);
 });

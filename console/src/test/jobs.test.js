@@ -100,11 +100,16 @@ testPage('reports no transfer for a resync that was cancelled', 'jobs?id=cancell
   await waitForText(page, 'Nothing was transferred.');
 });
 
-testPage('keeps the job on the overview until its last group is protected', 'overview', async (page) => {
-  const card = page.getByRole('region', { name: 'Resync of 2 groups' });
-  await waitForText(card, '2 waiting for the link');
-  await cluster.runLocalCommand('link', 'set', '--link-rate', '10gbit');
-  await cluster.healLink();
-  await card.waitFor({ state: 'detached' });
-  await findRow(page, '2 reprotected').filter({ hasText: 'Done' }).waitFor();
-});
+testPage(
+  'names stalled transfers, and keeps the job on the overview until its last group is protected',
+  'overview',
+  async (page) => {
+    const card = page.getByRole('region', { name: 'Resync of 2 groups' });
+    await waitForText(card, '2 waiting for the link');
+    await waitForText(page, 'Transfers of 1 group have stalled in north: orders.');
+    await cluster.runLocalCommand('link', 'set', '--link-rate', '10gbit');
+    await cluster.healLink();
+    await card.waitFor({ state: 'detached' });
+    await findRow(page, '2 reprotected').filter({ hasText: 'Done' }).waitFor();
+  },
+);

@@ -1,7 +1,10 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { isSplit, mergeFleet } from '../main/model/fleet.js';
+import { summarizeDetail } from '../main/model/audit-events.js';
+import { isSplit, mergeFleet, mergeGroup } from '../main/model/fleet.js';
 import { formatBytes, formatDuration } from '../main/model/format.js';
+import { mergeJobs } from '../main/model/jobs.js';
+import { createPlanRow, findDecisionAfterTakeover } from '../main/model/plan.js';
 import { buildTimeline } from '../main/model/timeline.js';
 
 /** @import { Status } from '../main/model/fleet.js' */
@@ -115,4 +118,84 @@ test('formats sizes and durations at their boundaries', () => {
     '1 min 0 s',
     '1 h 0 min',
   ]);
+});
+
+test('draws a restore as a creation only in the group that it created', () => {
+  const standby = createHistory('south', createStatus('standby', 1), [['restore_as_group', 1, 10]]);
+  assert.deepEqual(listStates([standby], 'south'), ['standby']);
+  const recovered = createHistory('north', createStatus('active', 3), [
+    ['create', 1, 10],
+    ['restore_as_group', 1, 20],
+    ['delete_group', 1, 30],
+    ['restore_as_group', 3, 40],
+    ['restore_as_group', 3, 41],
+  ]);
+  assert.deepEqual(
+    buildTimeline([recovered], 'north').map((point) => point.action),
+    ['create', 'delete_group', 'create', 'now'],
+  );
+});
+
+test('keeps an applied choice after its own takeover, but not in a later split', () => {
+  /** @param {number} northEpoch @param {number} southEpoch @param {string} fork */
+  const createSplit = (northEpoch, southEpoch, fork) =>
+    mergeGroup(
+      'orders',
+      new Map([
+        ['north', createStatus('active', northEpoch, { fork_snapshot: fork })],
+        ['south', createStatus('active', southEpoch, { fork_snapshot: fork })],
+      ]),
+    );
+  const row = createPlanRow(createSplit(1, 2, 'first'), 'north');
+  const laterSplits = [
+    createSplit(3, 2, 'first'),
+    createSplit(3, 2, 'second'),
+    createSplit(3, 4, 'first'),
+    createSplit(5, 2, 'first'),
+  ];
+  assert.deepEqual(
+    laterSplits.map((group) => findDecisionAfterTakeover(group, row, 'first') !== null),
+    [true, false, false, false],
+  );
+});
+
+test('reports a plan as done only if both regions have reported their parts as done', () => {
+  /** @type {import('../main/model/jobs.js').JobPart} */
+  const north = {
+    region: 'north',
+    isCurrent: true,
+    request_id: 'plan',
+    action: 'resync',
+    operator: 'alice',
+    submit_time_millis: 0,
+    finished: true,
+    state: 'done',
+    group_count: 1,
+    plan_group_count: 2,
+    group_count_by_outcome: { done: 1 },
+    unprotected_group_count_by_reason: {},
+  };
+  const south = { ...north, region: 'south' };
+  /** @type {typeof north} */
+  const runningSouth = { ...south, state: 'running', unprotected_group_count_by_reason: { resyncing: 1 } };
+  const cases = [[north, south], [north], [north, runningSouth], [north, { ...runningSouth, isCurrent: false }]];
+  assert.deepEqual(
+    cases.flatMap(mergeJobs).map((job) => job.state),
+    ['done', 'unconfirmed', 'running', 'unconfirmed'],
+  );
+});
+
+test('summarizes a request body that the audit trail has cut at any character', () => {
+  const detail = `/v1/jobs ${JSON.stringify({ request_id: 'a', force: false, names: ['a "b": 1', 'c\\'], priority: 2 })}`;
+  /** @param {string} text */
+  const summarizeText = (text) => summarizeDetail(/** @type {Schema<'AuditEvent'>} */ ({ group: null, detail: text }));
+  const expectedSummary = 'names: a "b": 1, c\\ · priority: 2';
+  assert.equal(summarizeText(detail), expectedSummary);
+  for (let length = '/v1/jobs {'.length; length < detail.length; length++) {
+    const summary = summarizeText(`${detail.slice(0, length)}...`);
+    assert.ok(
+      summary.endsWith(' …') && expectedSummary.startsWith(summary.slice(0, -2)),
+      `length=${length}: ${summary}`,
+    );
+  }
 });

@@ -20,6 +20,7 @@ import { ResultTable } from './job-tables.js';
  * @property {Schema<'JobAction'>} action
  * @property {string[]} groupNames
  * @property {string} [backupId]
+ * @property {boolean} [requiresPeerCopy] makes the region refuse a deletion unless the other one keeps its copy
  * @property {string} [confirmationText] must be typed before a disruptive change
  */
 
@@ -50,6 +51,8 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         backup_id: proposal.backupId ?? null,
         new_group: needsName ? newGroupName : null,
         start_servers: false,
+        require_peer_copy: proposal.requiresPeerCopy ?? false,
+        purge: false,
       },
       dry_run: dryRun,
     });
@@ -128,7 +131,9 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       'div',
       { class: 'toolbar end' },
       h('span', { id: 'job-blocker', class: 'muted' }, blocker),
+      // A new check has a new request ID, which a submission with an unknown outcome must keep.
       !isRunning &&
+        !error &&
         (check.error || refusals.length > 0) &&
         h('button', { onClick: () => setCheckCount(checkCount + 1) }, 'Check again'),
       h('button', { onClick: () => dialog.current?.close() }, isRunning ? 'Close' : 'Cancel'),

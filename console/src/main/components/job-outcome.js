@@ -50,7 +50,7 @@ export function JobOutcome({ session, submission: { title, job: submittedJob, re
       : h(
           Notice,
           doneCount === 0
-            ? { tone: 'danger', title: 'Not done:' }
+            ? { tone: 'danger', title: 'Did not succeed:' }
             : {
                 tone: 'warning',
                 title: `Done for only ${formatNumber(doneCount)} of ${formatCount(results.length, 'group')}:`,

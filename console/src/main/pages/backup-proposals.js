@@ -3,11 +3,12 @@
 /**
  * Returns the changes that apply to one stored copy of a backup.
  * @param {Schema<'BackupView'>} backup
- * @param {string | undefined} regionWithoutCopy
+ * @param {{region: string, copy: Schema<'BackupView'> | null} | undefined} peer `copy` is null unless it is known to exist
  * @param {boolean} isActive whether the group is active in the region that stores this copy
  * @returns {JobProposal[]}
  */
-export function listBackupProposals({ id, group, held, stored_in: region }, regionWithoutCopy, isActive) {
+export function listBackupProposals({ id, group, held, stored_in: region }, peer, isActive) {
+  const hasIntactPeerCopy = peer?.copy?.lost_ranges.length === 0;
   /** @type {(Omit<JobProposal, 'region' | 'groupNames'> | false)[]} */
   const proposals = [
     {
@@ -24,11 +25,11 @@ export function listBackupProposals({ id, group, held, stored_in: region }, regi
         'The servers stop, the current disks are kept as a new backup, this backup replaces them, and the servers start again.',
       confirmationText: group,
     },
-    regionWithoutCopy !== undefined && {
+    peer?.copy === null && {
       action: 'copy_backup',
-      submitLabel: `Copy to ${regionWithoutCopy}`,
-      title: `Copy the backup to ${regionWithoutCopy}`,
-      description: `Only what ${regionWithoutCopy} lacks is sent, as background traffic.`,
+      submitLabel: `Copy to ${peer.region}`,
+      title: `Copy the backup to ${peer.region}`,
+      description: `Only what ${peer.region} lacks is sent, as background traffic.`,
     },
     held
       ? {
@@ -47,10 +48,10 @@ export function listBackupProposals({ id, group, held, stored_in: region }, regi
       action: 'delete_backup',
       submitLabel: 'Delete',
       title: `Delete the backup in ${region}`,
-      description:
-        regionWithoutCopy === undefined
-          ? 'The other region keeps its copy.'
-          : 'This is the only known copy. The writes in it cannot be recovered afterwards.',
+      description: hasIntactPeerCopy
+        ? `This copy is deleted only if ${peer.region} confirms that it keeps its own.`
+        : 'No other intact copy is known. The writes in this one cannot be recovered afterwards.',
+      requiresPeerCopy: hasIntactPeerCopy,
       confirmationText: group,
     },
   ];

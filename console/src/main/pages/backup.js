@@ -9,13 +9,6 @@ import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
 import { formatLink } from '../routes.js';
 import { listBackupProposals } from './backup-proposals.js';
 
-/** What a backup's sizes refer to if it names no replacement. */
-const COMPARISON_BASES = {
-  stand_down: 'The fork',
-  restore_in_place: 'The restored backup',
-  delete_group: 'Empty disks',
-};
-
 /** @param {import('../app.js').PageProps} props */
 export function BackupPage({ session, fleet, route: { id } }) {
   const polls = useRegionPolls(session, (client) => client.findBackup(id));
@@ -27,7 +20,7 @@ export function BackupPage({ session, fleet, route: { id } }) {
   const incompleteRegions = listIncompleteRegions(polls);
   const group = fleet.groups.find(({ name }) => name === copies.at(0)?.group);
   // The last answer of an unreachable region does not prove that its copy still exists.
-  const regionWithoutCopy = polls.find((poll) => !poll.data || !poll.isCurrent)?.region;
+  const knownCopies = polls.map(({ region, data, isCurrent }) => ({ region, copy: isCurrent ? data : null }));
 
   /** @param {Schema<'BackupView'>} backup */
   function renderCopy(backup) {
@@ -42,6 +35,7 @@ export function BackupPage({ session, fleet, route: { id } }) {
         h('p', { class: 'muted' }, 'It is unknown whether this copy still exists.'),
       );
     }
+    const peer = knownCopies.find(({ region }) => region !== backup.stored_in);
     const isActive = group?.sides.get(backup.stored_in)?.state === 'active';
     return h(
       Card,
@@ -54,7 +48,7 @@ export function BackupPage({ session, fleet, route: { id } }) {
         h(
           'div',
           { class: 'toolbar' },
-          listBackupProposals(backup, regionWithoutCopy, isActive)
+          listBackupProposals(backup, peer, isActive)
             .filter(({ action }) => action !== 'copy_backup' || copyJobs.length === 0)
             .map((proposal) => h('button', { onClick: () => proposeJob(proposal) }, `${proposal.submitLabel}…`)),
         ),
@@ -110,6 +104,7 @@ async function listCopyJobs(client, backupId) {
 
 /** @param {{backup: Schema<'BackupView'>}} props */
 function LabelCard({ backup }) {
+  const defaultBase = backup.cause === 'stand_down' ? 'The fork' : 'Empty disks';
   const disks = backup.spec.servers.flatMap((server) => server.disks);
   return h(
     Card,
@@ -122,9 +117,7 @@ function LabelCard({ backup }) {
         'Request ID': h(ItemLink, { section: 'jobs', id: backup.request_id }),
         'Fork (UTC)': formatTime(backup.fork_time_millis),
         'Sealed (UTC)': formatTime(backup.seal_time_millis),
-        'Compared with': backup.replaced_by
-          ? h(ItemLink, { section: 'backups', id: backup.replaced_by })
-          : COMPARISON_BASES[backup.cause],
+        'Compared with': backup.replaced_by ? h(ItemLink, { section: 'backups', id: backup.replaced_by }) : defaultBase,
         Diverged: formatBytes(backup.diverged_bytes),
         Differing: backup.differing_bytes === null ? 'Not compared yet' : formatBytes(backup.differing_bytes),
         Disks: disks.map((disk) => `${disk.name} (${formatBytes(disk.size_bytes)})`).join(', '),
