@@ -105,7 +105,8 @@ test('ends a release at the peer’s takeover only if it was a handover', () => 
       [createHistory('north', createStatus('standby', 2), [...events, ['stand_down', 2, 40]]), south],
       'north',
     ),
-    ['active', 'released', 'released', 'standby', 'standby'],
+    // The second point is the fork, which precedes a release whose final snapshot the peer lacked.
+    ['active', 'active', 'released', 'released', 'standby', 'standby'],
   );
 });
 

@@ -1,8 +1,8 @@
 const JOB_ACTIONS = ['submit_job', 'cancel_job', 'set_job_priority'];
 const OMITTED_KEYS = ['request_id', 'attempt'];
 
-// The trail cuts a long body at any character, so it is read token by token. The last alternative is a cut string.
-const JSON_TOKEN = /("(?:[^"\\]|\\.)*")(:?)|(-?[\d.]*\d|true)|".*$/gs;
+// The trail cuts a long body at any character, so it is read token by token. A string at the cut is skipped.
+const JSON_TOKEN = /("(?:[^"\\]|\\.)*")(?!\.{3}$)(:?)|(-?[\d.]*\d|true)|".*$/gs;
 
 /** Returns the request ID of the job that an event belongs to, or null if it has none. @param {Schema<'AuditEvent'>} event */
 export function findJobId({ group, action, outcome, request_id: requestId }) {

@@ -118,11 +118,14 @@ function listForkTimes(histories) {
  */
 function insertUndatedForks(points) {
   /** @param {Point} point */
-  const hasStandby = ({ custody }) => [...custody.values()].some(({ state }) => state === 'standby');
+  function isMirroring({ custody }) {
+    const states = [...custody.values()].map(({ state }) => state);
+    return states.includes('standby') && !states.includes('released');
+  }
   for (const standDown of points.filter(({ action, backup }) => action === 'stand_down' && !backup)) {
     const previousIndex = points
       .slice(0, points.indexOf(standDown))
-      .findLastIndex((point) => hasStandby(point) || ['create', 'fork'].includes(point.action));
+      .findLastIndex((point) => isMirroring(point) || ['create', 'fork'].includes(point.action));
     const previous = points[previousIndex];
     if (previous?.action !== 'fork') {
       const custody = previous?.custody ?? new Map();
