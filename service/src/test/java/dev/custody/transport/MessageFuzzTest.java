@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.PeerDirectoryMessage;
 import dev.custody.control.RegionIdentity;
+import dev.custody.formats.GoldenFiles;
 import dev.custody.group.Attachment;
 import dev.custody.group.GroupMessage;
 import dev.custody.group.GroupReply;
@@ -29,12 +30,18 @@ import dev.custody.servers.ServerMessage;
 import dev.custody.simulator.MessageSamples;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Decodes mutations of real messages with the production codec, which must refuse them without exhausting memory. */
 @Tag("fuzz")
@@ -50,6 +57,25 @@ final class MessageFuzzTest {
                     .as(recordNames)
                     .isEqualTo(bytes);
         });
+    }
+
+    static List<Path> listGoldenFiles() throws IOException {
+        return GoldenFiles.listFiles(
+                "messages.base64",
+                () -> SAMPLES.values().stream()
+                        .map(message -> Base64.getEncoder().encodeToString(CODEC.encodeMessage(message)))
+                        .toList());
+    }
+
+    /** A field that was added since must be optional, and is not sent while it has its default value. */
+    @ParameterizedTest(allowZeroInvocations = true)
+    @MethodSource("listGoldenFiles")
+    void decodesReleasedMessagesAndEncodesThemUnchanged(Path goldenFile) throws IOException {
+        assertThat(Files.readAllLines(goldenFile))
+                .isNotEmpty()
+                .map(Base64.getDecoder()::decode)
+                .allSatisfy(bytes -> assertThat(CODEC.encodeMessage(CODEC.decodeMessage(bytes)))
+                        .isEqualTo(bytes));
     }
 
     @Test

@@ -275,9 +275,13 @@ class CrashedResyncIT {
                 .skip(Math.max(0, finishedJobs.size() - 2))
                 .toList()) {
             submitConcurrently(job.getKey(), job.getValue().attempt() + 2);
-            assertThat(scenario.waitForJob(NORTH, job.getKey().requestId()).equals(job.getValue()))
-                    .as("%s is unchanged", job.getKey().requestId())
-                    .isTrue();
+            assertThat(scenario.waitForJob(NORTH, job.getKey().requestId()))
+                    .as(
+                            "%s is unchanged, apart from its groups' protection",
+                            job.getKey().requestId())
+                    .usingRecursiveComparison()
+                    .ignoringFields("state", "unprotectedGroups")
+                    .isEqualTo(job.getValue());
         }
         assertThat(scenario.readStatuses(NORTH, groupNames).values().stream()
                         .map(GroupView.Status::state)

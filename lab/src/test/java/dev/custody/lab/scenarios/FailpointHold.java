@@ -32,7 +32,8 @@ final class FailpointHold implements Closeable {
         nodes = nodeNames.stream().map(cluster.readState()::getNode).toList();
         trigger = new Trigger(
                 UUID.randomUUID().toString(), nodes.stream().map(LocalNode::pid).toList(), subject, skipCount);
-        triggerFile = cluster.getLayout().directory().resolve(FileFailpointHandler.formatTriggerFileName(failpoint));
+        triggerFile = Files.createDirectories(cluster.getLayout().directory().resolve(failpoint.name()))
+                .resolve(trigger.id() + FileFailpointHandler.TRIGGER_SUFFIX);
         TextFiles.replaceFile(triggerFile, Json.MAPPER.writeValueAsBytes(trigger));
     }
 

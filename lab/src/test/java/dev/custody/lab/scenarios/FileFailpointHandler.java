@@ -2,6 +2,7 @@ package dev.custody.lab.scenarios;
 
 import dev.custody.api.model.Json;
 import dev.custody.runtime.Failpoint;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,16 +12,18 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * The node's side of a {@link FailpointHold}. The first thread that matches a trigger file renames it, and waits until the
- * test deletes the renamed file. The files are in the cluster's directory, which is the nodes' working directory.
+ * test deletes the renamed file. Each failpoint has a directory in the cluster's, the nodes' working directory.
  */
 public final class FileFailpointHandler implements Failpoint.Handler {
     static final List<String> JVM_OPTIONS =
             List.of("-D%s=%s".formatted(Failpoint.HANDLER_PROPERTY, FileFailpointHandler.class.getName()));
+    static final String TRIGGER_SUFFIX = ".trigger";
     static final String ANY_SUBJECT = "*";
     static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
@@ -34,23 +37,24 @@ public final class FileFailpointHandler implements Failpoint.Handler {
         }
     }
 
-    static String formatTriggerFileName(Failpoint failpoint) {
-        return failpoint + ".trigger";
-    }
-
     @Override
     public void handleFailpoint(Failpoint failpoint, String subject) {
-        Path triggerFile = Path.of(formatTriggerFileName(failpoint));
-        if (!Files.exists(triggerFile)) {
-            return;
+        File[] triggerFiles = new File(failpoint.name()).listFiles((_, name) -> name.endsWith(TRIGGER_SUFFIX));
+        for (File triggerFile : Objects.requireNonNullElse(triggerFiles, new File[0])) {
+            holdIfMatching(triggerFile.toPath(), subject);
         }
+    }
+
+    private void holdIfMatching(Path triggerFile, String subject) {
         try {
             Trigger trigger = Json.MAPPER.readValue(Files.readAllBytes(triggerFile), Trigger.class);
             if (trigger.pids().contains(pid)
                     && List.of(ANY_SUBJECT, subject).contains(trigger.subject())
                     && matchCounts.merge(trigger, 1, Integer::sum) > trigger.skipCount()) {
                 Path heldFile = Files.move(
-                        triggerFile, Path.of(trigger.formatHeldFileName(pid)), StandardCopyOption.ATOMIC_MOVE);
+                        triggerFile,
+                        triggerFile.resolveSibling(trigger.formatHeldFileName(pid)),
+                        StandardCopyOption.ATOMIC_MOVE);
                 while (Files.exists(heldFile)) {
                     LockSupport.parkNanos(POLL_INTERVAL.toNanos());
                 }
