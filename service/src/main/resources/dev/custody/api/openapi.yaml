@@ -719,6 +719,8 @@ components:
         auto_takeover:
           description: The peer's silence after which the standby takes over, from 10s to 24h; default never
           type: string
+        rpo_millis: {type: integer, format: int64, description: In place of rpo; a GroupSpec is therefore a valid group}
+        auto_takeover_millis: {type: [integer, 'null'], format: int64, description: In place of auto_takeover}
     GroupFile.Server:
       type: object
       additionalProperties: false
@@ -726,7 +728,7 @@ components:
       properties:
         name: {$ref: '#/components/schemas/Name'}
         boot_order: {type: integer}
-        driver: {type: string}
+        driver: {type: [string, 'null']}
         parameters: {type: object, additionalProperties: {type: string}}
         hosts:
           description: Node name by region
@@ -736,12 +738,13 @@ components:
     GroupFile.Disk:
       type: object
       additionalProperties: false
-      required: [name, size]
+      required: [name]
       properties:
         name: {$ref: '#/components/schemas/Name'}
         size:
           description: A multiple of 512 bytes, such as 64GiB
           type: string
+        size_bytes: {type: integer, format: int64, description: In place of size}
     GroupHistory:
       type: object
       properties:

@@ -3,15 +3,19 @@ package dev.custody.api;
 import static dev.custody.api.ApiFixture.formatGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ApplyResult.Change;
 import dev.custody.api.model.GroupDiff;
 import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
+import dev.custody.api.model.Json;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.CustodyState;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -23,6 +27,40 @@ import org.junit.jupiter.params.provider.CsvSource;
 class GroupRoutesTest {
     @AutoClose
     private final ApiFixture api = new ApiFixture();
+
+    @Test
+    void appliesAShownSpecAgainWithoutChange() throws IOException {
+        api.applyGroups("", """
+                {'name': 'shown', 'active_region': 'north', 'priority': 2, 'rpo': '1500ms', 'rpo_policy': 'report', 'auto_takeover': '2m',
+                 'labels': {'tier': 'gold'}, 'servers': [{'name': 'db', 'boot_order': 3, 'parameters': {'a': 'b'},
+                 'hosts': {'north': 'north-1'}, 'disks': [{'name': 'data', 'size': '3TiB'}]}]}""");
+        JsonNode spec = Json.MAPPER
+                .readTree(api.sendRequest("GET", "/v1/groups/shown", "").body())
+                .required("spec");
+
+        assertThat(api.applyGroups("", spec.toString()).results())
+                .extracting(ApplyResult.GroupChange::change)
+                .containsExactly(ApplyResult.Change.UNCHANGED);
+        assertThat(api.expectError(
+                        "POST",
+                        "/v1/groups/apply",
+                        "{'groups': [%s]}".formatted(((ObjectNode) spec).put("rpo", "5s")),
+                        ApiError.Code.INVALID_REQUEST))
+                .contains("rpo: given twice");
+    }
+
+    @Test
+    void treatsComposedAndDecomposedLabelsAsEqual() {
+        String group = ApiFixture.formatGroup("site", "north", "1GiB").replace("'id': 'site'", "'city': '%s'");
+        api.applyGroups("", group.formatted("Z\u00fcrich"));
+
+        assertThat(api.applyGroups("", group.formatted("Zu\u0308rich")).results())
+                .extracting(ApplyResult.GroupChange::change)
+                .containsExactly(ApplyResult.Change.UNCHANGED);
+        assertThat(api.post("/v1/groups/query", "{'selector': {'city': 'Zu\u0308rich'}}", GroupList.class)
+                        .groups())
+                .hasSize(1);
+    }
 
     @Test
     void appliesOnlyThisRegionsGroups() {

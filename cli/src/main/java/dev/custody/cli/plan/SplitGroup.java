@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
+import dev.custody.api.model.Labels;
 import dev.custody.api.model.PlanRow;
 import dev.custody.cli.client.ClusterClient.GroupListing;
 import dev.custody.model.PlannedCustody;
@@ -44,8 +45,7 @@ public record SplitGroup(String name, SortedMap<String, GroupView.Status> region
 
     /** The regions may have been relabelled differently since the split, and either counts. */
     public boolean hasLabel(String key, String value) {
-        return regions.values().stream()
-                .anyMatch(status -> value.equals(status.labels().get(key)));
+        return regions.values().stream().anyMatch(status -> Labels.containsLabel(status.labels(), key, value));
     }
 
     /** Returns the region that has written since the fork, or null if both have or neither has. A discard is a write. */

@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  * Nothing in it is checked, so any component may be null, until {@link GroupFileValidator} has accepted it.
  */
 public record GroupFile(@Nullable List<Group> groups) {
-    /** {@code activeRegion} matters only at creation. {@code rpo} and {@code autoTakeover} are durations such as {@code 60s}. */
+    /**
+     * {@code activeRegion} matters only at creation. {@code rpo} and {@code autoTakeover} are durations such as {@code 60s}.
+     * They can be given in milliseconds instead, so that a {@link GroupSpec} in a response can be applied again.
+     */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Group(
             @Nullable String name,
@@ -21,7 +24,9 @@ public record GroupFile(@Nullable List<Group> groups) {
             GroupSpec.@Nullable RpoPolicy rpoPolicy,
             @Nullable Map<String, String> labels,
             @Nullable List<Server> servers,
-            @Nullable String autoTakeover) {
+            @Nullable String autoTakeover,
+            @Nullable Long rpoMillis,
+            @Nullable Long autoTakeoverMillis) {
         public Group(
                 @Nullable String name,
                 @Nullable String activeRegion,
@@ -30,7 +35,7 @@ public record GroupFile(@Nullable List<Group> groups) {
                 GroupSpec.@Nullable RpoPolicy rpoPolicy,
                 @Nullable Map<String, String> labels,
                 @Nullable List<Server> servers) {
-            this(name, activeRegion, priority, rpo, rpoPolicy, labels, servers, null);
+            this(name, activeRegion, priority, rpo, rpoPolicy, labels, servers, null, null, null);
         }
     }
 
@@ -44,6 +49,14 @@ public record GroupFile(@Nullable List<Group> groups) {
             @Nullable Map<String, String> hosts,
             @Nullable List<Disk> disks) {}
 
-    /** {@code size} is a size such as {@code 64GiB}. */
-    public record Disk(@Nullable String name, @Nullable String size) {}
+    /** {@code size} is a size such as {@code 64GiB}. {@code sizeBytes} can take its place. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Disk(
+            @Nullable String name,
+            @Nullable String size,
+            @Nullable Long sizeBytes) {
+        public Disk(@Nullable String name, @Nullable String size) {
+            this(name, size, null);
+        }
+    }
 }

@@ -62,16 +62,17 @@ public final class GroupFileValidator {
 
     private ValidGroup convertGroup(String name, GroupFile.Group group) {
         String activeRegion = group.activeRegion();
-        String autoTakeover = group.autoTakeover();
+        String rpo = chooseQuantity("rpo", group.rpo(), group.rpoMillis(), "ms");
+        String autoTakeover = chooseQuantity("auto_takeover", group.autoTakeover(), group.autoTakeoverMillis(), "ms");
         if (activeRegion != null) {
             checkRegion("active_region", activeRegion);
         }
         GroupSpec spec = new GroupSpec(
                 Names.checkNewGroupName(name),
                 checkRank("priority", requireNonNullElse(group.priority(), DEFAULT_PRIORITY), 1),
-                addLocation("rpo", () -> parseMillis(requireNonNullElse(group.rpo(), DEFAULT_RPO), MIN_RPO)),
+                addLocation("rpo", () -> parseMillis(requireNonNullElse(rpo, DEFAULT_RPO), MIN_RPO)),
                 requireNonNullElse(group.rpoPolicy(), GroupSpec.RpoPolicy.ENFORCE),
-                convertMap("labels", group.labels()),
+                Labels.normalizeLabels(convertMap("labels", group.labels())),
                 convertList("server", group.servers(), MAX_SERVER_COUNT, GroupFile.Server::name, this::convertServer),
                 autoTakeover == null
                         ? null
@@ -97,8 +98,23 @@ public final class GroupFileValidator {
                         server.disks(),
                         Blocks.MAX_DISK_COUNT,
                         GroupFile.Disk::name,
-                        (diskName, disk) ->
-                                new DiskSpec(diskName, addLocation("size", () -> parseDiskBytes(disk.size())))));
+                        GroupFileValidator::convertDisk));
+    }
+
+    private static DiskSpec convertDisk(String name, GroupFile.Disk disk) {
+        String size = chooseQuantity("size", disk.size(), disk.sizeBytes(), "B");
+        return new DiskSpec(name, addLocation("size", () -> parseDiskBytes(size)));
+    }
+
+    /** Returns the quantity that was given either as {@code text} or as a {@code number} of {@code unit}. */
+    private static @Nullable String chooseQuantity(
+            String field, @Nullable String text, @Nullable Long number, String unit) {
+        return number == null
+                ? text
+                : addLocation(field, () -> {
+                    checkArgument(text == null, "given twice, also as %d %s; keep one", number, unit);
+                    return number + unit;
+                });
     }
 
     private static void checkGroupTotals(GroupSpec spec) {

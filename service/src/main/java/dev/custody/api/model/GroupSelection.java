@@ -29,6 +29,8 @@ public record GroupSelection(List<String> names, Map<String, String> selector, b
 
     /** Returns whether a group with this flag and these labels satisfies {@code split} and {@code selector}. */
     public boolean matchesGroup(boolean splitBrainRisk, Map<String, String> labels) {
-        return (!split || splitBrainRisk) && labels.entrySet().containsAll(selector.entrySet());
+        return (!split || splitBrainRisk)
+                && selector.entrySet().stream()
+                        .allMatch(label -> Labels.containsLabel(labels, label.getKey(), label.getValue()));
     }
 }

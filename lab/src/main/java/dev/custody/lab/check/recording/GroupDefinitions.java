@@ -30,6 +30,8 @@ final class GroupDefinitions {
                 null,
                 null,
                 List.of(new GroupFile.Server("server", null, null, null, null, disks)),
-                growingBytes == null ? null : Recorder.AUTO_TAKEOVER.toSeconds() + "s");
+                growingBytes == null ? null : Recorder.AUTO_TAKEOVER.toSeconds() + "s",
+                null,
+                null);
     }
 }
