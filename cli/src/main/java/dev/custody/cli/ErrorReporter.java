@@ -20,7 +20,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns every failure into a message on stderr and an exit code. Only a defect prints a stack trace. */
-final class ErrorReporter {
+public final class ErrorReporter {
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\xA0&&[^\\n\\t]]");
 
     private final PrintWriter stderr;
@@ -79,7 +79,7 @@ final class ErrorReporter {
     }
 
     /** The message of these file system exceptions is only the path. */
-    private static String describeFailure(Throwable failure) {
+    public static String describeFailure(Throwable failure) {
         String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
         return switch (failure) {
             case NoSuchFileException _ -> message + ": no such file or directory";

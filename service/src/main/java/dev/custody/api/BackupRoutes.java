@@ -3,6 +3,7 @@ package dev.custody.api;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupChanges;
 import dev.custody.api.model.BackupList;
+import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.SparseStreamWriter;
@@ -16,10 +17,9 @@ import dev.custody.model.Names;
 import dev.custody.security.Role;
 import io.javalin.http.Context;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 
 /** Listing, showing and downloading divergence backups. */
 final class BackupRoutes {
@@ -35,13 +35,15 @@ final class BackupRoutes {
 
     List<Route> listRoutes() {
         return List.of(
-                Route.createGet("/v1/backups", _ -> listBackups(finder.selectBackupOwners(GroupSelection.ALL, true))),
+                Route.createGet(
+                        "/v1/backups", call -> listBackups(call, GroupSelection.ALL, true), "created_by", "empty"),
                 Route.createQuery(
                         "/v1/backups/query",
                         Role.VIEWER,
-                        call -> listBackups(finder.selectBackupOwners(
-                                call.readBody(GroupSelection.class), call.getFlag("ignore_missing"))),
-                        "ignore_missing"),
+                        call -> listBackups(call, call.readBody(GroupSelection.class), call.getFlag("ignore_missing")),
+                        "ignore_missing",
+                        "created_by",
+                        "empty"),
                 Route.createGet(
                         "/v1/backups/{id}",
                         call -> BackupView.describeBackup(getBackup(call.getPathParameter("id")), region.getName())),
@@ -54,29 +56,11 @@ final class BackupRoutes {
                         "skip_lost"));
     }
 
-    private BackupList listBackups(List<GroupFinder.FoundGroup> groups) {
-        List<String> groupNames = groups.stream()
-                .filter(group -> group.status() == null || group.status().backupCount() > 0)
-                .map(GroupFinder.FoundGroup::getName)
-                .toList();
-        Map<String, GroupReply.Detail> details = calls.readDetails(
-                groups.stream()
-                        .filter(group ->
-                                group.status() != null && group.status().backupCount() > 0)
-                        .map(GroupFinder.FoundGroup::getName)
-                        .toList(),
-                GroupCalls.QUERY_TIMEOUT);
-        List<BackupView> backups = groupNames.stream()
-                .map(details::get)
-                .filter(Objects::nonNull)
-                .flatMap(
-                        detail -> calls.readAllBackups(detail).stream().sorted(Comparator.comparingLong(Backup::epoch)))
-                .map(backup -> BackupView.describeBackup(backup, region.getName()))
-                .toList();
-        return new BackupList(
-                region.getName(),
-                backups,
-                groupNames.stream().filter(name -> !details.containsKey(name)).toList());
+    private BackupList listBackups(ApiCall call, GroupSelection groups, boolean ignoreMissing) {
+        var filter =
+                new BackupSelection(Set.of(), call.findQueryParameter("created_by"), Map.of(), call.getFlag("empty"));
+        return new BackupFinder(region, finder, calls)
+                .listBackups(finder.selectBackupOwners(groups, ignoreMissing), filter, GroupCalls.QUERY_TIMEOUT);
     }
 
     private Backup getBackup(String backupId) {

@@ -108,6 +108,10 @@ final class GroupFinder {
         return filterGroups(selection, ignoreMissing, LISTING, _ -> true);
     }
 
+    List<FoundGroup> selectBackupOwnersForJob(GroupSelection selection) {
+        return filterGroups(selection, true, JOB_SELECTION, _ -> true);
+    }
+
     /** Returns the running drills of the selected groups. A drill's own name selects it too. */
     private List<FoundGroup> selectDrills(GroupSelection selection, StatusQuery query) {
         checkSelection(selection);

@@ -9,9 +9,9 @@ import dev.custody.group.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Asks each unfinished group of a job what it would answer, without storing or changing anything. */
 final class JobDryRun {
@@ -26,28 +26,25 @@ final class JobDryRun {
 
     /** Returns a finished copy of {@code job}. */
     Job evaluateJob(Job job) {
-        Map<String, Integer> groupIndexes = new HashMap<>();
-        for (int groupIndex = 0; groupIndex < job.groups().size(); groupIndex++) {
-            if (!job.groups().get(groupIndex).isFinished()) {
-                groupIndexes.put(job.getGroupName(groupIndex), groupIndex);
-            }
-        }
-        Map<String, GroupReply.Status> statuses = calls.callGroups(
-                groupIndexes.keySet(), _ -> new GroupRequest.GetQuickStatus(), GroupCalls.COMMAND_TIMEOUT);
-        Map<String, GroupReply.Command> replies = calls.callGroups(
+        List<Integer> groupIndexes = IntStream.range(0, job.groups().size())
+                .filter(groupIndex -> !job.groups().get(groupIndex).isFinished())
+                .boxed()
+                .toList();
+        Map<Integer, GroupReply.Status> statuses = calls.callGroups(
+                groupIndexes, job::getGroupName, _ -> new GroupRequest.GetQuickStatus(), GroupCalls.COMMAND_TIMEOUT);
+        Map<Integer, GroupReply.Command> replies = calls.callGroups(
                 statuses.keySet(),
-                name -> job.createCommand(
-                        requireNonNull(groupIndexes.get(name)),
-                        requireNonNull(statuses.get(name)).term(),
-                        true),
+                job::getGroupName,
+                groupIndex -> job.createCommand(
+                        groupIndex, requireNonNull(statuses.get(groupIndex)).term(), true),
                 GroupCalls.COMMAND_TIMEOUT);
         List<GroupProgress> groups = new ArrayList<>(job.groups());
-        groupIndexes.forEach((name, groupIndex) -> {
-            GroupReply.Command reply = replies.get(name);
+        for (int groupIndex : groupIndexes) {
+            GroupReply.Command reply = replies.get(groupIndex);
             groups.set(
                     groupIndex,
                     new GroupProgress(job.attempt(), 0, 0, false, reply == null ? NO_ANSWER : reply.result()));
-        });
+        }
         return job.withGroups(groups);
     }
 }

@@ -1,7 +1,9 @@
 package dev.custody.api;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.GroupFileValidator;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobPriorityRequest;
@@ -15,6 +17,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -23,6 +26,8 @@ import java.util.regex.Pattern;
 final class JobRequests {
     private static final Pattern CLIENT_USER = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,128}");
     private static final int MAX_ATTEMPT = 1_000_000;
+    private static final Set<JobAction> BULK_BACKUP_ACTIONS =
+            Set.of(JobAction.HOLD_BACKUP, JobAction.UNHOLD_BACKUP, JobAction.COPY_BACKUP, JobAction.DELETE_BACKUP);
 
     private JobRequests() {}
 
@@ -31,7 +36,9 @@ final class JobRequests {
         ApiCall.checkPresent("action", request.action());
 
         checkRequestId(request.requestId());
-        if (request.plan() == null) {
+        if (request.backups() != null) {
+            checkBackups(request, request.backups());
+        } else if (request.plan() == null) {
             ApiCall.checkPresent("groups", request.groups());
             GroupFinder.checkSelection(requireNonNull(request.groups()));
         } else {
@@ -87,17 +94,32 @@ final class JobRequests {
     }
 
     static JobParameters deriveParameters(JobRequest request) {
-        String digest = request.plan() == null
-                ? digestSelection(requireNonNull(request.groups()))
-                : PlanRow.digestRows(request.plan());
-        return new JobParameters(request.action(), request.force(), digest, request.target());
+        return new JobParameters(request.action(), request.force(), digestSelection(request), request.target());
+    }
+
+    private static void checkBackups(JobRequest request, BackupSelection backups) {
+        if (!BULK_BACKUP_ACTIONS.contains(request.action())
+                || request.groups() != null
+                || request.plan() != null
+                || request.target().backupId() != null) {
+            throw ApiException.createInvalidRequest(
+                    "backups applies only to actions hold_backup, unhold_backup, copy_backup and delete_backup, without groups, plan and target.backup_id");
+        }
+        if (!backups.hasCriteria()) {
+            throw ApiException.createInvalidRequest(
+                    "backups needs at least one of ids, created_by, selector and empty");
+        }
+        if (backups.createdBy() != null) {
+            checkRequestId(backups.createdBy());
+        }
+        GroupFinder.checkSelection(ApiException.validateInput(backups::selectGroups));
     }
 
     private static void checkTarget(JobRequest request) {
         JobAction action = request.action();
         JobTarget target = request.target();
         String backupId = target.backupId();
-        if (action.needsBackup() != (backupId != null)) {
+        if (action.needsBackup() != (backupId != null || request.backups() != null)) {
             throw ApiException.createInvalidRequest(
                     "target.backup_id is required for the actions on a backup, and applies to no other");
         }
@@ -128,12 +150,24 @@ final class JobRequests {
     }
 
     /** The digest is stored with the job, so this canonical form must not change. */
-    private static String digestSelection(GroupSelection selection) {
-        List<Object> canonical = List.of(
-                new TreeSet<>(selection.names()),
-                new TreeMap<>(selection.selector()),
-                selection.split(),
-                selection.all());
+    private static String digestSelection(JobRequest request) {
+        if (request.plan() != null) {
+            return PlanRow.digestRows(request.plan());
+        }
+        BackupSelection backups = request.backups();
+        if (backups != null) {
+            return digestValues(List.of(
+                    new TreeSet<>(backups.ids()),
+                    requireNonNullElse(backups.createdBy(), ""),
+                    new TreeMap<>(backups.selector()),
+                    backups.empty()));
+        }
+        GroupSelection groups = requireNonNull(request.groups());
+        return digestValues(
+                List.of(new TreeSet<>(groups.names()), new TreeMap<>(groups.selector()), groups.split(), groups.all()));
+    }
+
+    private static String digestValues(List<Object> canonical) {
         return HexFormat.of()
                 .formatHex(
                         Digests.computeSha256(Json.MAPPER.valueToTree(canonical).toString()));

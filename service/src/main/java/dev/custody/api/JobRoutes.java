@@ -35,6 +35,7 @@ final class JobRoutes {
 
     private final Region region;
     private final GroupFinder finder;
+    private final BackupFinder backups;
     private final JobStore store;
     private final JobSubmitter submitter;
     private final JobDryRun dryRun;
@@ -45,6 +46,7 @@ final class JobRoutes {
         this.region = region;
         this.finder = finder;
         this.store = store;
+        backups = new BackupFinder(region, finder, calls);
         submitter = new JobSubmitter(store);
         dryRun = new JobDryRun(calls);
         transfers = new ResyncTransfers(calls, new ProgressCache());
@@ -117,6 +119,9 @@ final class JobRoutes {
     }
 
     private List<JobDefinition.Group> resolveGroups(JobRequest request) {
+        if (request.backups() != null) {
+            return backups.resolveJobRows(request.backups());
+        }
         List<PlanRow> plan = request.plan();
         if (plan == null) {
             return describeGroups(
@@ -141,7 +146,8 @@ final class JobRoutes {
                                 group.status().epoch(),
                                 group.status().requestRecordCount(),
                                 preconditions.get(group.getName()),
-                                !group.status().runningServers().isEmpty()))
+                                !group.status().runningServers().isEmpty(),
+                                null))
                 .toList();
     }
 

@@ -77,7 +77,7 @@ final class JobViews {
                 result.reason(),
                 result.backupId() == null ? job.findTargetBackup(groupIndex) : result.backupId(),
                 group.epoch() == null ? null : result.epoch(),
-                result.message(),
+                result.message().replace(job.formatRowRequestId(groupIndex), job.getRequestId()),
                 result.downtimeMillis() == null ? null : result.downtimeMillis() / 1000.0);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.custody.custody.CustodyRecord;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.CommandResult;
+import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.Stored;
 import java.util.Locale;
@@ -96,7 +97,7 @@ record AuditedChange(
                 timeMillis,
                 actor,
                 action,
-                requestId,
+                Names.parseJobRequestId(requestId),
                 groupName,
                 requireNonNullElse(outcome, AuditEvent.DONE),
                 detail);

@@ -24,6 +24,10 @@ public record JobTarget(
         this(backupId, newGroup, startServers, false, false);
     }
 
+    public JobTarget withBackup(String newBackupId) {
+        return new JobTarget(newBackupId, newGroup, startServers, requirePeerCopy, purge);
+    }
+
     public static JobTarget selectBackup(String backupId) {
         return new JobTarget(backupId, null, false);
     }

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 public final class Names {
     private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}(\\.drill)?");
     private static final String DRILL_SUFFIX = ".drill";
+    private static final String ROW_SEPARATOR = "/";
+    private static final Pattern BACKUP_ID = Pattern.compile(".+\\.e\\d+-[0-9a-f]{8}");
     private static final Pattern VALID_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
 
     private Names() {}
@@ -68,9 +70,23 @@ public final class Names {
         return validName;
     }
 
+    /** No client can choose such an ID, because of its separator. */
+    public static String formatRowRequestId(String jobRequestId, int rowIndex) {
+        return jobRequestId + ROW_SEPARATOR + rowIndex;
+    }
+
+    /** Reverses {@link #formatRowRequestId}, and returns any other ID unchanged. */
+    public static String parseJobRequestId(String requestId) {
+        return requestId.split(ROW_SEPARATOR, 2)[0];
+    }
+
     /** Formats {@code GROUP.eEPOCH-RANDOM}, from which {@link #findGroupOfBackup} recovers the group. */
     public static String formatBackupId(String groupName, long epoch, int randomSuffix) {
         return "%s.e%d-%08x".formatted(groupName, epoch, randomSuffix);
+    }
+
+    public static boolean isBackupId(String text) {
+        return BACKUP_ID.matcher(text).matches();
     }
 
     /** Returns the group name in {@code backupId}, or null if the ID is malformed. */

@@ -399,6 +399,9 @@ paths:
     get:
       operationId: listBackups
       summary: All divergence backups
+      parameters:
+        - $ref: '#/components/parameters/CreatedBy'
+        - $ref: '#/components/parameters/Empty'
       responses:
         '200':
           description: OK
@@ -409,6 +412,8 @@ paths:
       operationId: queryBackups
       summary: The backups of the selected groups
       parameters:
+        - $ref: '#/components/parameters/CreatedBy'
+        - $ref: '#/components/parameters/Empty'
         - $ref: '#/components/parameters/IgnoreMissing'
       requestBody:
         required: true
@@ -476,6 +481,8 @@ components:
       in: query
       description: Sends a frame of type 5 for each lost block. Otherwise the first one ends the stream with an error
       schema: {type: boolean}
+    CreatedBy: {name: created_by, in: query, description: Only the backups that this request ID made, schema: {type: string}}
+    Empty: {name: empty, in: query, description: Only the backups with no diverged bytes, schema: {type: boolean}}
     BackupId: {name: id, in: path, required: true, schema: {type: string}}
     DiskName: {name: disk, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     AuditGroup: {name: group, in: query, schema: {type: string}}
@@ -903,6 +910,21 @@ components:
             once both jobs have finished, as resync with request_id ID. Each job takes the rows that have its step
           type: [array, 'null']
           items: {$ref: '#/components/schemas/PlanRow'}
+        backups: {$ref: '#/components/schemas/BackupSelection'}
+    BackupSelection:
+      type: object
+      additionalProperties: false
+      description: >-
+        In place of groups and target.backup_id, for hold_backup, unhold_backup, copy_backup and delete_backup. The job
+        has one result for each backup that this region stores and that satisfies all the given criteria, and may be empty
+      properties:
+        ids: {type: array, items: {type: string}}
+        created_by: {type: [string, 'null'], description: The request ID that made the backups}
+        selector:
+          description: Labels that the group has now, or had when it was deleted
+          type: object
+          additionalProperties: {type: string}
+        empty: {type: boolean, description: Only the backups with no diverged bytes}
     PlanRow:
       type: object
       additionalProperties: false

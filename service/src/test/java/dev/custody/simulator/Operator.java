@@ -83,7 +83,8 @@ final class Operator {
                         status.epoch(),
                         status.requestRecordCount(),
                         planned,
-                        !status.runningServers().isEmpty())));
+                        !status.runningServers().isEmpty(),
+                        null)));
         trace.accept("submit %s at epoch %d: %s, planned=%s"
                 .formatted(definition.requestId(), status.epoch(), parameters, planned));
         jobs.add(definition);

@@ -131,7 +131,15 @@ public final class ApiClient {
 
     /** Omits the groups that this region does not know. */
     public BackupList queryBackups(GroupSelection selection) {
-        return sendRequest("/v1/backups/query?ignore_missing=true", selection, BackupList.class);
+        return queryBackups(selection, null, false);
+    }
+
+    public BackupList queryBackups(GroupSelection selection, @Nullable String createdBy, boolean onlyEmpty) {
+        return sendRequest(
+                "/v1/backups/query?ignore_missing=true&empty=" + onlyEmpty
+                        + (createdBy == null ? "" : "&created_by=" + Names.checkId("request", createdBy)),
+                selection,
+                BackupList.class);
     }
 
     public PinnedSnapshot pinSnapshot(String groupName, @Nullable UUID snapshot) {

@@ -6,14 +6,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** The threads for concurrent requests. They are daemons, so one that waits for a frozen node never blocks the exit. */
-final class BackgroundTasks {
+public final class BackgroundTasks {
     static final ExecutorService EXECUTOR = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("api-client-", 0).daemon().factory());
 
     private BackgroundTasks() {}
 
     /** Returns the result of a task that throws no checked exception, or rethrows its exception. */
-    static <T> T awaitResult(Future<T> task) {
+    public static <T> T awaitResult(Future<T> task) {
         try {
             return task.get();
         } catch (InterruptedException exception) {

@@ -1,5 +1,6 @@
 package dev.custody.cli.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.SparseStreamReader;
@@ -63,6 +64,19 @@ public final class BackupExporter {
             }
             Files.delete(stagingDirectory);
         }
+    }
+
+    /** Returns whether {@code directory} has every file of an export of {@code backup} that lost no range. It reads no disk. */
+    public static boolean hasIntactExport(BackupView backup, Path directory) throws IOException {
+        Path manifestFile = directory.resolve(MANIFEST_FILE_NAME);
+        if (!Files.exists(manifestFile)) {
+            return false;
+        }
+        JsonNode manifest = Json.MAPPER.readTree(manifestFile.toFile());
+        return manifest.path("id").asText().equals(backup.id())
+                && manifest.path("lost_ranges").isEmpty()
+                && backup.spec().listDisks().stream()
+                        .allMatch(disk -> Files.exists(directory.resolve(formatFileName(disk))));
     }
 
     private ExportManifest writeFiles(ApiClient region, BackupView backup, Path directory) throws IOException {

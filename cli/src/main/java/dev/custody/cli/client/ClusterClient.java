@@ -1,7 +1,6 @@
 package dev.custody.cli.client;
 
 import dev.custody.api.model.ApiError;
-import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupSelection;
@@ -55,6 +54,10 @@ public final class ClusterClient {
 
     public List<String> listRegionNames() {
         return List.copyOf(regions.keySet());
+    }
+
+    public List<ApiClient> listRegions() {
+        return List.copyOf(regions.values());
     }
 
     public ApiClient getRegion(String regionName) {
@@ -158,12 +161,6 @@ public final class ClusterClient {
                 .map(entry -> MergedGroup.mergeViews(entry.getKey(), entry.getValue()))
                 .toList();
         return new GroupListing(groups, source);
-    }
-
-    /** Lists the backups of the named groups or, if {@code groupNames} is empty, of all. */
-    public RegionResponses<BackupList> listBackups(List<String> groupNames) {
-        GroupSelection selection = groupNames.isEmpty() ? GroupSelection.ALL : GroupSelection.selectNames(groupNames);
-        return queryRegions(client -> client.queryBackups(selection));
     }
 
     /** Returns the backup's label by the name of a region that holds it, preferring the original to a copy. */

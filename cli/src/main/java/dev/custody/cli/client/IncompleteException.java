@@ -9,7 +9,7 @@ public final class IncompleteException extends RuntimeException {
     }
 
     /** Restores the thread's interrupt status, which catching {@link InterruptedException} has cleared. */
-    static IncompleteException createForInterrupt() {
+    public static IncompleteException createForInterrupt() {
         Thread.currentThread().interrupt();
         return new IncompleteException("interrupted");
     }

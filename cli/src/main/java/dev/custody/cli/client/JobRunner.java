@@ -1,5 +1,6 @@
 package dev.custody.cli.client;
 
+import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.JobView;
@@ -22,7 +23,8 @@ public final class JobRunner {
             boolean dryRun,
             JobTarget target,
             @Nullable Integer priority,
-            @Nullable List<PlanRow> plan) {
+            @Nullable List<PlanRow> plan,
+            @Nullable BackupSelection backups) {
         public Order(
                 String requestId,
                 JobAction action,
@@ -30,7 +32,7 @@ public final class JobRunner {
                 boolean force,
                 boolean dryRun,
                 JobTarget target) {
-            this(requestId, action, groups, force, dryRun, target, null, null);
+            this(requestId, action, groups, force, dryRun, target, null, null, null);
         }
 
         public Order(String requestId, JobAction action, GroupSelection groups, boolean force, boolean dryRun) {
@@ -38,16 +40,21 @@ public final class JobRunner {
         }
 
         public Order asDryRun() {
-            return new Order(requestId, action, groups, force, true, target, priority, plan);
+            return new Order(requestId, action, groups, force, true, target, priority, plan, backups);
         }
 
         public Order withPriority(@Nullable Integer newPriority) {
-            return new Order(requestId, action, groups, force, dryRun, target, newPriority, plan);
+            return new Order(requestId, action, groups, force, dryRun, target, newPriority, plan, backups);
+        }
+
+        public Order withBackups(BackupSelection newBackups) {
+            return new Order(requestId, action, groups, force, dryRun, target, priority, plan, newBackups);
         }
 
         /** Returns the order for one step of a resync plan. */
         public static Order createPlanStep(String requestId, JobAction action, List<PlanRow> rows, boolean dryRun) {
-            return new Order(requestId, action, PlanRow.selectGroups(rows), false, dryRun, JobTarget.NONE, null, rows);
+            return new Order(
+                    requestId, action, PlanRow.selectGroups(rows), false, dryRun, JobTarget.NONE, null, rows, null);
         }
     }
 
@@ -74,14 +81,15 @@ public final class JobRunner {
         JobRequest request = new JobRequest(
                 order.requestId(),
                 order.action(),
-                order.plan() == null ? order.groups() : null,
+                order.plan() == null && order.backups() == null ? order.groups() : null,
                 order.force(),
                 order.dryRun(),
                 System.getProperty("user.name"),
                 attempt,
                 order.target(),
                 order.priority(),
-                order.plan());
+                order.plan(),
+                order.backups());
         return retrier.retryRequest(() -> region.submitJob(request));
     }
 

@@ -9,8 +9,8 @@ import dev.custody.model.JobTarget;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "copy", description = "Store a backup in the other region too, sending only what that region lacks.")
-final class BackupCopyCommand extends BackupJobCommand {
+@Command(name = "copy", description = "Store backups in the other region too, sending only what that region lacks.")
+final class BackupCopyCommand extends BulkBackupCommand {
     @Option(names = "--to", required = true, paramLabel = "REGION", description = "The region that receives the copy.")
     private String targetRegion;
 
@@ -23,6 +23,9 @@ final class BackupCopyCommand extends BackupJobCommand {
                 .findFirst()
                 .orElseThrow(() -> new CommandException(
                         ExitCode.USAGE, "the client configuration names no region other than " + targetRegion));
-        return runJob(source, createOrder(JobAction.COPY_BACKUP, JobTarget.selectBackup(backupId)), FollowUp.NONE);
+        if (!selectionOptions.isSingleId()) {
+            return runOnSelection(cluster.restrictToRegion(source.getRegionName()), JobAction.COPY_BACKUP);
+        }
+        return runJob(source, createOrder(JobAction.COPY_BACKUP, JobTarget.selectBackup(getBackupId())), FollowUp.NONE);
     }
 }

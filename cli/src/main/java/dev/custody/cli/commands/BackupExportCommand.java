@@ -2,50 +2,92 @@ package dev.custody.cli.commands;
 
 import static dev.custody.cli.commands.Formats.formatBytes;
 
+import dev.custody.api.model.BackupView;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.BackupExporter;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.ExportManifest;
 import dev.custody.model.LostRange;
+import dev.custody.model.Names;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "export", description = "Write a backup's disks as sparse raw files, with a manifest.")
-final class BackupExportCommand extends ClusterCommand {
-    @Mixin
-    private BackupReference reference;
+@Command(name = "export", description = "Write backups' disks as sparse raw files, with a manifest for each backup.")
+final class BackupExportCommand extends BackupReadCommand {
 
     @Option(
             names = "--output-directory",
             required = true,
             paramLabel = "DIR",
-            description = "Where to create DISK.raw and manifest.json. No existing file is replaced.")
+            description =
+                    "Where to create DISK.raw and manifest.json: in DIR for a single ID, and otherwise in DIR/ID. No existing file is replaced.")
     private Path outputDirectory;
 
     @Override
     int runCommand(ClusterClient cluster) throws IOException {
+        if (!selectionOptions.isSingleId()) {
+            return exportSelection(cluster);
+        }
         ProgressPrinter progress = new ProgressPrinter(output);
         ExportManifest manifest = new BackupExporter(
-                        reference.restrictClient(cluster),
+                        regionFilter.restrictClient(cluster),
                         output::printWarning,
                         receivedBytes -> progress.printProgress(formatBytes(receivedBytes) + " exported"))
-                .exportBackup(reference.id, outputDirectory);
+                .exportBackup(selectionOptions.ids.getFirst(), outputDirectory);
         output.printResult(manifest, () -> formatFiles(manifest));
-        List<LostRange> lostRanges = manifest.label().lostRanges();
-        if (!lostRanges.isEmpty()) {
-            output.printWarning(
-                    "the export is incomplete: the files have zeroes in place of %s, which %s has lost. %s lists them as lost_ranges"
-                            .formatted(
-                                    LostRange.abbreviateRanges(lostRanges),
-                                    manifest.label().storedIn(),
-                                    BackupExporter.MANIFEST_FILE_NAME));
+        if (manifest.label().lostRanges().isEmpty()) {
+            return ExitCode.DONE;
         }
-        return lostRanges.isEmpty() ? ExitCode.DONE : ExitCode.ERROR;
+        output.printWarning(describeLoss(manifest.label()));
+        return ExitCode.ERROR;
+    }
+
+    /** A backup that both regions store is exported once, from its original. */
+    private int exportSelection(ClusterClient cluster) throws IOException {
+        BackupListing listing = listSelectedBackups(cluster);
+        Map<String, BackupView> backups = new LinkedHashMap<>();
+        listing.backups()
+                .forEach(backup ->
+                        backups.merge(backup.id(), backup, (first, second) -> first.isOriginal() ? first : second));
+        Files.createDirectories(outputDirectory);
+        return readBackups(
+                List.copyOf(backups.values()),
+                listing.isComplete()
+                        || backups.keySet()
+                                .equals(selectionOptions.requireSelection().ids()),
+                (backup, progressListener) -> exportToSubdirectory(cluster, backup, progressListener));
+    }
+
+    /** Keeps a finished export, so that repeating the command resumes it. */
+    private String exportToSubdirectory(ClusterClient cluster, BackupView backup, LongConsumer progressListener)
+            throws IOException {
+        Path directory = outputDirectory.resolve(Names.checkId("backup", backup.id()));
+        if (BackupExporter.hasIntactExport(backup, directory)) {
+            return "already in " + directory;
+        }
+        ExportManifest manifest = new BackupExporter(
+                        cluster.restrictToRegion(backup.storedIn()), output::printWarning, progressListener)
+                .exportBackup(backup.id(), directory);
+        if (!manifest.label().lostRanges().isEmpty()) {
+            throw new IOException(describeLoss(manifest.label()));
+        }
+        return "exported to " + directory;
+    }
+
+    private static String describeLoss(BackupView label) {
+        return "the export is incomplete: the files have zeroes in place of %s, which %s has lost. %s lists them as lost_ranges"
+                .formatted(
+                        LostRange.abbreviateRanges(label.lostRanges()),
+                        label.storedIn(),
+                        BackupExporter.MANIFEST_FILE_NAME);
     }
 
     private String formatFiles(ExportManifest manifest) {

@@ -7,17 +7,20 @@ import dev.custody.model.JobTarget;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** Sets or clears the hold in each region that stores the backup. */
-abstract class BackupHoldCommand extends BackupJobCommand {
+/** Sets or clears the hold in each region that stores a backup. */
+abstract class BackupHoldCommand extends BulkBackupCommand {
     @Mixin
     private RegionFilter regionFilter;
 
     final int setHold(ClusterClient cluster, JobAction action) {
-        JobRunner.Order order = createOrder(action, JobTarget.selectBackup(backupId));
+        if (!selectionOptions.isSingleId()) {
+            return runOnSelection(regionFilter.restrictClient(cluster), action);
+        }
+        JobRunner.Order order = createOrder(action, JobTarget.selectBackup(getBackupId()));
         return runJobs(findHolders(regionFilter.restrictClient(cluster)), order, FollowUp.NONE);
     }
 
-    @Command(name = "hold", description = "Refuse to delete a backup until it is unheld.")
+    @Command(name = "hold", description = "Refuse to delete backups until they are unheld.")
     static final class Hold extends BackupHoldCommand {
         @Override
         int runCommand(ClusterClient cluster) {
@@ -25,7 +28,7 @@ abstract class BackupHoldCommand extends BackupJobCommand {
         }
     }
 
-    @Command(name = "unhold", description = "Allow a held backup to be deleted.")
+    @Command(name = "unhold", description = "Allow held backups to be deleted.")
     static final class Unhold extends BackupHoldCommand {
         @Override
         int runCommand(ClusterClient cluster) {

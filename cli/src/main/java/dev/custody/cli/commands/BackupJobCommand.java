@@ -11,30 +11,29 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import java.util.List;
 import java.util.function.Supplier;
-import picocli.CommandLine.Parameters;
 
 /** A command that runs a job on one backup. */
 abstract class BackupJobCommand extends JobCommand {
-    @Parameters(paramLabel = "ID", description = "The backup's ID.")
-    String backupId;
+    abstract String getBackupId();
 
     final JobRunner.Order createOrder(JobAction action, JobTarget target) {
         return createOrder(action, GroupSelection.selectNames(List.of(getGroupName())), false, target);
     }
 
     final String getGroupName() {
-        String groupName = Names.findGroupOfBackup(Names.checkId("backup", backupId));
+        String groupName = Names.findGroupOfBackup(Names.checkId("backup", getBackupId()));
         if (groupName == null) {
             throw new ApiException(
                     ApiError.Code.UNKNOWN_BACKUP,
-                    "backup %s does not exist; see `custody backup list`".formatted(backupId));
+                    "backup %s does not exist; see `custody backup list`".formatted(getBackupId()));
         }
         return groupName;
     }
 
     /** Returns the regions that hold the backup or a copy of it. */
     final List<ApiClient> findHolders(ClusterClient cluster) {
-        return reportFailures(cluster.findInRegions("backup " + backupId, region -> region.findBackup(backupId)))
+        return reportFailures(
+                        cluster.findInRegions("backup " + getBackupId(), region -> region.findBackup(getBackupId())))
                 .responses()
                 .keySet()
                 .stream()

@@ -3,16 +3,16 @@ package dev.custody.cli.commands;
 import static dev.custody.cli.commands.Formats.formatBytes;
 import static dev.custody.cli.commands.Formats.formatCount;
 
-import dev.custody.api.model.BackupList;
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MergedGroup;
-import dev.custody.cli.client.RegionResponses;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import dev.custody.model.NameLists;
+import dev.custody.model.Names;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,7 +20,9 @@ import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "list", description = "List backups, by group and then oldest first.")
+@Command(
+        name = "list",
+        description = "List backups, by group and then oldest first. Backup IDs can take the place of the groups.")
 final class BackupListCommand extends ClusterCommand {
     /** The list is complete only if {@code unreachableRegions} and {@code unavailableGroups}, by region, are empty. */
     record Document(
@@ -32,44 +34,70 @@ final class BackupListCommand extends ClusterCommand {
     @Mixin
     private RegionFilter regionFilter;
 
+    @Mixin
+    private BackupFilterOptions filterOptions;
+
     @Override
     int runCommand(ClusterClient cluster) {
         ClusterClient regions = regionFilter.restrictClient(cluster);
-        RegionResponses<BackupList> lists = reportFailures(
-                listBackups(regions, selectionOptions.findSelection().orElse(GroupSelection.ALL)));
-        Map<String, List<String>> unavailableGroups = new LinkedHashMap<>();
-        lists.responses().forEach((regionName, list) -> {
-            if (!list.unavailableGroups().isEmpty()) {
-                unavailableGroups.put(regionName, list.unavailableGroups());
-                GroupTable.reportUnavailableGroups(output, regionName, list.unavailableGroups());
-            }
-        });
-        List<BackupView> backups = lists.responses().values().stream()
-                .flatMap(list -> list.backups().stream())
-                .sorted(Comparator.comparing(BackupView::group).thenComparingLong(BackupView::sealTimeMillis))
-                .toList();
+        BackupSelection selection = filterOptions.createSelection(extractBackupIds(), Map.of());
+        selectionOptions.names.addAll(selection.selectGroups().names());
+        GroupSelection groups = selectionOptions.findSelection().orElse(GroupSelection.ALL);
+        BackupListing listing = BackupListing.queryBackups(regions, resolveSplit(regions, groups), selection, output);
+        checkArguments(regions, groups, selection, listing);
+        List<BackupView> backups = listing.backups();
         output.printResult(
-                new Document(backups, List.copyOf(lists.failures().keySet()), unavailableGroups),
-                () -> backups.isEmpty() ? "no backups" : formatRows(backups) + formatSummary(backups));
+                new Document(
+                        backups, List.copyOf(listing.source().failures().keySet()), listing.listUnavailableGroups()),
+                () -> backups.isEmpty()
+                        ? "no backups" + (listing.isComplete() ? "" : " among the groups that answered")
+                        : formatRows(backups) + formatSummary(backups));
         return ExitCode.DONE;
     }
 
-    /** A deleted group is known by its backups alone. Any other unknown name is an error. */
-    private static RegionResponses<BackupList> listBackups(ClusterClient regions, GroupSelection selection) {
-        if (selection.split() || !selection.selector().isEmpty()) {
-            return regions.listBackups(regions.selectGroups(selection).groups().stream()
-                    .map(MergedGroup::name)
-                    .toList());
+    /** The arguments are either all group names or all backup IDs. */
+    private List<String> extractBackupIds() {
+        if (!selectionOptions.names.stream().allMatch(Names::isBackupId)) {
+            return List.of();
         }
-        RegionResponses<BackupList> lists = regions.listBackups(selection.names());
-        Set<String> namesWithoutBackup = new TreeSet<>(selection.names());
-        lists.responses()
-                .values()
-                .forEach(list -> list.backups().forEach(backup -> namesWithoutBackup.remove(backup.group())));
+        List<String> backupIds = List.copyOf(selectionOptions.names);
+        selectionOptions.names.clear();
+        return backupIds;
+    }
+
+    /** A group that is flagged in either region counts in both. */
+    private static GroupSelection resolveSplit(ClusterClient regions, GroupSelection groups) {
+        return groups.split()
+                ? GroupSelection.selectNames(regions.selectGroups(groups).groups().stream()
+                        .map(MergedGroup::name)
+                        .toList())
+                : groups;
+    }
+
+    /** A deleted group is known by its backups alone. Any other unknown name, ID or label is an error. */
+    private static void checkArguments(
+            ClusterClient regions, GroupSelection groups, BackupSelection selection, BackupListing listing) {
+        if (selection.hasFilter()) {
+            return;
+        }
+        Set<String> missingIds = new TreeSet<>(selection.ids());
+        Set<String> namesWithoutBackup = new TreeSet<>(groups.names());
+        for (BackupView backup : listing.backups()) {
+            missingIds.remove(backup.id());
+            namesWithoutBackup.remove(backup.group());
+        }
+        if (!missingIds.isEmpty() && groups.selector().isEmpty()) {
+            throw listing.source()
+                    .createNotFoundError(
+                            ApiError.Code.UNKNOWN_BACKUP,
+                            "backup " + NameLists.abbreviateNames(List.copyOf(missingIds)));
+        }
         if (!namesWithoutBackup.isEmpty()) {
             regions.selectGroups(GroupSelection.selectNames(List.copyOf(namesWithoutBackup)));
         }
-        return lists;
+        if (listing.backups().isEmpty() && !groups.selector().isEmpty()) {
+            regions.selectGroups(groups);
+        }
     }
 
     static String formatRows(List<BackupView> backups) {

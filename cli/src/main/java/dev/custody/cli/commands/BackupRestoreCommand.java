@@ -19,9 +19,13 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "restore", description = "Restore a backup as a new group, or in place of its group's disks.")
 final class BackupRestoreCommand extends BackupJobCommand {
+    @Parameters(paramLabel = "ID", description = "The backup's ID.")
+    private String backupId;
+
     @ArgGroup(multiplicity = "1")
     private Destination destination = new Destination();
 
@@ -46,6 +50,11 @@ final class BackupRestoreCommand extends BackupJobCommand {
                 names = "--in-place",
                 description = "Stop the group's servers, back up its disks, replace them, and start the servers again.")
         boolean inPlace;
+    }
+
+    @Override
+    String getBackupId() {
+        return backupId;
     }
 
     @Override

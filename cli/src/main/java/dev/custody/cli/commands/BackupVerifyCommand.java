@@ -1,5 +1,8 @@
 package dev.custody.cli.commands;
 
+import static java.util.stream.Collectors.joining;
+
+import dev.custody.api.model.BackupView;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ApiClient;
@@ -8,14 +11,17 @@ import dev.custody.cli.client.ClusterClient;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.LostRange;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 
-@Command(name = "verify", description = "Read every block of a backup and its copy, and check it against its checksum.")
-final class BackupVerifyCommand extends ClusterCommand {
+@Command(
+        name = "verify",
+        description = "Read every block of backups and their copies, and check it against its checksum.")
+final class BackupVerifyCommand extends BackupReadCommand {
     record Document(String id, boolean intact, List<Disk> disks) {}
 
     /** {@code error} is null for an intact disk, and {@code dataBytes} for one that could not be read to its end. */
@@ -26,20 +32,27 @@ final class BackupVerifyCommand extends ClusterCommand {
             @Nullable String error,
             List<LostRange> lostRanges) {}
 
-    @Mixin
-    private BackupReference reference;
-
     @Override
     int runCommand(ClusterClient cluster) {
-        List<Disk> disks = reportFailures(reference
+        if (!selectionOptions.isSingleId()) {
+            BackupListing listing = listSelectedBackups(cluster);
+            return readBackups(
+                    listing.backups(),
+                    listing.isComplete(),
+                    (backup, progressListener) -> summarizeDisks(verifyDisks(cluster, backup, progressListener)));
+        }
+        String backupId = selectionOptions.ids.getFirst();
+        ProgressPrinter progress = new ProgressPrinter(output);
+        List<Disk> disks = new ArrayList<>();
+        reportFailures(regionFilter
                         .restrictClient(cluster)
-                        .findInRegions("backup " + reference.id, region -> region.findBackup(reference.id)))
+                        .findInRegions("backup " + backupId, region -> region.findBackup(backupId)))
                 .responses()
-                .values()
-                .stream()
-                .flatMap(backup -> backup.spec().listDisks().stream()
-                        .map(disk -> verifyDisk(cluster.getRegion(backup.storedIn()), disk)))
-                .toList();
+                .forEach((regionName, backup) -> disks.addAll(verifyDisks(
+                        cluster,
+                        backup,
+                        byteCount -> progress.printProgress(
+                                "%s verified in %s".formatted(Formats.formatBytes(byteCount), regionName)))));
         boolean intact = disks.stream().allMatch(disk -> disk.error() == null);
         Table table = new Table("REGION", "DISK", "DATA", "RESULT");
         disks.forEach(disk -> table.addRow(
@@ -47,19 +60,45 @@ final class BackupVerifyCommand extends ClusterCommand {
                 disk.name(),
                 Formats.formatBytes(disk.dataBytes()),
                 Objects.requireNonNullElse(disk.error(), "intact")));
-        output.printResult(new Document(reference.id, intact, disks), table::formatRows);
+        output.printResult(new Document(backupId, intact, disks), table::formatRows);
         return intact ? ExitCode.DONE : ExitCode.ERROR;
     }
 
-    private Disk verifyDisk(ApiClient region, DiskSpec disk) {
-        ProgressPrinter progress = new ProgressPrinter(output);
+    /** Throws the errors of the disks that are not intact. */
+    private static String summarizeDisks(List<Disk> disks) throws IOException {
+        String errors = disks.stream()
+                .filter(disk -> disk.error() != null)
+                .map(disk -> disk.name() + ": " + disk.error())
+                .collect(joining("; "));
+        if (!errors.isEmpty()) {
+            throw new IOException(errors);
+        }
+        return "intact, " + Formats.formatBytes(sumDataBytes(disks));
+    }
+
+    private static long sumDataBytes(List<Disk> disks) {
+        return disks.stream()
+                .mapToLong(disk -> Objects.requireNonNullElse(disk.dataBytes(), 0L))
+                .sum();
+    }
+
+    private List<Disk> verifyDisks(ClusterClient cluster, BackupView backup, LongConsumer totalBytesListener) {
+        List<Disk> disks = new ArrayList<>();
+        for (DiskSpec disk : backup.spec().listDisks()) {
+            long earlierBytes = sumDataBytes(disks);
+            disks.add(verifyDisk(
+                    cluster.getRegion(backup.storedIn()),
+                    backup.id(),
+                    disk,
+                    byteCount -> totalBytesListener.accept(earlierBytes + byteCount)));
+        }
+        return disks;
+    }
+
+    private Disk verifyDisk(ApiClient region, String backupId, DiskSpec disk, LongConsumer progressListener) {
         try {
-            BackupInspector.Verification result = new BackupInspector(region, reference.id)
-                    .verifyDisk(
-                            disk,
-                            output::printWarning,
-                            byteCount -> progress.printProgress("%s in %s: %s verified"
-                                    .formatted(disk.name(), region.getRegionName(), Formats.formatBytes(byteCount))));
+            BackupInspector.Verification result =
+                    new BackupInspector(region, backupId).verifyDisk(disk, output::printWarning, progressListener);
             String error =
                     result.lostRanges().isEmpty() ? null : "lost " + LostRange.abbreviateRanges(result.lostRanges());
             return new Disk(region.getRegionName(), disk.name(), result.dataBytes(), error, result.lostRanges());

@@ -4,6 +4,7 @@ import static dev.custody.api.model.Counts.countByName;
 import static dev.custody.cli.commands.Formats.formatCount;
 import static dev.custody.cli.commands.Formats.formatCounts;
 import static dev.custody.cli.commands.Formats.formatEnum;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.api.model.JobView;
 import dev.custody.cli.Output;
@@ -142,8 +143,13 @@ record JobReport(JobView job) {
 
     private OutcomeReport createOutcomeReport() {
         return new OutcomeReport(job.results().stream()
-                .map(result ->
-                        new OutcomeReport.Entry(result.group(), result.outcome(), result.reason(), result.message()))
+                .map(result -> new OutcomeReport.Entry(
+                        job.action().needsBackup()
+                                ? requireNonNullElse(result.backupId(), result.group())
+                                : result.group(),
+                        result.outcome(),
+                        result.reason(),
+                        result.message()))
                 .toList());
     }
 }

@@ -38,8 +38,7 @@ abstract class RoleJobCommand extends JobCommand {
                     region -> new JobRunner(region, changeOptions.startDeadline(), output::printWarning)
                             .submitJob(order.asDryRun())));
         } catch (ApiException exception) {
-            return reportConflict(
-                    cluster.listRegionNames().stream().map(cluster::getRegion).toList(), order, exception);
+            return reportConflict(cluster.listRegions(), order, exception);
         }
         List<String> groupNames = previews.responses().values().stream()
                 .flatMap(job -> job.results().stream())

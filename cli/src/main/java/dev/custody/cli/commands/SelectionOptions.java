@@ -57,10 +57,10 @@ final class SelectionOptions {
         if (groupsFile != null) {
             allNames.addAll(readGroupsFile(groupsFile));
         }
-        return Optional.of(new GroupSelection(List.copyOf(allNames), parseLabels(), split, false));
+        return Optional.of(new GroupSelection(List.copyOf(allNames), parseLabels(labels), split, false));
     }
 
-    private Map<String, String> parseLabels() {
+    static Map<String, String> parseLabels(List<String> labels) {
         Map<String, String> selector = new TreeMap<>();
         for (String label : labels) {
             String[] keyAndValue = label.split("=", 2);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     resending either after a node failure then starts no further attempt.
  * @param priority for a resync or reseed: its transfers' priority on the link, in place of each group's own
  * @param plan takes the place of {@code groups} for a step of a resync plan
+ * @param backups takes the place of {@code groups} and {@code target.backupId} for an action on many backups
  */
 public record JobRequest(
         String requestId,
@@ -34,7 +35,8 @@ public record JobRequest(
         @Nullable Integer attempt,
         JobTarget target,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer priority,
-        @Nullable List<PlanRow> plan) {
+        @Nullable List<PlanRow> plan,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupSelection backups) {
     public JobRequest {
         target = requireNonNullElse(target, JobTarget.NONE);
     }
@@ -47,6 +49,6 @@ public record JobRequest(
             boolean dryRun,
             @Nullable String clientUser,
             @Nullable Integer attempt) {
-        this(requestId, action, groups, force, dryRun, clientUser, attempt, JobTarget.NONE, null, null);
+        this(requestId, action, groups, force, dryRun, clientUser, attempt, JobTarget.NONE, null, null, null);
     }
 }

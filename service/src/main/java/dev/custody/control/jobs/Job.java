@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
 import dev.custody.model.Reprotection;
 import dev.custody.runtime.Failpoint;
 import java.util.ArrayList;
@@ -51,7 +53,20 @@ public record Job(
     public @Nullable String findTargetBackup(int groupIndex) {
         return definition.parameters().action() == JobAction.RESTORE_IN_PLACE
                 ? null
-                : definition.parameters().target().backupId();
+                : resolveTarget(groupIndex).backupId();
+    }
+
+    private JobTarget resolveTarget(int groupIndex) {
+        String backupId = definition.groups().get(groupIndex).backupId();
+        JobTarget target = definition.parameters().target();
+        return backupId == null ? target : target.withBackup(backupId);
+    }
+
+    /** A group acts once for each request ID, so each of its rows after the first has an ID of its own. */
+    public String formatRowRequestId(int groupIndex) {
+        return groupIndex > 0 && getGroupName(groupIndex).equals(getGroupName(groupIndex - 1))
+                ? Names.formatRowRequestId(getRequestId(), groupIndex)
+                : getRequestId();
     }
 
     public boolean isFinished() {
@@ -112,7 +127,7 @@ public record Job(
         GroupProgress group = groups.get(groupIndex);
         JobDefinition.Group submitted = definition.groups().get(groupIndex);
         GroupRequest.Attempt current = new GroupRequest.Attempt(
-                getRequestId(),
+                formatRowRequestId(groupIndex),
                 group.attempt(),
                 term,
                 requireNonNull(submitted.epoch()),
@@ -126,11 +141,7 @@ public record Job(
             case RESYNC ->
                 new GroupRequest.StandDown(current, group.result().peerTakeoverId(), false, submitted.planned());
             case RESEED -> new GroupRequest.StandDown(current, group.result().peerTakeoverId(), true);
-            default ->
-                new GroupRequest.Change(
-                        current,
-                        definition.parameters().action(),
-                        definition.parameters().target());
+            default -> new GroupRequest.Change(current, definition.parameters().action(), resolveTarget(groupIndex));
         };
     }
 
@@ -141,7 +152,7 @@ public record Job(
 
     GroupRequest.AbortAttempt createAbort(int groupIndex) {
         return new GroupRequest.AbortAttempt(
-                getRequestId(),
+                formatRowRequestId(groupIndex),
                 definition.parameters().action(),
                 groups.get(groupIndex).attempt(),
                 definition.groups().get(groupIndex).requestRecordCount(),

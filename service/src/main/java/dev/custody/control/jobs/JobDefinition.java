@@ -28,15 +28,17 @@ public record JobDefinition(
      * @param epoch null if its primary did not answer
      * @param planned null unless the job applies a plan
      * @param mayRunServers false only if the group was known to have no running managed server
+     * @param backupId null unless the job selects backups. It then has one entry for each, and those of one group are adjacent
      */
     public record Group(
             @Stored("name") String name,
             @Stored("epoch") @Nullable Long epoch,
             @Stored("requestRecordCount") long requestRecordCount,
             @Stored("planned") @Nullable PlannedCustody planned,
-            @Stored("mayRunServers") boolean mayRunServers) {
+            @Stored("mayRunServers") boolean mayRunServers,
+            @Stored("backupId") @Nullable String backupId) {
         public Group(String name, @Nullable Long epoch, long requestRecordCount) {
-            this(name, epoch, requestRecordCount, null, true);
+            this(name, epoch, requestRecordCount, null, true, null);
         }
     }
 }

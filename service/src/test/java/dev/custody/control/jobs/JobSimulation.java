@@ -41,8 +41,8 @@ final class JobSimulation {
                 "operator",
                 0,
                 groupNames.stream()
-                        .map(name ->
-                                new JobDefinition.Group(name, ModelPrimaries.INITIAL_EPOCH, 0, null, mayRunServers))
+                        .map(name -> new JobDefinition.Group(
+                                name, ModelPrimaries.INITIAL_EPOCH, 0, null, mayRunServers, null))
                         .toList());
     }
 

@@ -21,7 +21,12 @@ final class OperatorRun {
     private static final int INCIDENT_PERCENT = 15;
 
     /** Both sides write one block to each group. Every second group keeps north, which needs a takeover. The others then fail back. */
-    record Incident(int groupCount, double planSeconds, double applySeconds, Failover failback) {}
+    record Incident(
+            int groupCount,
+            double planSeconds,
+            double applySeconds,
+            BackupCommandsRun.Result backups,
+            Failover failback) {}
 
     /** {@code seconds} lasts until every group is protected again. */
     record Failover(int groupCount, double seconds, double medianDowntimeSeconds, double maxDowntimeSeconds) {}
@@ -73,8 +78,15 @@ final class OperatorRun {
         double planSeconds = Stopwatch.measureSeconds(
                 () -> steps.runCli("resync", "plan", "--split", "--keep", SOUTH, "-o", file.toString()));
         Files.writeString(file, Files.readString(file).replaceAll("(?m)^([^,]*[02468])," + SOUTH, "$1," + NORTH));
-        double applySeconds = Stopwatch.measureSeconds(() -> steps.runCli("resync", "apply", file.toString(), "--yes"));
-        return new Incident(groupCount, planSeconds, applySeconds, measureFailover(NORTH));
+        String requestId = "incident-" + groupCount;
+        double applySeconds = Stopwatch.measureSeconds(
+                () -> steps.runCli("resync", "apply", file.toString(), "--yes", "--request-id", requestId));
+        return new Incident(
+                groupCount,
+                planSeconds,
+                applySeconds,
+                new BackupCommandsRun(steps, requestId, groupCount).measureCommands(),
+                measureFailover(NORTH));
     }
 
     private Failover measureFailover(String targetRegion) throws IOException {

@@ -156,7 +156,8 @@ final class GroupJobs {
                 request.lastAttempt().get(),
                 request.target(),
                 null,
-                plan == null ? null : List.of(plan));
+                plan == null ? null : List.of(plan),
+                null);
         Deadline deadline = new Deadline(RecordingContext.STALL_TIMEOUT);
         JobView job = RecordingContext.retryStep(() -> region.submitJob(body));
         while (!job.finished()) {

@@ -1,0 +1,175 @@
+package dev.custody.lab.acceptance;
+
+import static dev.custody.lab.local.LocalCluster.NORTH;
+import static dev.custody.lab.local.LocalCluster.SOUTH;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.cli.ExitCode;
+import dev.custody.lab.harness.CommandOutput;
+import dev.custody.lab.harness.TestCluster;
+import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.nbd.NbdClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * Two incidents leave six backups. The first stands north down everywhere, and has not written "idle". The second stands
+ * north down for "gold", and south for the others.
+ */
+class BulkBackupsIT {
+    private static final int BLOCK_BYTES = 4096;
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster();
+
+    @Test
+    void actsOnExactlyTheSelectedBackupsOfBothRegions() throws IOException {
+        createGroups();
+        runIncident("first", "", "gold", "plain");
+        runCommand("backup delete --empty --yes --request-id early").assertSuccess();
+        assertThat(listBackups("")).containsExactly("first gold north", "first plain north");
+        runCommand("failover --all --to north --yes").assertSuccess();
+        runIncident("second", " --override north:plain --override north:idle", "gold", "plain");
+
+        checkRetryIgnoresLaterBackups();
+        checkBadSelectionsChangeNothing();
+        checkHoldOfTwoBackupsOfOneGroup();
+        checkCopyAndVerification();
+        checkResumableExport();
+        checkDeletion();
+    }
+
+    private void checkRetryIgnoresLaterBackups() throws IOException {
+        runCommand("backup delete --empty --yes --request-id early").assertSuccess();
+        assertThat(listBackups("--empty")).containsExactly("second idle south");
+        runCommand("backup delete --created-by first --yes --request-id early").assertExitCode(ExitCode.REFUSED);
+    }
+
+    private void checkBadSelectionsChangeNothing() throws IOException {
+        String backupId = runCommand("backup list --json")
+                .parseJson()
+                .requiredAt("/backups/0/id")
+                .asText();
+        assertThat(listBackups(backupId)).containsExactly("first gold north");
+        runCommand("backup delete --yes plain.e9-00000000 " + backupId).assertExitCode(ExitCode.ERROR);
+        runCommand("backup delete --yes --created-by misspelt").assertExitCode(ExitCode.ERROR);
+        runCommand("backup delete --yes").assertExitCode(ExitCode.USAGE);
+        runCommand("backup delete --created-by first").assertExitCode(ExitCode.USAGE);
+        assertThat(listBackups("")).hasSize(5);
+    }
+
+    private void checkHoldOfTwoBackupsOfOneGroup() throws IOException {
+        runCommand("backup hold --selector tier=gold --request-id keep").assertSuccess();
+        assertThat(listBackups(""))
+                .filteredOn(backup -> backup.endsWith("held"))
+                .containsExactly("first gold north held", "second gold north held");
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(runCommand("audit list --request-id keep --json")
+                                .parseJson()
+                                .findValuesAsText("action"))
+                        .filteredOn("hold_backup"::equals)
+                        .hasSize(2));
+    }
+
+    private void checkCopyAndVerification() throws IOException {
+        runCommand("backup copy --selector tier=gold --to south").assertSuccess();
+        runCommand("backup copy --created-by second --to north").assertSuccess();
+        JsonNode verified = runCommand("backup verify --created-by second --json")
+                .assertSuccess()
+                .parseJson();
+        assertThat(verified.findValuesAsText("outcome")).hasSize(6).containsOnly("done");
+    }
+
+    private void checkResumableExport() throws IOException {
+        Path directory = cluster.getWorkingDirectory().resolve("exports");
+        runCommand("backup export --created-by second --selector tier=gold --output-directory " + directory)
+                .assertSuccess();
+        JsonNode results = runCommand("backup export --created-by second --json --output-directory " + directory)
+                .assertSuccess()
+                .parseJson()
+                .required("results");
+        assertThat(results.findValuesAsText("message"))
+                .extracting(message -> message.startsWith("already"))
+                .containsExactly(true, false, false);
+        List<byte[]> expectedContents = List.of(
+                createBlock("second", "gold", NORTH), new byte[BLOCK_BYTES], createBlock("second", "plain", SOUTH));
+        for (int index = 0; index < expectedContents.size(); index++) {
+            assertThat(directory.resolve(
+                            results.get(index).required("backup_id").asText(), "data.raw"))
+                    .hasBinaryContent(expectedContents.get(index));
+        }
+    }
+
+    private void checkDeletion() throws IOException {
+        assertThat(runCommand("backup delete --created-by second --yes")
+                        .assertExitCode(ExitCode.USAGE)
+                        .stderr())
+                .contains("both regions store");
+        runCommand("backup delete --created-by second --region north --yes").assertExitCode(ExitCode.REFUSED);
+        assertThat(listBackups("--region north --created-by second")).containsExactly("second gold north held");
+        runCommand("backup unhold --selector tier=gold").assertSuccess();
+        runCommand("backup delete --selector tier=gold --region north --yes").assertSuccess();
+        assertThat(listBackups(""))
+                .containsExactly(
+                        "first gold south",
+                        "second gold south",
+                        "second idle south",
+                        "first plain north",
+                        "second plain south");
+    }
+
+    private void createGroups() throws IOException {
+        Path groupFile = cluster.writeGroupFile("""
+                groups:
+                  - {name: gold, active_region: north, labels: {tier: gold}, servers: [{name: db, disks: [{name: data, size: 4KiB}]}]}
+                  - {name: idle, active_region: north, servers: [{name: db, disks: [{name: data, size: 4KiB}]}]}
+                  - {name: plain, active_region: north, servers: [{name: db, disks: [{name: data, size: 4KiB}]}]}
+                """);
+        runCommand("group apply -f " + groupFile).assertSuccess();
+        runCommand("group wait --all --for mirrored").assertSuccess();
+    }
+
+    private void runIncident(String requestId, String overrides, String... writtenGroups) throws IOException {
+        runCommand("takeover --all --region south --force").assertSuccess();
+        for (String region : LocalCluster.REGIONS) {
+            for (String groupName : writtenGroups) {
+                try (NbdClient disk = cluster.connectExport(region, groupName + "/data")) {
+                    disk.write(0, createBlock(requestId, groupName, region));
+                }
+            }
+        }
+        Path planFile = cluster.getWorkingDirectory().resolve(requestId + ".csv");
+        runCommand("resync plan --all --keep south -o " + planFile + overrides).assertSuccess();
+        runCommand("resync apply %s --yes --request-id %s".formatted(planFile, requestId))
+                .assertSuccess();
+    }
+
+    /** Describes each stored copy by its request ID, group, storing region and hold. */
+    private List<String> listBackups(String options) throws IOException {
+        return runCommand("backup list --json " + options)
+                .assertSuccess()
+                .parseJson()
+                .required("backups")
+                .valueStream()
+                .map(backup -> Stream.of("request_id", "group", "stored_in")
+                        .map(field -> backup.required(field).asText())
+                        .collect(joining(" ", "", backup.required("held").asBoolean() ? " held" : "")))
+                .toList();
+    }
+
+    private CommandOutput runCommand(String commandLine) {
+        return cluster.runCustody(commandLine.strip().split(" ", -1));
+    }
+
+    private static byte[] createBlock(String requestId, String groupName, String region) {
+        return Payloads.createPayload((requestId + groupName + region).hashCode(), BLOCK_BYTES);
+    }
+}
