@@ -3,12 +3,22 @@ import { formatBytes, formatTime } from '../model/format.js';
 import { Badge, ItemLink } from './basics.js';
 import { renderTable } from './table.js';
 
-/** Has one row for each stored copy. @param {{backups: Schema<'BackupView'>[], emptyText: string}} props */
-export function BackupTable({ backups, emptyText }) {
+/** @param {Schema<'BackupView'>} backup */
+export function formatCopyKey(backup) {
+  return `${backup.stored_in}/${backup.id}`;
+}
+
+/**
+ * Has one row for each stored copy.
+ * @template {Schema<'BackupView'>} Row
+ * @param {{backups: Row[], emptyText: string, selection?: import('./selection.js').Selection<Row> | null}} props
+ */
+export function BackupTable({ backups, emptyText, selection }) {
   return renderTable({
     label: 'Backups',
     rows: backups,
-    getKey: (backup) => `${backup.stored_in}/${backup.id}`,
+    getKey: formatCopyKey,
+    selection,
     emptyText,
     initialOrder: { title: 'Sealed (UTC)', descending: true },
     columns: [

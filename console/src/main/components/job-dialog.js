@@ -12,17 +12,22 @@ import { ResultTable } from './job-tables.js';
 
 /**
  * A change that the operator confirms in a dialog.
- * @typedef {object} JobProposal
+ * @typedef {object} JobDescription
  * @property {string} title
  * @property {string} description what will happen
  * @property {string} submitLabel
- * @property {string} region
  * @property {Schema<'JobAction'>} action
- * @property {string[]} groupNames
  * @property {string} [backupId]
  * @property {boolean} [requiresPeerCopy] makes the region refuse a deletion unless the other one keeps its copy
  * @property {string} [confirmationText] must be typed before a disruptive change
  */
+
+/**
+ * A job acts on groups in one region, or on backups in each region that stores one.
+ * @typedef {JobDescription & ({region: string, groupNames: string[]} | {backups: Schema<'BackupView'>[]})} JobProposal
+ */
+
+/** The group names or backup IDs that one region's job acts on. @typedef {{region: string, names: string[]}} JobScope */
 
 const REFUSAL_PAGE_ROW_COUNT = 3;
 
@@ -38,15 +43,19 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   const [typedText, setTypedText] = useState('');
   const [checkCount, setCheckCount] = useState(0);
   const requestId = useMemo(() => crypto.randomUUID(), [newGroupName, checkCount]);
-  const client = getClient(session, proposal.region);
+  const noun = 'backups' in proposal ? 'backup' : 'group';
+  const scopes = listScopes(proposal);
+  const regionText = scopes.map((scope) => scope.region).join(' and ');
   const needsName = proposal.action === 'restore_as_group';
 
-  /** @param {string[]} names @param {boolean} dryRun */
-  const submitJob = (names, dryRun) =>
-    client.submitJob({
+  /** @param {JobScope} scope @param {boolean} dryRun */
+  const submitJob = ({ region, names }, dryRun) =>
+    getClient(session, region).submitJob({
       request_id: requestId,
       action: proposal.action,
-      groups: { names, selector: {}, split: false, all: false },
+      ...(noun === 'backup'
+        ? { backups: { ids: names, created_by: null, selector: {}, empty: false } }
+        : { groups: { names, selector: {}, split: false, all: false } }),
       target: {
         backup_id: proposal.backupId ?? null,
         new_group: needsName ? newGroupName : null,
@@ -57,10 +66,22 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       dry_run: dryRun,
     });
   const isNameMissing = needsName && newGroupName === '';
-  const check = useQuery(requestId, async () => (isNameMissing ? null : submitJob(proposal.groupNames, true)));
-  const results = check.data?.results ?? [];
-  const acceptedNames = results.filter((result) => result.outcome === 'done').map((result) => result.group);
-  const refusals = results.filter((result) => result.outcome !== 'done');
+  const check = useQuery(requestId, async () =>
+    isNameMissing ? null : Promise.all(scopes.map((scope) => submitJob(scope, true))),
+  );
+  const checkedJobs = check.data ?? [];
+  const acceptedScopes = checkedJobs
+    .map(({ region, results }) => ({
+      region,
+      names: results
+        .filter((result) => result.outcome === 'done')
+        .map((result) => (noun === 'backup' && result.backup_id) || result.group),
+    }))
+    .filter(({ names }) => names.length > 0);
+  const acceptedNames = acceptedScopes.flatMap((scope) => scope.names);
+  const refusals = [...checkedJobs.flatMap((job) => job.results), ...listMissingBackups(proposal, checkedJobs)].filter(
+    (result) => result.outcome !== 'done',
+  );
   const { isRunning, error, runOperation } = useOperation();
   const blocker = findBlocker();
 
@@ -72,15 +93,15 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       [isNameMissing, 'Enter a name for the new group.'],
       [check.error !== null, 'Nothing can be submitted until the check succeeds.'],
       [check.data === null, 'Checking…'],
-      [acceptedNames.length === 0, `${proposal.region} would accept this for no group.`],
+      [acceptedNames.length === 0, `${regionText} would accept this for no ${noun}.`],
       [typedText.trim() !== (proposal.confirmationText ?? ''), `Enter exactly “${proposal.confirmationText}” above.`],
     ];
     return conditions.find(([isBlocking]) => isBlocking)?.[1] ?? null;
   }
 
   async function runJob() {
-    const job = await submitJob(acceptedNames, false);
-    onSubmit({ title: proposal.title, job, refusals, newGroupName: needsName ? newGroupName : null });
+    const jobs = await Promise.all(acceptedScopes.map((scope) => submitJob(scope, false)));
+    onSubmit({ title: proposal.title, noun, jobs, refusals, newGroupName: needsName ? newGroupName : null });
     dialog.current?.close();
   }
 
@@ -117,12 +138,12 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
     acceptedNames.length > 0 &&
       h(Notice, {
         tone: 'neutral',
-        title: `${proposal.region} would accept this for ${formatCount(acceptedNames.length, 'group')}.`,
+        title: `${regionText} would accept this for ${formatCount(acceptedNames.length, noun)}.`,
       }),
     refusals.length > 0 && [
       h(Notice, {
         tone: 'warning',
-        title: `${formatCount(refusals.length, 'group')} would be refused, and will not be changed.`,
+        title: `${formatCount(refusals.length, noun)} would be refused, and will not be changed.`,
       }),
       h(ResultTable, { results: refusals, pageRowCount: REFUSAL_PAGE_ROW_COUNT }),
     ],
@@ -150,6 +171,41 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       ),
     ),
   );
+}
+
+/** @param {JobProposal} proposal @returns {JobScope[]} */
+function listScopes(proposal) {
+  if (!('backups' in proposal)) {
+    return [{ region: proposal.region, names: proposal.groupNames }];
+  }
+  return [...new Set(proposal.backups.map((backup) => backup.stored_in))].map((region) => ({
+    region,
+    names: proposal.backups.filter((backup) => backup.stored_in === region).map((backup) => backup.id),
+  }));
+}
+
+/**
+ * A job has no row for a selected backup that has been deleted meanwhile, so this supplies its refusal.
+ * @param {JobProposal} proposal @param {Schema<'JobView'>[]} jobs @returns {Schema<'JobView.Result'>[]}
+ */
+function listMissingBackups(proposal, jobs) {
+  return jobs.flatMap(({ region, results }) => {
+    const foundIds = new Set(results.map((result) => result.backup_id));
+    const unavailableGroups = new Set(results.filter((result) => !result.backup_id).map((result) => result.group));
+    return ('backups' in proposal ? proposal.backups : [])
+      .filter(
+        (backup) => backup.stored_in === region && !foundIds.has(backup.id) && !unavailableGroups.has(backup.group),
+      )
+      .map(({ id, group }) => ({
+        group,
+        outcome: 'refused',
+        reason: 'unknown_backup',
+        backup_id: id,
+        epoch: null,
+        message: `${region} no longer stores backup ${id}`,
+        downtime_seconds: null,
+      }));
+  });
 }
 
 /** @param {{label: string, disabled: boolean, onChange: (value: string) => void}} props */
@@ -181,7 +237,7 @@ export function useJobDialog(session) {
   }
   const jobDialog = [
     proposal && h(JobDialog, { session, proposal, onSubmit: setSubmission, onClose: () => setProposal(null) }),
-    submission && h(JobOutcome, { key: submission.job.request_id, session, submission }),
+    submission && h(JobOutcome, { key: submission.jobs[0].request_id, session, submission }),
   ];
   return { proposeJob, jobDialog };
 }

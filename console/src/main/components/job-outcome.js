@@ -11,7 +11,8 @@ import { ResultTable } from './job-tables.js';
  * A job that a dialog has submitted.
  * @typedef {object} Submission
  * @property {string} title
- * @property {Schema<'JobView'>} job as it was at submission
+ * @property {string} noun what a row is
+ * @property {Schema<'JobView'>[]} jobs each region's, as it was at submission
  * @property {Schema<'JobView.Result'>[]} refusals the selected groups that the check left out of the job
  * @property {string | null} newGroupName
  */
@@ -23,20 +24,24 @@ const PAGE_ROW_COUNT = 5;
  * Follows a submitted job. The notice is green only if the job is done for every group that the operator selected.
  * @param {{session: import('../api/session.js').Session, submission: Submission}} props
  */
-export function JobOutcome({ session, submission: { title, job: submittedJob, refusals, newGroupName } }) {
-  const { request_id: requestId, region } = submittedJob;
-  const poll = useRegionPolls(session, async (client) =>
-    client.region === region ? client.findJob(requestId, LONG_POLL_SECONDS) : null,
-  ).find((candidate) => candidate.region === region);
-  const job = poll?.data ?? submittedJob;
-  useEffect(() => announceChange(session), [job.finished]);
+export function JobOutcome({ session, submission: { title, noun, jobs: submittedJobs, refusals, newGroupName } }) {
+  const requestId = submittedJobs[0].request_id;
+  const polls = useRegionPolls(session, async (client) =>
+    submittedJobs.some((job) => job.region === client.region) ? client.findJob(requestId, LONG_POLL_SECONDS) : null,
+  );
+  /** @param {Schema<'JobView'>} job */
+  const findPoll = (job) => polls.find((poll) => poll.region === job.region);
+  const jobs = submittedJobs.map((job) => findPoll(job)?.data ?? job);
+  const unfinishedJobs = jobs.filter((job) => !job.finished);
+  useEffect(() => announceChange(session), [unfinishedJobs.length]);
   const jobLink = h('a', { href: formatLink('jobs', { id: requestId }) }, 'Show job');
-  if (!job.finished) {
-    return poll?.error
+  if (unfinishedJobs.length > 0) {
+    const region = unfinishedJobs.find((job) => findPoll(job)?.error)?.region;
+    return region
       ? h(Notice, { tone: 'warning', title: 'Outcome unknown:' }, `${title}. ${region} does not answer. `, jobLink)
       : h(Notice, { tone: 'busy', title: 'Running:' }, `${title}. `, jobLink);
   }
-  const results = [...job.results, ...refusals];
+  const results = [...jobs.flatMap((job) => job.results), ...refusals];
   const doneCount = results.filter((result) => result.outcome === 'done').length;
   const notice =
     doneCount === results.length
@@ -53,7 +58,7 @@ export function JobOutcome({ session, submission: { title, job: submittedJob, re
             ? { tone: 'danger', title: 'Did not succeed:' }
             : {
                 tone: 'warning',
-                title: `Done for only ${formatNumber(doneCount)} of ${formatCount(results.length, 'group')}:`,
+                title: `Done for only ${formatNumber(doneCount)} of ${formatCount(results.length, noun)}:`,
               },
           `${title}. `,
           jobLink,
