@@ -28,6 +28,9 @@ class RunbookIT {
     private static final Pattern EXAMPLE_BACKUP_ID = Pattern.compile("BACKUP=(\\w+)\\.\\S+");
     private static final int BLOCK_BYTES = 4096;
 
+    /** Set it to 600 for the runbook's own incident. */
+    private static final int SPLIT_GROUP_COUNT = Integer.getInteger("runbook.groupCount", 9);
+
     /** There is no terminal, so the function confirms in the operator's place. */
     private static final String PRELUDE = """
             export CUSTODY_CONFIG=$2
@@ -41,6 +44,7 @@ class RunbookIT {
     @RegisterExtension
     final TestCluster cluster = new TestCluster();
 
+    private final RunbookFleet fleet = new RunbookFleet(cluster, SPLIT_GROUP_COUNT - 3);
     private ReleaseArchive archive;
 
     @Test
@@ -49,7 +53,10 @@ class RunbookIT {
         archive = ReleaseArchive.unpackInto(archiveDirectory);
         stageIncident();
 
-        runSection(1);
+        assertThat(runSection(1).stdout()).contains("done: %d of %1$d groups protected".formatted(SPLIT_GROUP_COUNT));
+        JsonNode backups = cluster.runCustodyJson("backup", "list").required("backups");
+        assertThat(backups.findValuesAsText("held")).hasSize(SPLIT_GROUP_COUNT).containsOnly("true");
+        fleet.checkSurvivorsAndExports(backups, getFile("lost"));
         assertThat(cluster.runCustodyJson("group", "list").findValuesAsText("protection"))
                 .containsOnly("protected");
         assertBlock(NORTH, "reports", NORTH);
@@ -63,7 +70,8 @@ class RunbookIT {
         assertBlock(SOUTH, "billing", NORTH);
 
         writeBlock(SOUTH, "billing", "after the restore");
-        assertThat(runSection(4).stdout()).contains("failover in south: 2 done", "Downtime");
+        assertThat(runSection(4).stdout())
+                .contains("failover in south: %d done".formatted(2 + fleet.countSouthSurvivors()), "Downtime");
         assertBlock(NORTH, "billing", "after the restore");
         assertThat(cluster.runCustodyJson("group", "list").findValues(NORTH))
                 .extracting(side -> side.required("state").asText())
@@ -77,6 +85,7 @@ class RunbookIT {
 
     /** South's changes need 80 s on the slowed link, so north is still at the fork when it is cut off. */
     private void loseSurvivorDuringResync() throws IOException {
+        cluster.runCustody("backup", "unhold", "--created-by", "incident-7").assertSuccess();
         for (JsonNode backup :
                 cluster.runCustodyJson("backup", "list", "billing").required("backups")) {
             cluster.runCustody(
@@ -106,12 +115,13 @@ class RunbookIT {
                   - {name: billing, active_region: north, servers: [{name: db, disks: [{name: data, size: 1MiB}]}]}
                   - {name: reports, active_region: north, labels: {tier: batch}, servers: [{name: db, disks: [{name: data, size: 1MiB}]}]}
                   - {name: unaffected, active_region: north, servers: [{name: db, disks: [{name: data, size: 1MiB}]}]}
-                """);
+                """ + fleet.formatDefinitions());
         cluster.runCustody("group", "apply", "-f", groupFile.toString()).assertSuccess();
         cluster.runCustody("group", "wait", "--all", "--for", "protected").assertSuccess();
         cluster.connectLink().cutLink();
         cluster.runCustody("takeover", "orders", "billing", "reports", "--region", SOUTH, "--force")
                 .assertSuccess();
+        fleet.takeOverAndWrite();
         for (String region : List.of(NORTH, SOUTH)) {
             writeBlock(region, "billing", region);
             writeBlock(region, "reports", region);

@@ -70,7 +70,8 @@ public final class FleetCommand implements Callable<Integer> {
 
     @Option(
             names = "--runbook",
-            description = "Instead, time resync plan, resync apply and failover on the first fleet.")
+            description =
+                    "Instead, time resync plan, resync apply, the bulk backup commands and failover on the first fleet.")
     private boolean runbook;
 
     @Option(names = "--rtt", paramLabel = "DURATION", defaultValue = "40ms", description = "Round-trip time.")
