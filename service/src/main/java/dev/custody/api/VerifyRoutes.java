@@ -37,6 +37,12 @@ record VerifyRoutes(GroupFinder finder, GroupCalls calls) {
     private PinnedSnapshot pinSnapshot(String groupName, PinRequest request) {
         GroupReply.Pinned pinned = calls.callGroup(
                 groupName, new GroupRequest.PinSnapshot(request.snapshot()), GroupCalls.COMMAND_TIMEOUT);
+        if (pinned.exceedsLimit()) {
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "group \"%s\" has reached its limit of pinned snapshots; a pin ends after 60 s without use"
+                            .formatted(groupName));
+        }
         return new PinnedSnapshot(pinned.snapshotId(), pinned.disks());
     }
 

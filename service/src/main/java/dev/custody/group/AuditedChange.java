@@ -9,6 +9,7 @@ import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.Stored;
 import java.util.Locale;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ record AuditedChange(
         @Stored("requestId") String requestId,
         @Stored("detail") String detail,
         @Stored("outcome") @Nullable String outcome) {
+    private static final int MAX_QUEUED_COUNT = 512;
+
     /** Returns null for a command that is not audited. There is no default case, so each new command is classified. */
     static @Nullable AuditedChange describeCommand(GroupCommand command, CustodyRecord before, CustodyRecord after) {
         return switch (command) {
@@ -71,6 +74,7 @@ record AuditedChange(
                     GroupCommand.StageChunk _,
                     GroupCommand.PinSnapshot _,
                     GroupCommand.UnpinSnapshot _,
+                    GroupCommand.TrimHistory _,
                     GroupCommand.RecordComparison _,
                     GroupCommand.ResetComparison _,
                     GroupCommand.RecordLostRanges _,
@@ -87,6 +91,21 @@ record AuditedChange(
                     GroupCommand.ForgetOrigin _,
                     GroupCommand.ConfirmAudit _ -> null;
         };
+    }
+
+    /** A custody change never waits for the trail, so a full queue ends with one event that stands for the rest. */
+    void addToQueue(long logIndex, NavigableMap<Long, AuditedChange> queue) {
+        if (queue.size() < MAX_QUEUED_COUNT) {
+            queue.put(logIndex, this);
+            return;
+        }
+        long firstTimeMillis = queue.pollLastEntry().getValue().timeMillis();
+        String overflow = "the trail lacks changes of the next %d ms; see custody group history"
+                .formatted(timeMillis - firstTimeMillis);
+        queue.put(
+                logIndex,
+                new AuditedChange(
+                        "audit_overflow", firstTimeMillis, AuditEvent.AUTOMATIC_ACTOR, "", overflow, AuditEvent.DONE));
     }
 
     AuditEvent toEvent(String groupName, long logIndex) {

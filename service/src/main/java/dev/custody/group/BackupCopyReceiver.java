@@ -39,6 +39,8 @@ final class BackupCopyReceiver implements ChunkReceiver.Target {
         } else if (findIncoming(offer.copyId()) == null) {
             if (base == null) {
                 answer = CopyAnswer.State.UNKNOWN_BASE;
+            } else if (new StateLimits(context).checkIncomingCopy(offer.layout().spec()) != null) {
+                answer = CopyAnswer.State.LIMIT_EXCEEDED;
             } else {
                 context.propose(new GroupCommand.BeginIncomingCopy(
                         offer.copyId(),

@@ -91,6 +91,13 @@ final class BackupCopySender {
                         null,
                         "%s has no space for backup %s. Next: free space there, and repeat the command with a new request ID"
                                 .formatted(peerRegion, copy.backupId()));
+            case LIMIT_EXCEEDED ->
+                finishCopy(
+                        copy,
+                        Outcome.REFUSED,
+                        RefusalReason.LIMIT_EXCEEDED,
+                        "%s has reached a limit on backups or their specs, and cannot store backup %s. Next: delete backups there, and repeat this command"
+                                .formatted(peerRegion, copy.backupId()));
             case UNKNOWN_BASE -> changeBase(copy);
             case NOT_STAGING -> {
                 if (transfer != null) {

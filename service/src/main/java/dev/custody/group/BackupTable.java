@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import dev.custody.mirror.Layout;
 import dev.custody.model.Backup;
 import dev.custody.model.LostRange;
 import dev.custody.model.Names;
@@ -61,7 +62,13 @@ final class BackupTable {
     }
 
     void addBackup(StoredBackup backup) {
-        backups.put(backup.label().id(), backup);
+        // Each delta brings a new object for an unchanged layout.
+        Layout layout = backups.values().stream()
+                .map(StoredBackup::layout)
+                .filter(backup.layout()::equals)
+                .findFirst()
+                .orElse(backup.layout());
+        backups.put(backup.label().id(), backup.withLayout(layout));
     }
 
     void addClone(Clone clone) {

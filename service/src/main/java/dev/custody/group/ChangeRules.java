@@ -61,7 +61,8 @@ record ChangeRules(PrimaryContext context) {
     @Nullable
     Refusal checkOwnership(long expectedEpoch) {
         Refusal refusal = context.getRules().checkRelease(context.getProposed().getCustody(), expectedEpoch);
-        return refusal != null ? refusal : checkIndependence();
+        refusal = refusal != null ? refusal : checkIndependence();
+        return refusal != null ? refusal : new StateLimits(context).checkNewSnapshot();
     }
 
     @Nullable
@@ -138,7 +139,7 @@ record ChangeRules(PrimaryContext context) {
                     "{peer} does not answer. Next: restore the link and repeat this command");
         }
         return context.getProposed().findLikelyFork() != null
-                ? null
+                ? new StateLimits(context).checkOutgoingCopy()
                 : refuse(
                         RefusalReason.NO_COMMON_SNAPSHOT,
                         "{local} and {peer} retain no common snapshot. Next: custody group show {group}");
@@ -183,6 +184,7 @@ record ChangeRules(PrimaryContext context) {
     @Nullable
     Refusal checkFinalBackup() {
         Refusal refusal = checkIndependence();
+        refusal = refusal != null ? refusal : new StateLimits(context).checkNewBackup();
         return refusal == null
                 ? null
                 : new Refusal(refusal.reason(), refusal.message() + ", or delete it with --purge");

@@ -2,6 +2,7 @@ package dev.custody.group;
 
 import dev.custody.custody.Refusal;
 import dev.custody.model.CommandResult;
+import dev.custody.model.NameLists;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import java.util.List;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Factories of {@link CommandResult}. */
 final class CommandResults {
+    /** A result stays in the replicated state. */
+    private static final int MAX_NAMED_SERVER_COUNT = 32;
+
     private CommandResults() {}
 
     static CommandResult createDone(String message, long epoch) {
@@ -43,6 +47,8 @@ final class CommandResults {
     }
 
     static String describeUnstopped(List<String> serverNames) {
-        return serverNames.isEmpty() ? "" : "; fenced but not stopped: " + String.join(", ", serverNames);
+        return serverNames.isEmpty()
+                ? ""
+                : "; fenced but not stopped: " + NameLists.abbreviateNames(serverNames, MAX_NAMED_SERVER_COUNT);
     }
 }

@@ -151,7 +151,8 @@ final class CustodyCommands {
                                 .checkStandDownLocally(
                                         getCustody(), run.attempt().expectedEpoch(), reseedsSnapshot),
                         null)
-                && !run.refuseIfPresent(new ChangeRules(context).checkIndependence(), null);
+                && !run.refuseIfPresent(new ChangeRules(context).checkIndependence(), null)
+                && !run.refuseIfPresent(new StateLimits(context).checkStandDown(), null);
     }
 
     private void decideStandDown(AttemptRun run, GroupRequest.StandDown request, PeerReport report) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class DeltaSender {
     private static final long MAX_SNAPSHOT_INTERVAL_MILLIS = 5_000;
     private static final int SNAPSHOTS_PER_RPO = 6;
+    /** Each short heal of a flapping link adds a snapshot, which is retained until a delta completes. */
+    private static final int MAX_OVERTAKEN_SNAPSHOT_COUNT = 32;
 
     /** This much data is sent after a fifth of the interval, so that the throttle learns early of a slow link. */
     private static final long EARLY_SNAPSHOT_BYTES = 4 << 20;
@@ -264,7 +266,10 @@ final class DeltaSender {
         if (newest.epoch() != state.getCustody().current().epoch()) {
             return true;
         }
-        if (chain.getOldestHeadWriteMillis() == SnapshotChain.NEVER) {
+        boolean isChainFull = chain.hasUnacknowledgedSnapshot()
+                && chain.listSnapshotIds().size() >= MAX_OVERTAKEN_SNAPSHOT_COUNT
+                && !damage.isAbandoned(chain.getNewest().layerId());
+        if (chain.getOldestHeadWriteMillis() == SnapshotChain.NEVER || isChainFull) {
             return false;
         }
         // A snapshot whose transfer never began is overtaken, so that blocks rewritten since cross the link once.

@@ -35,7 +35,8 @@ final class GroupChanges {
 
     void runChange(AttemptRun run, JobTarget target) {
         String backupId = target.backupId();
-        if (!isAllowed(run, () -> backupId == null ? null : rules.checkBackupExists(backupId))) {
+        if (!isAllowed(run, () -> backupId == null ? null : rules.checkBackupExists(backupId))
+                || !isAllowed(run, () -> new StateLimits(context).checkChange(run.action()))) {
             return;
         }
         switch (run.action()) {
@@ -119,7 +120,8 @@ final class GroupChanges {
         Supplier<@Nullable Refusal> check = () -> Stream.of(
                         rules.checkBackupExists(backupId),
                         rules.checkBackupHasDisks(backup),
-                        rules.checkOwnership(run.attempt().expectedEpoch()))
+                        rules.checkOwnership(run.attempt().expectedEpoch()),
+                        new StateLimits(context).checkNewBackup())
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);

@@ -264,4 +264,8 @@ sealed interface GroupCommand {
     record ExpireBackup(
             @Stored("backupId") String backupId,
             @Stored("timeMillis") long timeMillis) implements BackupCommand {}
+
+    /** Shortens the request table and the history. */
+    @Stored("TrimHistory")
+    record TrimHistory() implements GroupCommand {}
 }

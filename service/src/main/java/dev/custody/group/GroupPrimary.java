@@ -175,6 +175,7 @@ final class GroupPrimary {
         cloneSource.advance();
         cloneCompletion.advance();
         backupDeletions.expireBackups();
+        new StateLimits(context).trimHistory();
         divergence.compareNewBackups(nowMillis);
         digests.releaseIdlePins(nowMillis);
     }

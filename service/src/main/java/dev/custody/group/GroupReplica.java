@@ -32,6 +32,7 @@ final class GroupReplica implements StateMachine {
         this.state = GroupState.decode(encodedState);
         this.writeTimes = new WriteTimes(shard.context().loop(), state.getChain());
         this.shard = shard;
+        recordSize(encodedState);
     }
 
     @Override
@@ -48,6 +49,9 @@ final class GroupReplica implements StateMachine {
         } else {
             writeTimes.recordChain();
             layers.retainLayers(state.listRetainedLayerIds());
+            if (addsOrDropsSpec(command)) {
+                recordSize(state.encode());
+            }
         }
         if (entry.blocks() != null) {
             shard.admission().recordWriter(groupId);
@@ -59,7 +63,9 @@ final class GroupReplica implements StateMachine {
 
     @Override
     public byte[] encodeState() {
-        return state.encode();
+        byte[] encodedState = state.encode();
+        recordSize(encodedState);
+        return encodedState;
     }
 
     @Override
@@ -88,6 +94,22 @@ final class GroupReplica implements StateMachine {
         } else if (committed instanceof GroupCommand.StageChunk chunk) {
             (chunk.completed() == null ? Failpoint.AFTER_STAGING : Failpoint.AFTER_DELTA_COMMIT).notifyHandler(groupId);
         }
+    }
+
+    private void recordSize(byte[] encodedState) {
+        shard.store().getStateBudget().recordSize(groupId, StateSize.measureState(state, encodedState.length));
+    }
+
+    /** All other changes of the state's size are recorded at the next checkpoint. */
+    private static boolean addsOrDropsSpec(GroupCommand command) {
+        return switch (command) {
+            case GroupCommand.Create _,
+                    GroupCommand.CreateClone _,
+                    GroupCommand.ChangeSpec _,
+                    GroupCommand.BeginIncomingCopy _,
+                    GroupCommand.DeleteBackup _ -> true;
+            default -> false;
+        };
     }
 
     private record EntryEditor(Layers layers, LogEntry entry) implements LayerEditor {

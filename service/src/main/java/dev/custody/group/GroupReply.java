@@ -109,10 +109,12 @@ public sealed interface GroupReply {
             @Wire(2) long divergedBytes,
             @Wire(3) long differingBytes) {}
 
-    /** {@code snapshotId} is null if the snapshot is not retained. */
+    /** {@code snapshotId} is null if the snapshot is not retained, or if its pin {@code exceedsLimit}. */
     @Wire(4)
     record Pinned(
-            @Wire(1) @Nullable UUID snapshotId, @Wire(2) List<DiskSpec> disks) implements GroupReply {}
+            @Wire(1) @Nullable UUID snapshotId,
+            @Wire(2) List<DiskSpec> disks,
+            @Wire(3) boolean exceedsLimit) implements GroupReply {}
 
     @Wire(5)
     record Digest(

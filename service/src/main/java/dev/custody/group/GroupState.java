@@ -39,6 +39,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupState {
     static final Cbor CODEC = new Cbor(List.of(GroupCommand.class));
+    /** Every snapshot and backup has a layout, and most are equal. */
+    private static final Cbor STATE_CODEC = new Cbor(List.of(), List.of(Layout.class, GroupSpec.class));
+
+    private static final int MAX_CREATION_COUNT = 100;
     private static final int FORMAT_VERSION = 4;
 
     @Stored("formatVersion")
@@ -102,7 +106,7 @@ final class GroupState {
     private final StrictPolicy strictPolicy = new StrictPolicy();
 
     static GroupState decode(byte[] bytes) {
-        GroupState state = bytes.length == 0 ? new GroupState() : CODEC.decode(bytes, GroupState.class);
+        GroupState state = bytes.length == 0 ? new GroupState() : STATE_CODEC.decode(bytes, GroupState.class);
         if (state.formatVersion != FORMAT_VERSION) {
             throw new IllegalStateException(
                     "group state has formatVersion=%d, expected %d".formatted(state.formatVersion, FORMAT_VERSION));
@@ -111,7 +115,7 @@ final class GroupState {
     }
 
     byte[] encode() {
-        return CODEC.encode(this);
+        return STATE_CODEC.encode(this);
     }
 
     long getLogIndex() {
@@ -285,7 +289,7 @@ final class GroupState {
         }
         AuditedChange change = AuditedChange.describeCommand(command, before, custody.current());
         if (change != null) {
-            unconfirmedChanges.put(index, change);
+            change.addToQueue(index, unconfirmedChanges);
         }
     }
 
@@ -302,6 +306,9 @@ final class GroupState {
             case GroupCommand.AssignDisks assignment -> owners.apply(index, assignment);
             case GroupCommand.Create create -> {
                 creations.add(new HistoryEvent("create", create.epoch(), create.timeMillis(), "", ""));
+                creations
+                        .subList(0, Math.max(0, creations.size() - MAX_CREATION_COUNT))
+                        .clear();
                 applyCreation(
                         Layout.create(create.spec()), create.epoch(), create.takeoverId(), create.timeMillis(), editor);
             }
@@ -337,6 +344,7 @@ final class GroupState {
             case GroupCommand.ConfirmAudit confirmation ->
                 unconfirmedChanges.headMap(confirmation.logIndex(), true).clear();
             case GroupCommand.RecordCompleteness(long timeMillis) -> completeUntilMillis = timeMillis;
+            case GroupCommand.TrimHistory _ -> requests.trimEntries();
             case GroupCommand.ArmTakeover(boolean armed) -> takeoverArmed = armed;
             case GroupCommand.SetEnforcement enforcement -> enforcing = enforcement.enforcing();
             case GroupCommand.TakeSnapshot(UUID snapshotId, long timeMillis) -> {

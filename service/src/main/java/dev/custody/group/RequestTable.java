@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestTable {
     static final int MAX_ENTRY_COUNT = 256;
     static final int MAX_CUSTODY_CHANGE_COUNT = 1_000;
+    private static final int TRIMMED_ENTRY_COUNT = 16;
 
     /** Ends the message of a takeover that the peer's failover caused. It is stored, and is that entry's only mark. */
     static final String PEER_FAILOVER_SUFFIX = " after a planned failover";
@@ -76,6 +77,10 @@ final class RequestTable {
     @Stored("recordCount")
     private long recordCount;
 
+    /** The entries of this many first records may have been trimmed. */
+    @Stored("trimmedRecordCount")
+    private long trimmedRecordCount;
+
     long getRecordCount() {
         return recordCount;
     }
@@ -83,7 +88,25 @@ final class RequestTable {
     /** Returns whether a request that was submitted at {@code submissionRecordCount} may have had an entry and lost it. */
     boolean hasExpired(String requestId, long submissionRecordCount) {
         // An entry is dropped only after MAX_ENTRY_COUNT - 1 later records, which follow its own.
-        return !entries.containsKey(requestId) && recordCount - submissionRecordCount >= MAX_ENTRY_COUNT;
+        return !entries.containsKey(requestId)
+                && (recordCount - submissionRecordCount >= MAX_ENTRY_COUNT
+                        || submissionRecordCount < trimmedRecordCount);
+    }
+
+    boolean isWorthTrimming() {
+        return recordCount - trimmedRecordCount >= 2 * TRIMMED_ENTRY_COUNT;
+    }
+
+    /** Keeps only the running requests, and the newest entries and events. */
+    void trimEntries() {
+        List.copyOf(entries.values()).reversed().stream()
+                .skip(TRIMMED_ENTRY_COUNT)
+                .filter(entry -> entry.result().outcome() != Outcome.RUNNING)
+                .forEach(entry -> entries.remove(entry.requestId()));
+        custodyChanges
+                .subList(0, Math.max(0, custodyChanges.size() - TRIMMED_ENTRY_COUNT))
+                .clear();
+        trimmedRecordCount = recordCount - TRIMMED_ENTRY_COUNT;
     }
 
     @Nullable

@@ -47,12 +47,14 @@ final class SnapshotDigests {
         Layout layout = retained == null ? null : retained.snapshot().layout();
         Pinned reply;
         if (retained == null || layout == null) {
-            reply = new Pinned(null, List.of());
+            reply = new Pinned(null, List.of(), false);
+        } else if (!new StateLimits(context).allowsPin(retained.snapshot().id())) {
+            reply = new Pinned(null, List.of(), true);
         } else {
             UUID snapshotId = retained.snapshot().id();
             lastUseMillis.put(snapshotId, context.getLoop().getMonotonicMillis());
             context.propose(new GroupCommand.PinSnapshot(snapshotId));
-            reply = new Pinned(snapshotId, layout.spec().listDisks());
+            reply = new Pinned(snapshotId, layout.spec().listDisks(), false);
         }
         context.publish(() -> respond.accept(reply));
     }

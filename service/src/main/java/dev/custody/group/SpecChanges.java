@@ -36,7 +36,8 @@ final class SpecChanges {
                 Names.isDrillName(context.getGroupName()) ? JobAction.START_DRILL : JobAction.RESTORE_AS_GROUP;
         String entryId = chooseEntryId(request, action);
         RequestTable.Entry known = state.getRequests().findEntry(entryId);
-        CommandResult result = known != null ? known.result() : decideClone();
+        CommandResult result =
+                known != null ? known.result() : decideClone(request.layout().spec());
         if (known == null && !request.dryRun()) {
             var entry = new RequestTable.Entry(
                     entryId, action, 1, request.operator(), context.getLoop().getWallClockMillis(), result);
@@ -66,9 +67,10 @@ final class SpecChanges {
         return request.requestId() + (isTaken ? "/clone" : "");
     }
 
-    private CommandResult decideClone() {
+    private CommandResult decideClone(GroupSpec spec) {
         RegionCustody custody = context.getProposed().getCustody();
         Refusal refusal = new ChangeRules(context).checkCreation();
+        refusal = refusal != null ? refusal : new StateLimits(context).checkNewSpec(spec);
         return refusal != null
                 ? CommandResults.createRefused(refusal, custody.current().epoch(), null)
                 : CommandResults.createDone(
@@ -84,6 +86,10 @@ final class SpecChanges {
             return CommandResults.createRefused(creationRefusal, epoch, null);
         }
         if (creationRefusal == null) {
+            Refusal limit = new StateLimits(context).checkNewSpec(spec);
+            if (limit != null) {
+                return CommandResults.createRefused(limit, epoch, null);
+            }
             long firstEpoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
             if (!dryRun) {
                 context.propose(new GroupCommand.Create(spec, firstEpoch, context.generateId(), timeMillis));
@@ -99,6 +105,7 @@ final class SpecChanges {
             return CommandResults.createDone("unchanged", epoch);
         }
         refusal = checkDisksKept(layout.spec(), spec);
+        refusal = refusal != null ? refusal : new StateLimits(context).checkNewSpec(spec);
         if (refusal != null) {
             return CommandResults.createRefused(refusal, epoch, null);
         }

@@ -91,6 +91,10 @@ record StoredBackup(
                 && forkLayerId != Layers.EMPTY;
     }
 
+    StoredBackup withLayout(Layout newLayout) {
+        return new StoredBackup(label.withSpec(newLayout.spec()), newLayout, layerId, forkLayerId);
+    }
+
     StoredBackup withForkLayer(long newForkLayerId) {
         return new StoredBackup(label, layout, layerId, newForkLayerId);
     }

@@ -114,7 +114,9 @@ public sealed interface MirrorMessage extends Message {
             NO_SPACE,
             /** Answers a chunk: the copy is complete or cannot go on, and an offer tells which. */
             @Wire(5)
-            NOT_STAGING
+            NOT_STAGING,
+            @Wire(6)
+            LIMIT_EXCEEDED
         }
     }
 

@@ -91,6 +91,16 @@ public final class SnapshotChain {
         return snapshots.stream().map(retained -> retained.snapshot().id()).toList();
     }
 
+    /** Lists the layouts of the snapshots and of the head. */
+    public List<Layout> listLayouts() {
+        return Stream.concat(
+                        snapshots.stream()
+                                .flatMap(retained ->
+                                        Stream.ofNullable(retained.snapshot().layout())),
+                        Stream.ofNullable(layout))
+                .toList();
+    }
+
     public boolean hasUnacknowledgedSnapshot() {
         return snapshots.size() > 1;
     }
@@ -153,8 +163,9 @@ public final class SnapshotChain {
 
     /** Changes the spec, which is mirrored like a write. */
     public void changeSpec(GroupSpec spec, long timeMillis) {
-        layout = requireNonNull(layout, "a group is created before its spec changes")
+        Layout changed = requireNonNull(layout, "a group is created before its spec changes")
                 .withSpec(spec);
+        layout = listLayouts().stream().filter(changed::equals).findFirst().orElse(changed);
         oldestHeadWriteMillis = Math.min(oldestHeadWriteMillis, timeMillis);
     }
 

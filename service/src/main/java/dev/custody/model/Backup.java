@@ -100,11 +100,15 @@ public record Backup(
     }
 
     public Backup withState(long newDivergedBytes, @Nullable Long newDifferingBytes, boolean newHeld) {
-        return withState(newDivergedBytes, newDifferingBytes, newHeld, lostRanges);
+        return copyLabel(spec, newDivergedBytes, newDifferingBytes, newHeld, lostRanges);
     }
 
-    private Backup withState(
-            long newDivergedBytes, @Nullable Long newDifferingBytes, boolean newHeld, List<LostRange> newLostRanges) {
+    private Backup copyLabel(
+            GroupSpec newSpec,
+            long newDivergedBytes,
+            @Nullable Long newDifferingBytes,
+            boolean newHeld,
+            List<LostRange> newLostRanges) {
         return new Backup(
                 id,
                 group,
@@ -116,7 +120,7 @@ public record Backup(
                 sealTimeMillis,
                 requestId,
                 operator,
-                spec,
+                newSpec,
                 newDivergedBytes,
                 newDifferingBytes,
                 cause,
@@ -126,6 +130,10 @@ public record Backup(
     }
 
     public Backup withLostRanges(List<LostRange> newLostRanges) {
-        return withState(divergedBytes, differingBytes, held, newLostRanges);
+        return copyLabel(spec, divergedBytes, differingBytes, held, newLostRanges);
+    }
+
+    public Backup withSpec(GroupSpec newSpec) {
+        return copyLabel(newSpec, divergedBytes, differingBytes, held, lostRanges);
     }
 }

@@ -36,6 +36,12 @@ public final class Cbor {
         sealedTypes.forEach(this::registerSubtypes);
     }
 
+    /** Also stores equal values of {@code sharedTypes} once in each document. */
+    public Cbor(List<Class<?>> sealedTypes, List<Class<?>> sharedTypes) {
+        this(sealedTypes);
+        mapper.registerModule(SharedValues.createModule(sharedTypes));
+    }
+
     public byte[] encode(Object value) {
         try {
             return mapper.writeValueAsBytes(value);

@@ -10,9 +10,12 @@ public final class NameLists {
 
     /** Returns text such as {@code a, b, c, d, e and 595 more}. */
     public static String abbreviateNames(List<String> names) {
-        return names.size() <= MAX_NAME_COUNT
+        return abbreviateNames(names, MAX_NAME_COUNT);
+    }
+
+    public static String abbreviateNames(List<String> names, int maxCount) {
+        return names.size() <= maxCount
                 ? String.join(", ", names)
-                : "%s and %d more"
-                        .formatted(String.join(", ", names.subList(0, MAX_NAME_COUNT)), names.size() - MAX_NAME_COUNT);
+                : "%s and %d more".formatted(String.join(", ", names.subList(0, maxCount)), names.size() - maxCount);
     }
 }

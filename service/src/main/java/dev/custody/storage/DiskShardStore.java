@@ -16,9 +16,11 @@ public final class DiskShardStore implements ShardStore {
     private final ShardServices services;
     private final Maintenance maintenance;
     private final DamageReporter damageReporter;
+    private final StateBudget stateBudget;
 
     private DiskShardStore(StorageContext context, Manifest manifest, WriteActivity activity) {
         this.context = context;
+        stateBudget = new StateBudget(context.options().maxStateBytes());
         damageReporter = new DamageReporter(context.loop());
         var writeAheadLog = new WriteAheadLog(context, activity, manifest.salt(), manifest.firstSegmentNumber());
         var load = new ShardLoad(context, writeAheadLog, activity, new SpaceMonitor(context));
@@ -76,6 +78,11 @@ public final class DiskShardStore implements ShardStore {
     }
 
     @Override
+    public StateBudget getStateBudget() {
+        return stateBudget;
+    }
+
+    @Override
     public void deleteGroup(UUID groupId) {
         if (groups.containsKey(groupId)) {
             services.writeAheadLog().append(LogRecord.createWithIndex(LogRecord.Type.DELETE_GROUP, groupId, 0));
@@ -127,6 +134,7 @@ public final class DiskShardStore implements ShardStore {
         DiskGroupStore group = groups.remove(groupId);
         if (group != null) {
             group.retire();
+            stateBudget.removeGroup(groupId);
         }
     }
 

@@ -36,4 +36,6 @@ public interface ShardStore {
 
     /** Sets who is told, in a task of its own, about damage that a read, background work or the scrub finds. */
     void setDamageListener(BiConsumer<UUID, CorruptDataException> listener);
+
+    StateBudget getStateBudget();
 }

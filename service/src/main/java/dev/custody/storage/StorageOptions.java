@@ -1,5 +1,6 @@
 package dev.custody.storage;
 
+import dev.custody.model.Shards;
 import java.time.Duration;
 
 /**
@@ -13,6 +14,7 @@ import java.time.Duration;
  * @param maxArchiveBytes the most log that one group retains
  * @param reservedBytes the free space kept for checkpoints, up to an eighth of the volume
  * @param scrubInterval the pause between two passes of the scrub, and before the first
+ * @param maxStateBytes the limit of the {@link StateBudget}
  */
 public record StorageOptions(
         int segmentBytes,
@@ -22,19 +24,31 @@ public record StorageOptions(
         long cacheBytes,
         long maxArchiveBytes,
         long reservedBytes,
-        Duration scrubInterval) {
+        Duration scrubInterval,
+        long maxStateBytes) {
     /** Four segments hold a checkpoint with some slack, so that it rarely ends in a nearly empty fifth. */
     public static final StorageOptions DEFAULT = new StorageOptions(
-            34 << 20, 128 << 20, Duration.ofSeconds(15), 256, 64 << 20, 4L << 30, 4L << 30, Duration.ofHours(6));
+            34 << 20,
+            128 << 20,
+            Duration.ofSeconds(15),
+            256,
+            64 << 20,
+            4L << 30,
+            4L << 30,
+            Duration.ofHours(6),
+            64 << 20);
 
     /** Makes a few dozen blocks exercise segment changes, checkpoints, folds and cache misses. */
     public static final StorageOptions SMALL = new StorageOptions(
-            32 << 10, 96 << 10, Duration.ofSeconds(2), 4, 32 << 10, 4 << 20, 1 << 20, Duration.ofMinutes(10));
+            32 << 10, 96 << 10, Duration.ofSeconds(2), 4, 32 << 10, 4 << 20, 1 << 20, Duration.ofMinutes(10), 64 << 20);
 
     private static final int PADDING_BYTES = 128 << 10;
 
     /** Keeps what all shards copy out of their logs at once within half of the reserve. */
     private static final int RESERVE_TO_CHECKPOINT_RATIO = 32;
+
+    /** A replica's state is on the heap twice as objects, and up to five times in encoded form during a checkpoint. */
+    private static final int HEAP_TO_STATE_RATIO = 16;
 
     /** Returns the default options, with checkpoints small enough for the reserve of a volume of {@code capacityBytes}. */
     static StorageOptions createForVolume(long capacityBytes, Duration scrubInterval) {
@@ -47,7 +61,21 @@ public record StorageOptions(
                 DEFAULT.cacheBytes,
                 DEFAULT.maxArchiveBytes,
                 DEFAULT.reservedBytes,
-                scrubInterval);
+                scrubInterval,
+                Runtime.getRuntime().maxMemory() / HEAP_TO_STATE_RATIO / Shards.COUNT);
+    }
+
+    public StorageOptions withMaxStateBytes(long byteCount) {
+        return new StorageOptions(
+                segmentBytes,
+                checkpointBytes,
+                checkpointInterval,
+                runSegmentBlockCount,
+                cacheBytes,
+                maxArchiveBytes,
+                reservedBytes,
+                scrubInterval,
+                byteCount);
     }
 
     /** Returns the zeroes written ahead of small batches in the log; none if segments are too short to gain. */

@@ -28,7 +28,15 @@ final class ReplicaRegion {
 
     /** Frequent checkpoints and scrubs, and a log retention of a few dozen entries. */
     static final StorageOptions OPTIONS = new StorageOptions(
-            32 << 10, 256 << 10, Duration.ofSeconds(2), 4, 32 << 10, 256 << 10, 1 << 20, Duration.ofSeconds(5));
+            32 << 10,
+            256 << 10,
+            Duration.ofSeconds(2),
+            4,
+            32 << 10,
+            256 << 10,
+            1 << 20,
+            Duration.ofSeconds(5),
+            1 << 20);
 
     private final Scheduler scheduler;
     private final NetworkFabric fabric;

@@ -5,6 +5,7 @@ import dev.custody.storage.GroupStore;
 import dev.custody.storage.ReplicaHeader;
 import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.ShardStore;
+import dev.custody.storage.StateBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,11 @@ final class SyncTrackingStore implements ShardStore {
     @Override
     public long getAvailableBytes() {
         return delegate.getAvailableBytes();
+    }
+
+    @Override
+    public StateBudget getStateBudget() {
+        return delegate.getStateBudget();
     }
 
     @Override

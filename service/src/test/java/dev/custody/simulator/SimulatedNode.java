@@ -30,6 +30,7 @@ final class SimulatedNode {
     private InMemoryVolume volume;
     private InMemoryVolume savedVolume;
     private NodeProcess process;
+    private long maxStateBytes = StorageOptions.SMALL.maxStateBytes();
 
     SimulatedNode(String name, SimulatedRegion region, Scheduler scheduler) {
         this.name = name;
@@ -65,7 +66,10 @@ final class SimulatedNode {
                 new LinkCoordinator(loop, () -> LINK_BYTES_PER_SECOND).attachShard(0, loop, context.regionNetwork());
         TransferOptions options = TransferOptions.SMALL.withSkippingOfUnchangedBlocks(id.bootId() % 4 == 0);
         var transfers = new TransferScheduler(loop, context.linkNetwork(), flows, options);
-        Shard shard = new Shard(context, DiskShardStore.open(loop, volume, StorageOptions.SMALL), transfers);
+        Shard shard = new Shard(
+                context,
+                DiskShardStore.open(loop, volume, StorageOptions.SMALL.withMaxStateBytes(maxStateBytes)),
+                transfers);
         loop.execute(shard::start);
         process = new NodeProcess(
                 id,
@@ -87,6 +91,11 @@ final class SimulatedNode {
 
     void freeVolume() {
         volume.setCapacityBytes(1L << 40);
+    }
+
+    /** Takes effect at the next start. */
+    void setMaxStateBytes(long byteCount) {
+        maxStateBytes = byteCount;
     }
 
     void saveDisk() {

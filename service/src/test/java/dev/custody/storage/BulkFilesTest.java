@@ -19,7 +19,15 @@ import org.junit.jupiter.api.Test;
 class BulkFilesTest {
     private static final int CHECKPOINT_BYTES = 8 << 20;
     private static final StorageOptions OPTIONS = new StorageOptions(
-            1 << 20, CHECKPOINT_BYTES, Duration.ofSeconds(15), 256, 8 << 20, 4 << 20, 1 << 20, Duration.ofHours(1));
+            1 << 20,
+            CHECKPOINT_BYTES,
+            Duration.ofSeconds(15),
+            256,
+            8 << 20,
+            4 << 20,
+            1 << 20,
+            Duration.ofHours(1),
+            1 << 20);
     private static final int CHUNK_BLOCK_COUNT = 256;
     private static final long STAGING = 1;
 
@@ -129,7 +137,15 @@ class BulkFilesTest {
     @Test
     void foldsDuringLongSeedingOnlyBeyondLimitOfBulkData() {
         var options = new StorageOptions(
-                1 << 20, 32 << 10, Duration.ofSeconds(15), 256, 8 << 20, 4 << 20, 1 << 20, Duration.ofHours(1));
+                1 << 20,
+                32 << 10,
+                Duration.ofSeconds(15),
+                256,
+                8 << 20,
+                4 << 20,
+                1 << 20,
+                Duration.ofHours(1),
+                1 << 20);
         var seeded = new StoreFixture(new InMemoryVolume(), options);
         byte[] command = LayerCommand.createWrite(ROOT).encode();
         for (int chunkIndex = 0; chunkIndex < 40; chunkIndex++) {

@@ -22,7 +22,15 @@ import org.junit.jupiter.api.Test;
 class LogReclaimTest {
     private static final int CHECKPOINT_BYTES = 1 << 20;
     private static final StorageOptions OPTIONS = new StorageOptions(
-            256 << 10, CHECKPOINT_BYTES, Duration.ofSeconds(15), 16, 8 << 20, 4 << 20, 1 << 20, Duration.ofHours(1));
+            256 << 10,
+            CHECKPOINT_BYTES,
+            Duration.ofSeconds(15),
+            16,
+            8 << 20,
+            4 << 20,
+            1 << 20,
+            Duration.ofHours(1),
+            1 << 20);
 
     private final InMemoryVolume volume = new InMemoryVolume();
     private final StoreFixture fixture = new StoreFixture(volume, OPTIONS);
