@@ -39,6 +39,24 @@ cache alive, and the JDK does not verify a resumed session again, so a retired C
 reload therefore builds new contexts, and Jetty and ZooKeeper hold a `DelegatingSslContext`. ZooKeeper's own reloading was
 not used: it needs key stores, and offers no place for the rule that a member belongs to the region.
 
+## Replies after the client's close_notify
+
+libnbd sends `DISC` and `close_notify` at once, and then waits for its outstanding replies. Netty's BoringSSL engine closes both
+directions on that alert, so 64 pipelined writes were applied and none was acknowledged.
+
+| Option | Result |
+|---|---|
+| The JDK provider on the NBD port | Not built. It is not faster (above), and only TLS 1.3 has half-closure |
+| **Withhold the record that follows `DISC` from the engine** | Chosen. 64 of 64 are acknowledged, and it works for TLS 1.2 too. It reads 5 bytes of each record |
+
+`nbdcopy -C1` of 2 GiB of random data through a gateway that holds no replica, with the mirror paused. Three alternating runs,
+measured at a load average of 52 to 65 on 32 cores. CPU is that of the gateway's shard threads. No cost is visible.
+
+| | Write, MiB/s | Write, CPU-s/GiB | Read, MiB/s | Read, CPU-s/GiB |
+|---|---|---|---|---|
+| Before | 172, 249, 242 | 2.10, 1.96, 1.98 | 306, 519, 478 | 1.80, 1.65, 1.61 |
+| After | 276, 270, 292 | 1.86, 1.88, 1.88 | 536, 509, 549 | 1.62, 1.59, 1.58 |
+
 ## What went wrong
 
 - GnuTLS, in libnbd, refused the first generated keys with "ASN1 parser: Element was not found". The JDK's PKCS #8

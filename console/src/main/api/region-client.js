@@ -71,6 +71,11 @@ export class RegionClient {
     return this.#findItem('groups', name);
   }
 
+  /** @param {string} group @returns {Promise<Schema<'AttachmentList'> | null>} */
+  findAttachments(group) {
+    return this.#findResource(`/attachments?group=${encodeURIComponent(group)}`);
+  }
+
   /** @param {string} name @returns {Promise<Schema<'GroupHistory'> | null>} */
   findHistory(name) {
     return this.#findItem('groups', name, '/history');
@@ -131,9 +136,14 @@ export class RegionClient {
   }
 
   /** @param {string} collection @param {string} id */
-  async #findItem(collection, id, suffix = '') {
+  #findItem(collection, id, suffix = '') {
+    return this.#findResource(`/${collection}/${encodeURIComponent(id)}${suffix}`);
+  }
+
+  /** Returns null after status 404. @param {string} path */
+  async #findResource(path) {
     try {
-      return await this.#callApi(`/${collection}/${encodeURIComponent(id)}${suffix}`);
+      return await this.#callApi(path);
     } catch (error) {
       if (error instanceof ApiError && error.status === 404) {
         return null;

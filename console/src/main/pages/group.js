@@ -1,5 +1,6 @@
 import { Fragment, h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
+import { Attachments } from '../components/attachments.js';
 import { BackupTable } from '../components/backup-table.js';
 import { Card, Facts, ItemLink, Labels, Notice, ParentLink } from '../components/basics.js';
 import { StallNotices } from '../components/health.js';
@@ -29,6 +30,7 @@ export function GroupPage({ session, fleet, route: { id: name } }) {
     reports.length === 0
       ? h('p', { class: 'empty' }, describeEmptyList(incompleteRegions, 'such group', 'Neither region has this group.'))
       : h(GroupContent, { name, reports, regions: fleet.regions, incompleteRegions }),
+    reports.length > 0 && h(Attachments, { session, group: name }),
   );
 }
 

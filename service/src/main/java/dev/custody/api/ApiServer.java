@@ -12,6 +12,7 @@ import dev.custody.control.Region;
 import dev.custody.control.RegionException;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.RequestIdConflictException;
+import dev.custody.group.AttachmentLister;
 import dev.custody.group.GroupClient;
 import dev.custody.runtime.DescriptorBudget;
 import dev.custody.security.AccessTokens;
@@ -60,6 +61,7 @@ public final class ApiServer implements AutoCloseable {
             Region region,
             Maintenance maintenance,
             GroupClient groupClient,
+            AttachmentLister attachments,
             JobStore jobStore,
             AuditTrail auditTrail,
             NodeMonitor monitor) {
@@ -76,6 +78,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(
                 new RegionRoutes(settings.nodeName(), settings.tls() != null, region, finder, monitor).listRoutes());
         routes.addAll(new GroupRoutes(region, finder, calls).listRoutes());
+        routes.addAll(new AttachmentRoutes(region, attachments).listRoutes());
         routes.addAll(new VerifyRoutes(finder, calls).listRoutes());
         routes.addAll(new JobRoutes(region, finder, calls, jobStore).listRoutes());
         routes.addAll(new BackupRoutes(region, finder, calls).listRoutes());
@@ -90,10 +93,12 @@ public final class ApiServer implements AutoCloseable {
             Region region,
             Maintenance maintenance,
             GroupClient groupClient,
+            AttachmentLister attachments,
             JobStore jobStore,
             AuditTrail auditTrail,
             NodeMonitor monitor) {
-        ApiServer server = new ApiServer(settings, region, maintenance, groupClient, jobStore, auditTrail, monitor);
+        ApiServer server =
+                new ApiServer(settings, region, maintenance, groupClient, attachments, jobStore, auditTrail, monitor);
         server.javalin.start(settings.bindHost(), settings.port());
         return server;
     }

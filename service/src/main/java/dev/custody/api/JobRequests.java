@@ -44,8 +44,10 @@ final class JobRequests {
         } else {
             PlanSteps.checkPlan(request, request.plan());
         }
-        if (request.force() && request.action() != JobAction.TAKEOVER) {
-            throw ApiException.createInvalidRequest("force applies only to action takeover");
+        if (request.force()
+                && request.action() != JobAction.TAKEOVER
+                && request.action() != JobAction.RESTORE_IN_PLACE) {
+            throw ApiException.createInvalidRequest("force applies only to actions takeover and restore_in_place");
         }
         checkTarget(request);
         if (request.priority() != null) {

@@ -5,6 +5,7 @@ import dev.custody.group.DiskError;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
 import dev.custody.model.Blocks;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ public final class DiskHandle {
     private final Attachment attachment;
     private final @Nullable DiskWriter writer;
     private final Map<Query<?>, GroupCaller.Call> queries = new LinkedHashMap<>();
-    private Runnable revocationListener = () -> {};
+    private final List<Runnable> revocationListeners = new ArrayList<>();
     private @Nullable DiskError revocation;
 
     /** A request that changes nothing, and how to answer it with an error. */
@@ -74,8 +75,8 @@ public final class DiskHandle {
     }
 
     /** {@code listener} runs once the handle is revoked. All later requests fail, so the connection should close. */
-    public void setRevocationListener(Runnable listener) {
-        revocationListener = listener;
+    public void addRevocationListener(Runnable listener) {
+        revocationListeners.add(listener);
     }
 
     public void readData(long offset, int length, Consumer<GroupReply.Data> callback) {
@@ -125,7 +126,7 @@ public final class DiskHandle {
         if (writer != null) {
             writer.removeHandle(this, reason);
         }
-        group.loop().execute(() -> revocationListener.run());
+        group.loop().execute(() -> revocationListeners.forEach(Runnable::run));
     }
 
     /** An invalid write is rejected here, because an error at the primary ends the session that other handles share. */

@@ -1,9 +1,11 @@
 package dev.custody.gateway;
 
+import dev.custody.group.AttachedClient;
 import dev.custody.group.Attachment;
 import dev.custody.group.GroupClient;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
+import dev.custody.group.LocalClients;
 import dev.custody.replication.Catalog;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;
@@ -27,6 +29,7 @@ public final class Gateway {
     private final EventLoop loop;
     private final GroupClient client;
     private final Catalog catalog;
+    private final LocalClients clients;
 
     /** Random, so it identifies this node and boot. */
     private final long gatewayId;
@@ -40,21 +43,22 @@ public final class Gateway {
             long activeSinceEpoch,
             @Nullable UUID instanceId) {}
 
-    public Gateway(EventLoop loop, GroupClient client, Catalog catalog) {
+    public Gateway(EventLoop loop, GroupClient client, Catalog catalog, LocalClients clients) {
         this.loop = loop;
         this.client = client;
         this.catalog = catalog;
+        this.clients = clients;
         this.gatewayId = loop.getRandom().nextLong();
     }
 
-    public void attachDisk(ExportName export, Consumer<AttachResult> callback) {
+    public void attachDisk(ExportName export, String clientAddress, Consumer<AttachResult> callback) {
         if (isKnownGroup(export)) {
-            sendAttach(export, callback);
+            sendAttach(export, clientAddress, callback);
             return;
         }
         loop.schedule(CATALOG_LAG_ALLOWANCE, () -> {
             if (isKnownGroup(export)) {
-                sendAttach(export, callback);
+                sendAttach(export, clientAddress, callback);
             } else {
                 callback.accept(new AttachResult.Refused(
                         "group \"%s\" does not exist in this region".formatted(export.groupName())));
@@ -74,13 +78,28 @@ public final class Gateway {
         return catalog.findPlacement(export.getGroupId()) != null;
     }
 
-    private void sendAttach(ExportName export, Consumer<AttachResult> callback) {
+    private void sendAttach(ExportName export, String clientAddress, Consumer<AttachResult> callback) {
         var group = new GroupCaller(loop, client, export.getGroupId());
+        // The client is listed from now on, because the primary may have granted an attach whose reply is in transit.
+        Runnable removeClient = clients.addClient(new AttachedClient(
+                export.groupName(),
+                export.diskName(),
+                export.epoch(),
+                export.backupId(),
+                export.instanceId() != null,
+                clientAddress));
+        Consumer<AttachResult> deliverResult = result -> {
+            switch (result) {
+                case AttachResult.Attached(var handle) -> handle.addRevocationListener(removeClient);
+                case AttachResult.Refused _ -> removeClient.run();
+            }
+            callback.accept(result);
+        };
         group.callWithTimeout(
                 new GroupRequest.Attach(export.diskName(), export.epoch(), export.backupId(), export.instanceId()),
                 ATTACH_TIMEOUT,
-                reply -> finishAttach(export, group, reply, callback),
-                () -> callback.accept(new AttachResult.Refused("group \"%s\" did not answer within %d s"
+                reply -> finishAttach(export, group, reply, deliverResult),
+                () -> deliverResult.accept(new AttachResult.Refused("group \"%s\" did not answer within %d s"
                         .formatted(export.groupName(), ATTACH_TIMEOUT.toSeconds()))));
     }
 

@@ -24,16 +24,23 @@ final class GroupChanges {
     private final GroupMirror mirror;
     private final ServerControl servers;
     private final CloneSource clones;
+    private final UnmanagedClientCheck clientCheck;
 
-    GroupChanges(PrimaryContext context, GroupMirror mirror, ServerControl servers, CloneSource clones) {
+    GroupChanges(
+            PrimaryContext context,
+            GroupMirror mirror,
+            ServerControl servers,
+            CloneSource clones,
+            UnmanagedClientCheck clientCheck) {
         this.context = context;
         this.rules = new ChangeRules(context);
         this.mirror = mirror;
         this.servers = servers;
         this.clones = clones;
+        this.clientCheck = clientCheck;
     }
 
-    void runChange(AttemptRun run, JobTarget target) {
+    void runChange(AttemptRun run, JobTarget target, boolean force) {
         String backupId = target.backupId();
         if (!isAllowed(run, () -> backupId == null ? null : rules.checkBackupExists(backupId))
                 || !isAllowed(run, () -> new StateLimits(context).checkChange(run.action()))) {
@@ -53,7 +60,11 @@ final class GroupChanges {
             case COPY_BACKUP -> copyBackup(run, requireNonNull(backupId));
             case RESTORE_IN_PLACE -> {
                 StoredBackup backup = getBackup(target);
-                runUnlessSplit(run, () -> restoreInPlace(run, backup));
+                // The first check avoids stopping the managed servers for a restore that will be refused.
+                runUnlessSplit(
+                        run,
+                        () -> runWithoutUnmanagedClients(
+                                run, force, createRestoreCheck(run, backup), () -> restoreInPlace(run, backup, force)));
             }
             case RESTORE_AS_GROUP -> {
                 if (isAllowed(run, () -> rules.checkBackupHasDisks(getBackup(target)))) {
@@ -115,9 +126,9 @@ final class GroupChanges {
         }
     }
 
-    private void restoreInPlace(AttemptRun run, StoredBackup backup) {
+    private Supplier<@Nullable Refusal> createRestoreCheck(AttemptRun run, StoredBackup backup) {
         String backupId = backup.label().id();
-        Supplier<@Nullable Refusal> check = () -> Stream.of(
+        return () -> Stream.of(
                         rules.checkBackupExists(backupId),
                         rules.checkBackupHasDisks(backup),
                         rules.checkOwnership(run.attempt().expectedEpoch()),
@@ -125,23 +136,47 @@ final class GroupChanges {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-        runWithStoppedServers(run, check, unstoppedServers -> {
-            RegionCustody custody = context.getProposed().getCustody();
-            long epoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
-            String newBackupId = generateBackupId(run);
-            String message = "restored from backup %s at epoch %d".formatted(backupId, epoch)
-                    + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
-                    + BackupLosses.describeLosses(backup)
-                    + CommandResults.describeUnstopped(unstoppedServers);
-            run.finish(
-                    new CommandResult(Outcome.DONE, null, message, epoch, null, newBackupId),
-                    entry -> new GroupCommand.RestoreInPlace(
-                            entry,
-                            backupId,
-                            context.generateId(),
-                            context.getRegions().localRegion(),
-                            true));
-        });
+    }
+
+    private void restoreInPlace(AttemptRun run, StoredBackup backup, boolean force) {
+        Supplier<@Nullable Refusal> check = createRestoreCheck(run, backup);
+        runWithStoppedServers(
+                run,
+                check,
+                unstoppedServers ->
+                        runWithoutUnmanagedClients(run, force, check, () -> logRestore(run, backup, unstoppedServers)));
+    }
+
+    private void logRestore(AttemptRun run, StoredBackup backup, List<String> unstoppedServers) {
+        String backupId = backup.label().id();
+        RegionCustody custody = context.getProposed().getCustody();
+        long epoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
+        String newBackupId = generateBackupId(run);
+        String message = "restored from backup %s at epoch %d".formatted(backupId, epoch)
+                + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
+                + BackupLosses.describeLosses(backup)
+                + CommandResults.describeUnstopped(unstoppedServers);
+        run.finish(
+                new CommandResult(Outcome.DONE, null, message, epoch, null, newBackupId),
+                entry -> new GroupCommand.RestoreInPlace(
+                        entry,
+                        backupId,
+                        context.generateId(),
+                        context.getRegions().localRegion(),
+                        true));
+    }
+
+    private void runWithoutUnmanagedClients(
+            AttemptRun run, boolean force, Supplier<@Nullable Refusal> check, Runnable change) {
+        if (force) {
+            change.run();
+        } else if (isAllowed(run, check)) {
+            clientCheck.checkClients(refusal -> {
+                if (isAllowed(run, check) && isAllowed(run, () -> refusal)) {
+                    change.run();
+                }
+            });
+        }
     }
 
     /** Checks before and after the servers stop. If the second check refuses, they start again. {@code change} receives the servers that could not be stopped. */

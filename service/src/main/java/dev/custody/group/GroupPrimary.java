@@ -33,6 +33,7 @@ final class GroupPrimary {
     private final CloneCompletion cloneCompletion;
     private final BackupDeletions backupDeletions;
     private final GroupChanges changes;
+    private final UnmanagedClientCheck clientCheck;
     private final AutomaticTakeover automaticTakeover;
 
     private final StallDetector stallDetector;
@@ -62,7 +63,8 @@ final class GroupPrimary {
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest);
         this.cloneCompletion = new CloneCompletion(context, cloneBlocks);
         this.backupDeletions = new BackupDeletions(context, mirror);
-        this.changes = new GroupChanges(context, mirror, servers, cloneSource);
+        this.clientCheck = new UnmanagedClientCheck(context);
+        this.changes = new GroupChanges(context, mirror, servers, cloneSource, clientCheck);
         this.automaticTakeover = new AutomaticTakeover(context, mirror, commands);
         markBusy();
     }
@@ -103,7 +105,7 @@ final class GroupPrimary {
         switch (request) {
             case GroupRequest.Write write -> writer.write(write, respond, retryLater);
             case GroupRequest.OpenWriter open -> writer.openWriter(open, respond);
-            case GroupRequest.Attach attach -> log.runUnderLease(() -> respond.accept(reader.attach(attach)));
+            case GroupRequest.Attach attach -> log.runUnderLease(() -> attachDisk(attach, respond, retryLater));
             case GroupRequest.Read read -> log.runUnderLease(() -> reader.read(read, respond));
             case GroupRequest.ListAllocation list -> log.runUnderLease(() -> reader.listAllocation(list, respond));
             case GroupRequest.ListBackupChanges list ->
@@ -130,9 +132,20 @@ final class GroupPrimary {
             when change.action() == JobAction.FAILOVER ->
                 failoverSource.startFailover(commands.createRun(change.attempt(), JobAction.FAILOVER, respond));
             case GroupRequest.Change change ->
-                changes.runChange(commands.createRun(change.attempt(), change.action(), respond), change.target());
+                changes.runChange(
+                        commands.createRun(change.attempt(), change.action(), respond),
+                        change.target(),
+                        change.force());
             case GroupRequest.CreateClone create -> specs.createClone(create, respond);
             case GroupRequest.ReleaseOrigin release -> cloneSource.releaseOrigin(release, respond);
+        }
+    }
+
+    private void attachDisk(GroupRequest.Attach request, Consumer<GroupReply> respond, Runnable retryLater) {
+        if (request.backupId() == null && clientCheck.defersAttaches()) {
+            retryLater.run();
+        } else {
+            respond.accept(reader.attach(request));
         }
     }
 

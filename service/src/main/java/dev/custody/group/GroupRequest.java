@@ -103,12 +103,17 @@ public sealed interface GroupRequest<R extends GroupReply> {
         }
     }
 
-    /** Any action that has no request type of its own. */
+    /** Any action that has no request type of its own. {@code force} lets a restore in place ignore attached clients. */
     @Wire(11)
     record Change(
             @Wire(1) Attempt attempt,
             @Wire(2) JobAction action,
-            @Wire(3) JobTarget target) implements GroupRequest<GroupReply.Command> {}
+            @Wire(3) JobTarget target,
+            @Wire(4) boolean force) implements GroupRequest<GroupReply.Command> {
+        public Change(Attempt attempt, JobAction action, JobTarget target) {
+            this(attempt, action, target, false);
+        }
+    }
 
     /** Creates the group as a clone of a backup of {@code originGroup}. It acts once for each {@code requestId}. */
     @Wire(12)

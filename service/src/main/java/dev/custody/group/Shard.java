@@ -27,6 +27,7 @@ public final class Shard {
     private final ShardServices services;
     private final RoutingGroupClient client;
     private final ReplicaManager replicaManager;
+    private final LocalClients localClients = new LocalClients();
 
     public Shard(ShardContext context, ShardStore store, TransferScheduler transfers) {
         this.context = context;
@@ -37,6 +38,7 @@ public final class Shard {
                 context,
                 store,
                 context.widenClient().apply(client),
+                new AttachmentQueries(context.loop(), context.regionNetwork(), localClients),
                 transfers,
                 new WriteAdmission(context.loop(), store),
                 deferredTasks,
@@ -74,6 +76,15 @@ public final class Shard {
         return client;
     }
 
+    /** Returns the table in which the shard's gateway records its clients. */
+    public LocalClients getLocalClients() {
+        return localClients;
+    }
+
+    public AttachmentLister getAttachmentLister() {
+        return services.attachments();
+    }
+
     private void handleGroupMessage(NodeId sender, GroupMessage message) {
         switch (message) {
             case GroupMessage.Call call when call.request().isDiskRequest() -> handleCall(sender, call);
@@ -81,6 +92,8 @@ public final class Shard {
                 services.deferredTasks().addTask(Priority.HIGH, () -> handleCall(sender, call));
             case GroupMessage.Response response -> client.handleResponse(response);
             case GroupMessage.RetryLater retry -> client.handleRetryLater(retry);
+            case GroupMessage.ClientsQuery query -> services.attachments().answerQuery(sender.name(), query);
+            case GroupMessage.ClientsAnswer answer -> services.attachments().handleAnswer(sender.name(), answer);
             case GroupMessage.ForwardedQuery(String peerNode, CustodyQuery query) ->
                 deferReport(query, () -> deliverToPrimary(peerNode, query));
         }

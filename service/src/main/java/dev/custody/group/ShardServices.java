@@ -11,6 +11,7 @@ record ShardServices(
         ShardContext context,
         ShardStore store,
         GroupClient groups,
+        AttachmentQueries attachments,
         TransferScheduler transfers,
         WriteAdmission admission,
         DeferredTasks deferredTasks,

@@ -88,10 +88,17 @@ public enum RefusalReason {
     /** Of a failed copy, which has stored every other block. */
     @Wire(26)
     @Stored("BLOCKS_LOST")
-    BLOCKS_LOST;
+    BLOCKS_LOST,
+    @Wire(29)
+    @Stored("CLIENTS_ATTACHED")
+    CLIENTS_ATTACHED;
 
     /** Returns whether repeating the request with the same ID evaluates the group again. */
     public boolean isRetryable() {
-        return this == PEER_UNREACHABLE || this == LIMIT_EXCEEDED || this == TAKEOVER_PENDING || this == NOT_PROTECTED;
+        return this == PEER_UNREACHABLE
+                || this == LIMIT_EXCEEDED
+                || this == TAKEOVER_PENDING
+                || this == NOT_PROTECTED
+                || this == CLIENTS_ATTACHED;
     }
 }

@@ -9,7 +9,9 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,12 +21,21 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
     private final Channel channel;
+    private final String clientAddress;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private @Nullable Phase phase;
     private boolean inputEnded;
 
     ClientConnection(Channel channel) {
         this.channel = channel;
+        clientAddress = channel.remoteAddress() instanceof InetSocketAddress address
+                ? NetUtil.toSocketAddressString(address)
+                : "local";
+    }
+
+    /** Returns HOST:PORT, or "local" for a Unix socket. */
+    String getClientAddress() {
+        return clientAddress;
     }
 
     Channel getChannel() {

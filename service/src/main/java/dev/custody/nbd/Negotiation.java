@@ -243,6 +243,7 @@ final class Negotiation implements Phase {
                 .execute(() -> shard.gateway()
                         .attachDisk(
                                 export,
+                                connection.getClientAddress(),
                                 result -> acceptor.execute(() -> {
                                     switch (result) {
                                         case AttachResult.Refused(var message) ->

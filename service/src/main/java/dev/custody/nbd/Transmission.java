@@ -66,7 +66,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
     void startPhase() {
         // Clients shut down their output after DISC, and still expect the outstanding replies.
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        disk.setRevocationListener(this::startDraining);
+        disk.addRevocationListener(this::startDraining);
         if (disk.isRevoked()) {
             startDraining();
         }

@@ -3,10 +3,12 @@ package dev.custody.node;
 import dev.custody.control.Worker;
 import dev.custody.control.ZooKeeperRegion;
 import dev.custody.gateway.Gateway;
+import dev.custody.group.AttachmentLister;
 import dev.custody.group.AuditSink;
 import dev.custody.group.GroupClient;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
+import dev.custody.group.RegionAttachments;
 import dev.custody.group.Shard;
 import dev.custody.group.ShardContext;
 import dev.custody.group.ShardedGroupClient;
@@ -42,10 +44,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a node that runs on the shards' event loops: stores, groups, server supervisors, gateways and sockets. */
-final class DataPlane implements GroupClient {
-    private record StartedShard(GroupClient client, Gateway gateway) {}
+final class DataPlane implements GroupClient, AttachmentLister {
+    private record StartedShard(GroupClient client, AttachmentLister attachments, Gateway gateway) {}
 
     private final NodeConfiguration configuration;
     private final NodeSecurity security;
@@ -59,6 +62,7 @@ final class DataPlane implements GroupClient {
     private final ShardInstruments instruments = new ShardInstruments();
     private final GracefulShutdown shutdown = new GracefulShutdown();
     private final CompletableFuture<GroupClient> groupClient = new CompletableFuture<>();
+    private final CompletableFuture<List<AttachmentLister>> attachmentListers = new CompletableFuture<>();
 
     /** Binds the node and link ports, and starts to recover the stores in the background. */
     DataPlane(
@@ -118,6 +122,8 @@ final class DataPlane implements GroupClient {
                 .toList();
         List<StartedShard> shards =
                 startups.stream().map(CompletableFuture::join).toList();
+        attachmentListers.complete(
+                shards.stream().map(StartedShard::attachments).toList());
         groupClient.complete(
                 new ShardedGroupClient(shards.stream().map(StartedShard::client).toList()));
         new Routes(region, security, regionTransport, linkTransport).start(new Worker("routes", fatalHandler));
@@ -150,6 +156,16 @@ final class DataPlane implements GroupClient {
                 : groupClient.thenCompose(client -> client.call(groupId, request, timeout));
     }
 
+    /** Blocks until the shards run. */
+    @Override
+    public CompletableFuture<RegionAttachments> listAttachments(@Nullable String groupName) {
+        return attachmentListers.join().stream()
+                .map(shard -> shard.listAttachments(groupName))
+                .reduce(
+                        CompletableFuture.completedFuture(RegionAttachments.NONE),
+                        (first, second) -> first.thenCombineAsync(second, RegionAttachments::mergeWith));
+    }
+
     private StartedShard startShard(
             int shardIndex, ShardStore store, Catalog catalog, ZooKeeperRegion region, AuditSink audit) {
         EventLoop loop = loops.getLoop(shardIndex);
@@ -172,7 +188,9 @@ final class DataPlane implements GroupClient {
             region.startPeerDirectory(loop, linkNetwork);
         }
         return new StartedShard(
-                shard.getClient(), new Gateway(loop, instruments.meterDiskRequests(shard.getClient()), catalog));
+                shard.getClient(),
+                shard.getAttachmentLister(),
+                new Gateway(loop, instruments.meterDiskRequests(shard.getClient()), catalog, shard.getLocalClients()));
     }
 
     private Map<String, ProcessDefinition> createProcessDefinitions() {

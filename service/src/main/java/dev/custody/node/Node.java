@@ -100,6 +100,7 @@ public final class Node {
                 region,
                 region.createMaintenance(ensembleAccess),
                 dataPlane,
+                dataPlane,
                 jobStore,
                 auditTrail,
                 monitor);

@@ -395,6 +395,18 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/JobView'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/attachments:
+    get:
+      operationId: listAttachments
+      summary: The NBD clients of all the region's nodes
+      description: Every node is asked afresh, and has 4 s to answer.
+      parameters:
+        - $ref: '#/components/parameters/AttachedGroup'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/AttachmentList'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/backups:
     get:
       operationId: listBackups
@@ -476,6 +488,7 @@ components:
     GroupName: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     NodeName: {name: node, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     RequestId: {name: request_id, in: path, required: true, schema: {$ref: '#/components/schemas/RequestId'}}
+    AttachedGroup: {name: group, in: query, schema: {$ref: '#/components/schemas/Name'}}
     SkipLost:
       name: skip_lost
       in: query
@@ -572,7 +585,7 @@ components:
              stand_down_in_progress, invalid_spec_change, unknown_driver, servers_not_running,
              not_standby, split_brain_risk, group_exists,
              restore_in_progress, unknown_backup, backup_held, backup_in_use, not_protected, takeover_pending,
-             no_peer_copy, limit_exceeded, blocks_lost]
+             no_peer_copy, limit_exceeded, blocks_lost, clients_attached]
     JobAction:
       type: string
       enum: [takeover, release, resync, reseed, failover, pause_mirror, resume_mirror, delete_group, start_drill,
@@ -614,6 +627,34 @@ components:
         change: {$ref: '#/components/schemas/ApplyResult.Change'}
         reason: {oneOf: [{$ref: '#/components/schemas/RefusalReason'}, {type: 'null'}]}
         message: {type: string}
+    AttachmentList:
+      type: object
+      properties:
+        region: {type: string}
+        attachments: {type: array, items: {$ref: '#/components/schemas/AttachmentList.Entry'}}
+        unreachable_nodes:
+          description: The nodes that did not answer. The list is complete only if there are none
+          type: array
+          items: {type: string}
+    AttachmentList.Entry:
+      type: object
+      properties:
+        group: {type: string}
+        disk: {type: string}
+        region: {type: string}
+        node: {type: string}
+        client_address:
+          description: HOST:PORT, or "local" for the node's Unix socket
+          type: string
+        writable:
+          description: False for a backup's disk
+          type: boolean
+        managed:
+          description: Whether the client identified itself as an instance of a managed server
+          type: boolean
+        export:
+          description: GROUP/DISK, GROUP/DISK@EPOCH or backup:ID/DISK
+          type: string
     BackupList:
       type: object
       properties:
@@ -891,7 +932,7 @@ components:
         action: {$ref: '#/components/schemas/JobAction'}
         groups: {oneOf: [{$ref: '#/components/schemas/GroupSelection'}, {type: 'null'}]}
         force:
-          description: For a takeover only
+          description: For a takeover, or for a restore in place that is to ignore attached clients
           type: boolean
         dry_run:
           description: Stores nothing; done means that the group would accept

@@ -6,6 +6,7 @@ import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.Json;
 import dev.custody.control.jobs.InMemoryJobStore;
+import dev.custody.group.RegionAttachments;
 import dev.custody.security.AccessTokens;
 import dev.custody.security.Role;
 import dev.custody.security.TokenFile;
@@ -17,6 +18,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** A real {@link ApiServer} on loopback, in front of a {@link FakeRegion}. JSON bodies are written with single quotes. Every response is checked against the OpenAPI document. */
@@ -33,6 +35,7 @@ final class ApiFixture implements AutoCloseable {
     final FakeRegion region = new FakeRegion();
     final InMemoryJobStore jobStore = new InMemoryJobStore();
     final InMemoryAuditTrail auditTrail = new InMemoryAuditTrail();
+    RegionAttachments attachments = RegionAttachments.NONE;
     final FakeMonitor monitor = new FakeMonitor();
     final ApiServer server = ApiServer.start(
             new ApiServer.Settings(
@@ -40,6 +43,7 @@ final class ApiFixture implements AutoCloseable {
             region,
             /* maintenance= */ null,
             region,
+            _ -> CompletableFuture.completedFuture(this.attachments),
             jobStore,
             auditTrail,
             monitor);

@@ -8,6 +8,7 @@ import dev.custody.gateway.ManualGroupClient.QueuedCall;
 import dev.custody.group.DiskError;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
+import dev.custody.group.LocalClients;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
@@ -34,7 +35,7 @@ final class GatewayTest {
         final Gateway gateway;
 
         GatewayNode(List<String> groupNames) {
-            gateway = new Gateway(loop, client, InMemoryGroup.createCatalog(groupNames));
+            gateway = new Gateway(loop, client, InMemoryGroup.createCatalog(groupNames), new LocalClients());
         }
 
         void deliverCalls() {
@@ -49,7 +50,7 @@ final class GatewayTest {
 
         CompletableFuture<AttachResult> startAttach(String exportName) {
             var result = new CompletableFuture<AttachResult>();
-            gateway.attachDisk(ExportName.parseName(exportName), result::complete);
+            gateway.attachDisk(ExportName.parseName(exportName), "local", result::complete);
             return result;
         }
 
@@ -270,7 +271,7 @@ final class GatewayTest {
     void revokesAHandleFromAnEarlierCustodyWithoutAffectingACurrentOne() {
         DiskHandle stale = first.attachAndWrite(1);
         var revoked = new CompletableFuture<Void>();
-        stale.setRevocationListener(() -> revoked.complete(null));
+        stale.addRevocationListener(() -> revoked.complete(null));
         group.startNewCustody();
         DiskHandle current = first.attachAndWrite(2);
 

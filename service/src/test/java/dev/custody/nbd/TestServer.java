@@ -9,6 +9,7 @@ import dev.custody.gateway.ManualGroupClient;
 import dev.custody.group.GroupClient;
 import dev.custody.group.GroupReply;
 import dev.custody.group.GroupRequest;
+import dev.custody.group.LocalClients;
 import dev.custody.model.Shards;
 import dev.custody.runtime.ShardLoops;
 import dev.custody.security.ChannelSecurity;
@@ -46,7 +47,8 @@ final class TestServer implements GroupClient, AutoCloseable {
                 .mapToObj(index -> new Gateway(
                         loops.getLoop(index),
                         this,
-                        InMemoryGroup.createCatalog(index == groupShardIndex ? List.of("orders") : List.of())))
+                        InMemoryGroup.createCatalog(index == groupShardIndex ? List.of("orders") : List.of()),
+                        new LocalClients()))
                 .toList();
         address = new NbdServer(loops, gateways, security, clientTimeout)
                 .start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));

@@ -182,7 +182,7 @@ final class Administrator {
     private static void attachDisk(SimulatedRegion region, ExportName export, Consumer<DiskHandle> onAttached) {
         SimulatedNode.NodeProcess process = region.chooseNode().getProcess();
         process.loop()
-                .execute(() -> process.gateway().attachDisk(export, result -> {
+                .execute(() -> process.gateway().attachDisk(export, "local", result -> {
                     if (result instanceof AttachResult.Attached(DiskHandle handle)) {
                         onAttached.accept(handle);
                     }

@@ -46,7 +46,7 @@ final class BackupFixture {
     }
 
     static CommandResult completeJob(Site site, JobAction action, JobTarget target) {
-        CommandResult result = site.runJob(GROUP_NAME, action, false, target);
+        CommandResult result = site.runJob(GROUP_NAME, action, action == JobAction.RESTORE_IN_PLACE, target);
         assertThat(result.outcome()).as("%s", result).isEqualTo(Outcome.DONE);
         return result;
     }

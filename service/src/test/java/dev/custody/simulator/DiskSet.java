@@ -36,7 +36,7 @@ final class DiskSet {
         }
         ExportName export = new ExportName(groupName, DISK_NAMES.get(handles.size()), epoch, backupId);
         process.loop()
-                .execute(() -> process.gateway().attachDisk(export, result -> {
+                .execute(() -> process.gateway().attachDisk(export, "local", result -> {
                     if (result instanceof AttachResult.Attached(DiskHandle handle)) {
                         handles.add(handle);
                         if (closed) {

@@ -29,7 +29,7 @@ final class LateWriteTest {
         Connection(int gatewayIndex) {
             process = gateways.get(gatewayIndex).getProcess();
             ExportName export = ExportName.parseName(PairFixture.GROUP_NAME + "/data@1");
-            AttachResult result = awaitCallback(callback -> process.gateway().attachDisk(export, callback));
+            AttachResult result = awaitCallback(callback -> process.gateway().attachDisk(export, "local", callback));
             handle = ((AttachResult.Attached) result).handle();
         }
 

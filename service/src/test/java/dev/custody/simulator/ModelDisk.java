@@ -31,7 +31,7 @@ final class ModelDisk {
         SimulatedNode.NodeProcess process = site.region().listNodes().getFirst().getProcess();
         loop = process.loop();
         ExportName export = new ExportName(groupName, GroupOracle.DISK_NAMES.getLast(), null, backupId);
-        AttachResult result = awaitCallback(callback -> process.gateway().attachDisk(export, callback));
+        AttachResult result = awaitCallback(callback -> process.gateway().attachDisk(export, "local", callback));
         assertThat(result).isInstanceOf(AttachResult.Attached.class);
         handle = ((AttachResult.Attached) result).handle();
     }

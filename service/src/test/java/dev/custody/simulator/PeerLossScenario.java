@@ -145,8 +145,9 @@ final class PeerLossScenario {
                 .isEqualTo(Outcome.DONE);
         deployment.record(takeover.message());
         if (takeover.backupId() != null) {
+            // The group's client attaches as soon as the region is active, so the restore needs force.
             CommandResult restore = remaining.runJob(
-                    groupName, JobAction.RESTORE_IN_PLACE, false, JobTarget.selectBackup(takeover.backupId()));
+                    groupName, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(takeover.backupId()));
             assertThat(restore.outcome())
                     .as("restore without the peer: %s", restore)
                     .isEqualTo(Outcome.DONE);

@@ -154,7 +154,11 @@ final class RandomOperations {
             JobAction action = BACKUP_ACTIONS.get(random.nextInt(BACKUP_ACTIONS.size()));
             String newGroup = random.nextInt(3) == 0 ? spec.name() : cloneName;
             var target = new JobTarget(backup.id(), action == JobAction.RESTORE_AS_GROUP ? newGroup : null, false);
-            site.operator().submitJob(new JobParameters(action, false, groupName, target), detail.status(), null);
+            site.operator()
+                    .submitJob(
+                            new JobParameters(action, action == JobAction.RESTORE_IN_PLACE, groupName, target),
+                            detail.status(),
+                            null);
             deployment.runUpTo(50);
         }
     }

@@ -68,7 +68,7 @@ final class RecordAppender {
 
     private void sendRequest() {
         if (handle == null || handle.isRevoked()) {
-            process.gateway().attachDisk(export, result -> {
+            process.gateway().attachDisk(export, "local", result -> {
                 handle = result instanceof AttachResult.Attached attached ? attached.handle() : null;
                 isWaiting = false;
             });

@@ -31,7 +31,7 @@ class RequestIdReuseTest {
                             case RELEASE -> new GroupRequest.Release(attempt);
                             case RESYNC, RESEED ->
                                 new GroupRequest.StandDown(attempt, null, action == JobAction.RESEED);
-                            default -> new GroupRequest.Change(attempt, action, JobTarget.NONE);
+                            default -> new GroupRequest.Change(attempt, action, JobTarget.NONE, false);
                         });
             }
         }

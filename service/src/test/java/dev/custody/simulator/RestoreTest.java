@@ -295,7 +295,7 @@ final class RestoreTest {
     /** Retries an attempt that a crash interrupted, as an operator would. */
     private CommandResult submitJob(Site site, String groupName, JobAction action, JobTarget target) {
         GroupReply.Status status = site.awaitStatus(groupName);
-        var parameters = new JobParameters(action, false, groupName, target);
+        var parameters = new JobParameters(action, action == JobAction.RESTORE_IN_PLACE, groupName, target);
         var definition = new JobDefinition(
                 "job-" + jobCount++,
                 parameters,

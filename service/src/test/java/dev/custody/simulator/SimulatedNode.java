@@ -75,7 +75,7 @@ final class SimulatedNode {
                 id,
                 loop,
                 shard.getClient(),
-                new Gateway(loop, shard.getClient(), context.catalog()),
+                new Gateway(loop, shard.getClient(), context.catalog(), shard.getLocalClients()),
                 new JobController(region.getJobStore(), shard.getClient(), loop));
     }
 

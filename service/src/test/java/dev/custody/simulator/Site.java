@@ -200,6 +200,7 @@ record Site(
                 () -> image.completeExceptionally(new AssertionError(backupId + " is unreadable")));
         disks.attachDisks(groupName, null, backupId, () -> disks.readImage(image::complete));
         scheduler.runUntil(backupId + " is read", image::isDone, RECOVERY_TIMEOUT);
+        disks.close();
         return image.join();
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.control.PeerDirectoryMessage;
 import dev.custody.control.RegionIdentity;
 import dev.custody.formats.GoldenFiles;
+import dev.custody.group.AttachedClient;
 import dev.custody.group.Attachment;
 import dev.custody.group.GroupMessage;
 import dev.custody.group.GroupReply;
@@ -120,7 +121,11 @@ final class MessageFuzzTest {
                                 new GroupRequest.Change(
                                         new GroupRequest.Attempt("r", 1, 1, 1, 0, "o", false),
                                         JobAction.HOLD_BACKUP,
-                                        JobTarget.selectBackup("b"))),
+                                        JobTarget.selectBackup("b"),
+                                        false)),
+                        new GroupMessage.ClientsQuery(1, "g"),
+                        new GroupMessage.ClientsAnswer(
+                                1, List.of(new AttachedClient("g", "data", 1L, null, false, "local"))),
                         new GroupMessage.Call(
                                 id, 1, new GroupRequest.CreateClone("r", "o", "g", "b", Layout.create(spec), false)),
                         new GroupMessage.Call(id, 1, new GroupRequest.ReleaseOrigin("r")),

@@ -2,6 +2,7 @@ package dev.custody.cli.client;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
+import dev.custody.api.model.AttachmentList;
 import dev.custody.api.model.BackupChanges;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
@@ -115,6 +116,12 @@ public final class ApiClient {
 
     public GroupList listDrills() {
         return sendRequest("/v1/drills", null, GroupList.class);
+    }
+
+    /** A null {@code groupName} selects all groups. */
+    public AttachmentList listAttachments(@Nullable String groupName) {
+        String query = groupName == null ? "" : "?group=" + Names.checkName("group", groupName);
+        return sendRequest("/v1/attachments" + query, null, AttachmentList.class);
     }
 
     public Optional<GroupDetail> findGroup(String groupName) {

@@ -35,6 +35,12 @@ final class BackupRestoreCommand extends BackupJobCommand {
                     "With --as-group: keep the servers' drivers, so that a second set starts beside the original's.")
     private boolean startServers;
 
+    @Option(
+            names = "--force",
+            description =
+                    "With --in-place: restore although unmanaged NBD clients are attached, or a node does not answer.")
+    private boolean force;
+
     @Mixin
     private RegionFilter regionFilter;
 
@@ -61,6 +67,9 @@ final class BackupRestoreCommand extends BackupJobCommand {
     int runCommand(ClusterClient cluster) {
         ClusterClient candidates = regionFilter.restrictClient(cluster);
         if (!destination.inPlace) {
+            if (force) {
+                throw new CommandException(ExitCode.USAGE, "--force applies only to --in-place");
+            }
             JobRunner.Order order = createOrder(
                     JobAction.RESTORE_AS_GROUP, new JobTarget(backupId, destination.newGroup, startServers));
             return runJob(chooseRegion(candidates, () -> findHolders(candidates).getFirst()), order, FollowUp.NONE);
@@ -68,7 +77,11 @@ final class BackupRestoreCommand extends BackupJobCommand {
         if (startServers) {
             throw new CommandException(ExitCode.USAGE, "--start-servers applies only to --as-group");
         }
-        JobRunner.Order order = createOrder(JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
+        JobRunner.Order order = createOrder(
+                JobAction.RESTORE_IN_PLACE,
+                GroupSelection.selectNames(List.of(getGroupName())),
+                force,
+                JobTarget.selectBackup(backupId));
         ApiClient region = chooseRegion(candidates, () -> findActiveRegion(candidates));
         confirmChange("Stop the servers of %s in %s, and replace its disks with backup %s?"
                 .formatted(getGroupName(), region.getRegionName(), backupId));

@@ -31,7 +31,10 @@ import picocli.CommandLine.Mixin;
 @Command(name = "show", description = "Show a group's definition, custody, placement and backups.")
 final class GroupShowCommand extends ClusterCommand {
     record Document(
-            @JsonUnwrapped MergedGroup group, @Nullable GroupSpec spec, List<BackupView> backups) {}
+            @JsonUnwrapped MergedGroup group,
+            @Nullable GroupSpec spec,
+            List<BackupView> backups,
+            @JsonUnwrapped AttachmentReport attachments) {}
 
     @Mixin
     private GroupReference groupReference;
@@ -52,9 +55,18 @@ final class GroupShowCommand extends ClusterCommand {
                 findNewestSpec(details.responses().values()),
                 details.responses().values().stream()
                         .flatMap(detail -> detail.backups().stream())
-                        .toList());
+                        .toList(),
+                listAttachments(cluster, details));
         output.printResult(document, () -> formatText(document, details.responses()));
         return ExitCode.DONE;
+    }
+
+    private AttachmentReport listAttachments(ClusterClient cluster, RegionResponses<GroupDetail> details) {
+        return AttachmentReport.mergeLists(
+                        reportFailures(cluster.restrictToAnsweredRegions(details)
+                                .queryRegions(region -> region.listAttachments(groupReference.name))),
+                        _ -> true)
+                .addFailures(details);
     }
 
     /** A standby's definition trails the active region's. */
@@ -93,6 +105,7 @@ final class GroupShowCommand extends ClusterCommand {
         if (!document.backups().isEmpty()) {
             sections.add(BackupListCommand.formatRows(document.backups()));
         }
+        sections.add(document.attachments().formatText());
         return String.join("\n", sections) + WriteRestrictionReport.formatLines(List.of(document.group()));
     }
 

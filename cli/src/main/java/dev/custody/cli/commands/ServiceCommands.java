@@ -8,6 +8,7 @@ public final class ServiceCommands implements CommandProvider {
     @Override
     public List<Class<?>> listCommandClasses() {
         return List.of(
+                AttachmentCommands.class,
                 AuditCommands.class,
                 BackupCommands.class,
                 CompletionCommand.class,

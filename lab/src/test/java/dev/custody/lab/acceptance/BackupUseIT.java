@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.cli.ExitCode;
+import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.SharedCluster;
 import dev.custody.lab.harness.TestCluster;
@@ -82,6 +83,34 @@ class BackupUseIT {
         assertContent(NORTH, "backup:" + backupId + "/data", loserContent);
         assertThat(CLUSTER.runCustodyJson("audit", "list", "--group", "undone").findValuesAsText("action"))
                 .contains("restore_in_place");
+    }
+
+    @Test
+    void listsAnAttachedClientAndRestoresUnderItOnlyWhenForced() throws IOException {
+        String backupId = resolveSplit("attached");
+        try (NbdClient _ = CLUSTER.connectExport(SOUTH, "attached/data");
+                NbdClient _ = CLUSTER.connectExport(NORTH, "backup:" + backupId + "/data")) {
+            JsonNode attachments =
+                    CLUSTER.runCustodyJson("attachment", "list", "attached").required("attachments");
+            assertThat(attachments.findValuesAsText("region")).containsExactly(NORTH, SOUTH);
+            assertThat(attachments.findValuesAsText("writable")).containsExactly("false", "true");
+            assertThat(CLUSTER.runCustodyJson("group", "show", "attached").required("attachments"))
+                    .isEqualTo(attachments);
+            String clientAddress = attachments.requiredAt("/1/client_address").asText();
+            assertThat(CLUSTER.runCustody("attachment", "list", "--region", SOUTH)
+                            .stdout())
+                    .containsPattern("attached/data +south +south-. +" + clientAddress + " +yes +no")
+                    .doesNotContain("backup:");
+
+            CommandOutput refusal = CLUSTER.runCustody("backup", "restore", backupId, "--in-place", "--yes", "--json");
+
+            refusal.assertExitCode(ExitCode.REFUSED);
+            assertThat(refusal.stdout()).contains("clients_attached", clientAddress);
+            assertContent(SOUTH, "attached/data", survivorContent);
+            CLUSTER.runCustody("backup", "restore", backupId, "--in-place", "--force", "--yes")
+                    .assertSuccess();
+            assertContent(SOUTH, "attached/data", loserContent);
+        }
     }
 
     @Test

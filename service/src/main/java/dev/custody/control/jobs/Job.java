@@ -141,7 +141,12 @@ public record Job(
             case RESYNC ->
                 new GroupRequest.StandDown(current, group.result().peerTakeoverId(), false, submitted.planned());
             case RESEED -> new GroupRequest.StandDown(current, group.result().peerTakeoverId(), true);
-            default -> new GroupRequest.Change(current, definition.parameters().action(), resolveTarget(groupIndex));
+            default ->
+                new GroupRequest.Change(
+                        current,
+                        definition.parameters().action(),
+                        resolveTarget(groupIndex),
+                        definition.parameters().force());
         };
     }
 

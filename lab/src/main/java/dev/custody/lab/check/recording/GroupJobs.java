@@ -50,8 +50,9 @@ final class GroupJobs {
         return addRequest(formatNextId(), region, action, force, JobTarget.NONE, null);
     }
 
+    /** A restore in place is forced, so that it races with the attached writers. */
     Request createRequest(String region, JobAction action, JobTarget target) {
-        return addRequest(formatNextId(), region, action, false, target, null);
+        return addRequest(formatNextId(), region, action, action == JobAction.RESTORE_IN_PLACE, target, null);
     }
 
     /** Returns the plan's takeover, which has no group if the survivor needs none, and its resync. */

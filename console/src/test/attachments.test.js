@@ -1,0 +1,25 @@
+import assert from 'node:assert/strict';
+import { spawn } from 'node:child_process';
+import { findRow, saveScreenshots, waitForText } from './browser.js';
+import { startSuite } from './suite.js';
+
+const { cluster, testPage } = await startSuite([{ name: 'orders' }]);
+
+testPage('lists attached clients, and names a node that does not answer', 'groups?id=orders', async (page) => {
+  await waitForText(page, 'No client is attached.');
+  const gateway = cluster.listNodes('north')[2];
+
+  const client = spawn('qemu-io', ['-f', 'raw', `${gateway.nbd_url}/orders/data@1`]);
+  try {
+    const row = await findRow(page, 'orders/data@1').innerText();
+    assert.match(row, /north\s+north-3\s+127\.0\.0\.1:\d+\s+Read-write\s+Unmanaged/);
+    await saveScreenshots(page, 'attachments');
+  } finally {
+    client.kill();
+  }
+  await waitForText(page, 'No client is attached.');
+
+  await cluster.runLocalCommand('node', 'kill', gateway.name);
+  await waitForText(page, 'No answer from north-3.');
+  assert.equal(await page.getByText('No client is attached.').count(), 0);
+});

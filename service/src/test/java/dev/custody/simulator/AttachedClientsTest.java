@@ -1,0 +1,187 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.gateway.AttachResult;
+import dev.custody.gateway.DiskHandle;
+import dev.custody.gateway.ExportName;
+import dev.custody.group.DiskError;
+import dev.custody.group.GroupReply;
+import dev.custody.group.GroupRequest;
+import dev.custody.model.CommandResult;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import dev.custody.model.ServerSpec;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore in place must not replace the disks under a client that Custody cannot stop. */
+final class AttachedClientsTest {
+    private static final String CLIENT_ADDRESS = "192.0.2.7:4711";
+    private static final String EXPORT_NAME = GROUP_NAME + "/data";
+
+    private final PairFixture pair = new PairFixture();
+    private final Site north = pair.north;
+    private String backupId;
+    private SimulatedNode gateway;
+    private SimulatedNode controller;
+    private int requestCount;
+
+    /** North stands down, which leaves it a backup, and then becomes active again. */
+    @BeforeEach
+    void createBackup() {
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.runJob(north, JobAction.RESYNC);
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+        pair.runJob(pair.south, JobAction.FAILOVER);
+        pair.awaitMirrored();
+        backupId = north.awaitDetail(GROUP_NAME).backups().getFirst().id();
+        List<SimulatedNode> followers = north.region().listNodes().stream()
+                .filter(node -> !node.equals(pair.findPrimary(north)))
+                .toList();
+        gateway = followers.getFirst();
+        controller = followers.getLast();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"orders/data, false", "orders/data@3, false", "orders/data, true"})
+    void refusesAndNamesAClientUntilItDetaches(String exportName, boolean replacesPrimary) {
+        DiskHandle client = awaitResult(startAttach(exportName, Duration.ZERO));
+        if (replacesPrimary) {
+            SimulatedNode primary = pair.findPrimary(north);
+            primary.crash();
+            primary.start();
+            north.awaitFullReplication();
+        }
+
+        for (boolean dryRun : List.of(true, false)) {
+            CommandResult result = restoreInPlace(false, dryRun);
+            assertThat(result.reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+            assertThat(result.message()).contains(CLIENT_ADDRESS, "disk data", gateway.getName());
+        }
+
+        assertThat(tryRead(client)).isNull();
+        closeClient(client);
+        assertThat(restoreInPlace(false, false).outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void refusesWhileAGatewayDoesNotAnswerUnlessForced() {
+        DiskHandle client = awaitResult(startAttach(EXPORT_NAME, Duration.ZERO));
+        gateway.getProcess().loop().pause();
+
+        CommandResult result = restoreInPlace(false, false);
+
+        assertThat(result.reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+        assertThat(result.message()).contains(gateway.getName() + " did not answer");
+        assertThat(restoreInPlace(true, false).outcome()).isEqualTo(Outcome.DONE);
+        gateway.getProcess().loop().resume();
+        assertThat(tryRead(client)).isEqualTo(DiskError.NOT_ACTIVE);
+    }
+
+    @Test
+    void ignoresManagedServersAndReadersOfBackups() {
+        addDriver();
+        awaitResult(startAttach(EXPORT_NAME + "@3", Duration.ZERO));
+        awaitResult(startAttach("backup:" + backupId + "/data", Duration.ZERO));
+
+        assertThat(restoreInPlace(false, false).outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    /** Stopping a managed server takes up to 1.5 s, and a restore without one a few milliseconds. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neverReplacesTheDisksUnderAClientThatAttachesDuringTheRestore(boolean hasManagedServer) {
+        if (hasManagedServer) {
+            addDriver();
+        }
+        Duration delayStep = hasManagedServer ? Duration.ofMillis(10) : Duration.ofNanos(200_000);
+        Set<Outcome> outcomes = EnumSet.noneOf(Outcome.class);
+        for (int stepCount = 0; stepCount < 200; stepCount++) {
+            CompletableFuture<DiskHandle> attach = startAttach(EXPORT_NAME, delayStep.multipliedBy(stepCount));
+
+            CommandResult result = restoreInPlace(false, false);
+
+            outcomes.add(result.outcome());
+            DiskHandle client = awaitResult(attach);
+            assertThat(tryRead(client))
+                    .as("stepCount=%d: %s", stepCount, result)
+                    .isNull();
+            closeClient(client);
+            if (result.backupId() != null) {
+                runChange(JobAction.DELETE_BACKUP, result.backupId(), false, false);
+            }
+        }
+        assertThat(outcomes).containsExactlyInAnyOrder(Outcome.REFUSED, Outcome.DONE);
+    }
+
+    private void addDriver() {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        var server = new ServerSpec("db", 1, "simulated", Map.of(), Map.of(), spec.listDisks());
+        var request = new GroupRequest.ApplySpec(Deployment.replaceServers(spec, List.of(server), null), false);
+        assertThat(north.awaitReply(GROUP_NAME, request).result().outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    private CommandResult restoreInPlace(boolean force, boolean dryRun) {
+        return runChange(JobAction.RESTORE_IN_PLACE, backupId, force, dryRun);
+    }
+
+    private CommandResult runChange(JobAction action, String targetBackupId, boolean force, boolean dryRun) {
+        GroupReply.Status status = callGroup(new GroupRequest.GetStatus());
+        var attempt = new GroupRequest.Attempt(
+                "change-" + requestCount++,
+                1,
+                status.term(),
+                status.epoch(),
+                status.requestRecordCount(),
+                "test",
+                dryRun);
+        return callGroup(new GroupRequest.Change(attempt, action, JobTarget.selectBackup(targetBackupId), force))
+                .result();
+    }
+
+    private <R extends GroupReply> R callGroup(GroupRequest<R> request) {
+        return awaitResult(
+                controller.getProcess().client().call(Names.deriveGroupId(GROUP_NAME), request, Site.RECOVERY_TIMEOUT));
+    }
+
+    private CompletableFuture<DiskHandle> startAttach(String exportName, Duration delay) {
+        var result = new CompletableFuture<AttachResult>();
+        SimulatedNode.NodeProcess process = gateway.getProcess();
+        process.loop()
+                .schedule(
+                        delay,
+                        () -> process.gateway()
+                                .attachDisk(ExportName.parseName(exportName), CLIENT_ADDRESS, result::complete));
+        return result.thenApply(attached -> ((AttachResult.Attached) attached).handle());
+    }
+
+    private DiskError tryRead(DiskHandle client) {
+        var reply = new CompletableFuture<GroupReply.Data>();
+        gateway.getProcess().loop().execute(() -> client.readData(0, 1, reply::complete));
+        return awaitResult(reply).error();
+    }
+
+    private void closeClient(DiskHandle client) {
+        gateway.getProcess().loop().execute(client::closeHandle);
+    }
+
+    private <T> T awaitResult(CompletableFuture<T> result) {
+        pair.scheduler.runUntil("the request is answered", result::isDone, Site.RECOVERY_TIMEOUT);
+        return result.join();
+    }
+}
