@@ -60,7 +60,7 @@ class RegionRoutesTest {
         api.region.getGroup("stalled").stall = new Stall(Stall.Kind.COMMIT, 12);
         api.region.getGroup("stalled").divergedBytes = 7;
         Map.of("small", 100, "large", 900).forEach((name, byteCount) -> {
-            api.region.getGroup(name).protection = Protection.SEEDING;
+            api.region.getGroup(name).protection = name.equals("small") ? Protection.SEEDING : Protection.CATCHING_UP;
             api.region.getGroup(name).divergedBytes = byteCount;
         });
 

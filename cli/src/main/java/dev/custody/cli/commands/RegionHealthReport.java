@@ -45,7 +45,7 @@ final class RegionHealthReport {
                 .forEach((kind, groupCount) -> text.append("Stalled in %s: the %s of %s. See: custody group list%n"
                         .formatted(status.region(), kind + "s", formatCount(groupCount, "group"))));
         RegionStatus.Seeding seeding = status.seeding();
-        if (seeding != null) {
+        if (seeding != null && seeding.remainingBytes() > 0) {
             text.append("Seeding or catching up from %s: %s, %s left, about %s at the full link_rate.%n"
                     .formatted(
                             status.region(),
