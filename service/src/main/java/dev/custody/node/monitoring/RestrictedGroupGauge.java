@@ -22,7 +22,7 @@ final class RestrictedGroupGauge {
     }
 
     void updateSeries(List<Status> statuses) {
-        gauge.register(statuses.stream()
+        var rows = statuses.stream()
                 .filter(status -> status.writeRestriction() != WriteRestriction.NONE)
                 .sorted(Comparator.comparing(Status::writeRestriction)
                         .reversed()
@@ -31,6 +31,9 @@ final class RestrictedGroupGauge {
                 .map(status -> Tags.of(
                         "group", status.name(), "restriction", SampleGauges.formatLabel(status.writeRestriction())))
                 .<MultiGauge.Row<?>>map(tags -> MultiGauge.Row.of(tags, 1))
-                .toList());
+                .toList();
+        // Without a series the metric would be absent, which a query cannot tell from a misspelt name.
+        gauge.register(
+                rows.isEmpty() ? List.of(MultiGauge.Row.of(Tags.of("group", "", "restriction", "none"), 0)) : rows);
     }
 }
