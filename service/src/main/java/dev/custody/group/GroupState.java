@@ -12,13 +12,9 @@ import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.mirror.SnapshotChain.Retained;
-import dev.custody.model.Backup;
 import dev.custody.model.Cbor;
 import dev.custody.model.GroupSpec;
-import dev.custody.model.JobAction;
-import dev.custody.model.Names;
 import dev.custody.model.Stored;
-import dev.custody.runtime.Failpoint;
 import dev.custody.storage.Layers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -309,38 +305,60 @@ final class GroupState {
                 creations
                         .subList(0, Math.max(0, creations.size() - MAX_CREATION_COUNT))
                         .clear();
-                applyCreation(
-                        Layout.create(create.spec()), create.epoch(), create.takeoverId(), create.timeMillis(), editor);
+                custody = beginTransition(editor)
+                        .applyCreation(
+                                Layout.create(create.spec()), create.epoch(), create.takeoverId(), create.timeMillis());
             }
             case GroupCommand.CreateClone(RequestTable.Entry request, CloneOrigin newOrigin, UUID takeoverId) -> {
                 requests.putEntry(request);
                 clone.attachOrigin(newOrigin);
-                applyCreation(newOrigin.layout(), request.result().epoch(), takeoverId, request.timeMillis(), editor);
+                custody = beginTransition(editor)
+                        .applyCreation(newOrigin.layout(), request.result().epoch(), takeoverId, request.timeMillis());
             }
             case GroupCommand.FillGap(long timeMillis) -> chain.writeHead(timeMillis, editor);
             case GroupCommand.CloneCommand cloneCommand -> clone.apply(cloneCommand);
-            case GroupCommand.BeginClone begin -> applyBeginClone(begin);
+            case GroupCommand.BeginClone begin -> beginTransition(editor).applyBeginClone(begin);
             case GroupCommand.BackupCommand backupCommand -> backups.apply(backupCommand, requests);
-            case GroupCommand.DeleteGroup deletion -> applyDeletion(deletion, editor);
-            case GroupCommand.RestoreInPlace restore -> applyRestore(restore, editor);
+            case GroupCommand.DeleteGroup deletion -> {
+                custody = beginTransition(editor).applyDeletion(deletion);
+                clone.detachOrigin();
+                paused = false;
+            }
+            case GroupCommand.RestoreInPlace restore -> {
+                custody = beginTransition(editor).applyRestore(restore);
+                // The restored content is not within the objective until it has been mirrored.
+                enforcing = false;
+            }
             case GroupCommand.CopyCommand copyCommand -> copies.apply(index, copyCommand, requests, backups, editor);
             case GroupCommand.SetPaused(RequestTable.Entry request, boolean isPaused) -> {
                 requests.putEntry(request);
                 paused = isPaused;
             }
             case GroupCommand.ChangeSpec(GroupSpec spec, long timeMillis) -> chain.changeSpec(spec, timeMillis);
-            case GroupCommand.TakeOver(RequestTable.Entry request, UUID takeoverId) ->
-                applyTakeover(request, takeoverId, editor);
-            case GroupCommand.Release(RequestTable.Entry request, UUID finalSnapshotId) ->
-                applyRelease(request, finalSnapshotId);
+            case GroupCommand.TakeOver(RequestTable.Entry request, UUID takeoverId) -> {
+                if (custody.current().isStandby()) {
+                    lastWriteMillis = SnapshotChain.NEVER;
+                    completeUntilMillis = 0;
+                }
+                custody = beginTransition(editor).applyTakeover(request, takeoverId, findRecoveryBackup());
+            }
+            case GroupCommand.Release(RequestTable.Entry request, UUID finalSnapshotId) -> {
+                custody = beginTransition(editor).applyRelease(request, finalSnapshotId);
+                // A handover needs the final snapshot.
+                paused = false;
+            }
             case GroupCommand.BeginStandDown(RequestTable.Entry request, Demotion demotion) -> {
                 requests.putEntry(request);
                 resync.beginResync(demotion.requestId(), custody.atFork());
                 custody = custody.beginDemotion(demotion);
             }
-            case GroupCommand.Seal seal -> applySeal(seal, editor);
+            case GroupCommand.Seal seal -> {
+                custody = beginTransition(editor).applySeal(seal);
+                paused = false;
+            }
             case GroupCommand.CloseAttempt(RequestTable.Entry request) -> requests.putEntry(request);
-            case GroupCommand.ObservePeer observation -> applyPeerRecord(observation.peer());
+            case GroupCommand.ObservePeer observation ->
+                custody = beginTransition(editor).applyPeerRecord(observation.peer());
             case GroupCommand.ConfirmAudit confirmation ->
                 unconfirmedChanges.headMap(confirmation.logIndex(), true).clear();
             case GroupCommand.RecordCompleteness(long timeMillis) -> completeUntilMillis = timeMillis;
@@ -352,129 +370,15 @@ final class GroupState {
                 chain.openHead(index, editor);
             }
             case GroupCommand.SetResyncPriority priority -> resync.setPriority(priority);
-            case GroupCommand.StageChunk chunk -> applyChunk(chunk, editor);
+            case GroupCommand.StageChunk chunk ->
+                custody = beginTransition(editor).applyChunk(chunk, resync);
             case GroupCommand.PinSnapshot(UUID snapshotId) ->
                 pinnedSnapshots.put(snapshotId, requireNonNull(chain.findSnapshot(snapshotId)));
             case GroupCommand.UnpinSnapshot(UUID snapshotId) -> pinnedSnapshots.remove(snapshotId);
         }
     }
 
-    private void applyTakeover(RequestTable.Entry request, UUID takeoverId, LayerEditor editor) {
-        requests.putEntry(request);
-        if (custody.current().isStandby()) {
-            lastWriteMillis = SnapshotChain.NEVER;
-            completeUntilMillis = 0;
-        }
-        StoredBackup backup = findRecoveryBackup();
-        if (backup != null) {
-            // Epoch 0 and a new ID say that the peer has never held this snapshot.
-            var snapshot = new Snapshot(takeoverId, null, 0, backup.label().sealTimeMillis(), backup.layout());
-            chain.resetTo(new Retained(snapshot, backup.layerId(), SnapshotChain.NEVER));
-        }
-        if (!custody.current().isActive()) {
-            chain.openHead(logIndex, editor);
-        }
-        Failpoint.DURING_TAKEOVER.notifyHandler(request.requestId());
-        custody = custody.takeOver(
-                request.result().epoch(),
-                takeoverId,
-                request.requestId(),
-                chain.getNewest().snapshot().id());
-    }
-
-    private void applyChunk(GroupCommand.StageChunk chunk, LayerEditor editor) {
-        if (custody.atFork()) {
-            resync.recordChunk(chain.getStagedAddress(chunk.delta()) == 0, chunk.dataBytes());
-        }
-        chain.stageChunk(logIndex, chunk.delta(), chunk.endAddress(), chunk.completed(), editor);
-        if (chunk.completed() != null) {
-            custody = custody.follow(chunk.delta().epoch(), false);
-        }
-    }
-
-    private void applyPeerRecord(PeerRecord peer) {
-        boolean wasStandby = custody.current().isStandby();
-        custody = custody.observePeer(peer, chain.listSnapshotIds());
-        chain.discardForgottenStaging(peer.snapshotIds());
-        if (peer.custody().isStandby()) {
-            chain.acknowledge(peer.snapshotIds().getLast());
-        } else if (!wasStandby && custody.current().isStandby()) {
-            chain.resetTo(chain.getNewest());
-        }
-    }
-
-    private void applyCreation(Layout layout, long epoch, UUID takeoverId, long timeMillis, LayerEditor editor) {
-        custody = custody.create(epoch, takeoverId);
-        chain.replaceHead(logIndex, chain.getNewest().layerId(), layout, timeMillis, editor);
-    }
-
-    /** A pause ends here, because a handover needs the final snapshot. */
-    private void applyRelease(RequestTable.Entry request, UUID finalSnapshotId) {
-        requests.putEntry(request);
-        paused = false;
-        chain.freezeHead(finalSnapshotId, custody.current().epoch(), request.timeMillis());
-        custody = custody.release(
-                request.requestId(), request.action() == JobAction.FAILOVER ? request.operator() : null);
-    }
-
-    private void applyDeletion(GroupCommand.DeleteGroup deletion, LayerEditor editor) {
-        GroupSpec spec =
-                requireNonNull(chain.getLayout(), "an active group has a spec").spec();
-        if (deletion.request().result().backupId() != null) {
-            backups.addBackup(StoredBackup.captureDeletedHead(chain, custody, deletion));
-        }
-        chain.replaceHead(
-                logIndex,
-                chain.getNewest().layerId(),
-                Layout.create(spec.withServers(spec.name(), List.of())),
-                deletion.request().timeMillis(),
-                editor);
-        editor.writeBlocks(logIndex);
-        clone.detachOrigin();
-        applyRelease(deletion.request(), deletion.finalSnapshotId());
-        if (Names.isDrillName(spec.name())) {
-            // No peer ever acknowledges a drill's snapshot.
-            chain.resetTo(chain.getNewest());
-        }
-    }
-
-    private void applyBeginClone(GroupCommand.BeginClone begin) {
-        requests.putEntry(begin.request());
-        if (Names.isDrillName(begin.order().groupName())) {
-            keepHeadAsBackup(
-                    begin.order().backupId(), Backup.Cause.DRILL, chain.getNewest(), begin.request(), begin.region());
-        }
-        backups.addClone(begin.order());
-    }
-
-    /** Enforcement ends, because the restored content is not within the objective until it has been mirrored. */
-    private void applyRestore(GroupCommand.RestoreInPlace restore, LayerEditor editor) {
-        RequestTable.Entry request = restore.request();
-        StoredBackup backup = requireNonNull(backups.findBackup(restore.backupId()));
-        requests.putEntry(request);
-        backups.addBackup(StoredBackup.captureReplacedHead(chain, custody, restore, backup.layerId()));
-        chain.replaceHead(logIndex, backup.layerId(), backup.layout(), request.timeMillis(), editor);
-        custody = custody.restart(request.result().epoch(), restore.takeoverId(), request.requestId());
-        enforcing = false;
-    }
-
-    private void applySeal(GroupCommand.Seal seal, LayerEditor editor) {
-        Demotion demotion = requireNonNull(custody.demotion(), "seal without a point of no return");
-        Retained fork = requireNonNull(chain.findBase(demotion.forkSnapshotId()), "fork snapshot is not retained");
-        requests.putEntry(seal.request());
-        keepHeadAsBackup(demotion.backupId(), Backup.Cause.STAND_DOWN, fork, seal.request(), seal.region());
-        if (fork.layerId() == Layers.EMPTY) {
-            chain.eraseAll(logIndex, editor);
-        } else {
-            chain.resetTo(fork);
-        }
-        custody = custody.follow(demotion.peerEpoch(), true);
-        paused = false;
-    }
-
-    private void keepHeadAsBackup(
-            String backupId, Backup.Cause cause, Retained fork, RequestTable.Entry request, String region) {
-        backups.addBackup(StoredBackup.captureHead(
-                chain, custody, fork, new StoredBackup.Order(backupId, cause, request, region, null)));
+    private CustodyTransitions beginTransition(LayerEditor editor) {
+        return new CustodyTransitions(logIndex, custody, chain, requests, backups, editor);
     }
 }
