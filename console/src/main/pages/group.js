@@ -6,6 +6,7 @@ import { Card, Facts, ItemLink, Labels, Notice, ParentLink } from '../components
 import { StallNotices } from '../components/health.js';
 import { HistoryDrawing } from '../components/history-drawing.js';
 import { Page } from '../components/page.js';
+import { ServerNotices } from '../components/servers.js';
 import { Custody, PROTECTIONS, ProtectionBadge } from '../components/status.js';
 import { renderTable } from '../components/table.js';
 import { WriteRestrictionNotices } from '../components/write-restriction.js';
@@ -73,6 +74,7 @@ function GroupContent({ name, reports, regions, incompleteRegions }) {
       }),
     ),
     h(WriteRestrictionNotices, { groups: [group] }),
+    h(ServerNotices, { statuses: reports.map((report) => report.status) }),
     h(
       Card,
       { title: 'History' },

@@ -95,7 +95,7 @@ record ServerStartWaiter(PrimaryContext context, GroupMirror mirror, ServerContr
             return;
         }
         query.listServersNotRunning(conditions -> {
-            boolean isPending = conditions == null || conditions.stream().anyMatch(ServerCondition::isPending);
+            boolean isPending = conditions == null || conditions.stream().anyMatch(ServerCondition::mayStillStart);
             if (isPending && context.getLoop().getMonotonicMillis() < deadlineMillis) {
                 context.getLoop().schedule(POLL_INTERVAL, () -> pollServers(query, deadlineMillis, callback));
             } else {

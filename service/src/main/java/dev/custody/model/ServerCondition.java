@@ -32,7 +32,7 @@ public record ServerCondition(
         return new ServerCondition(name, host, State.PENDING, "the host has not reported yet");
     }
 
-    public boolean isPending() {
+    public boolean mayStillStart() {
         return state == State.PENDING;
     }
 

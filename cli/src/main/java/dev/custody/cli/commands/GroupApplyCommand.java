@@ -104,7 +104,7 @@ final class GroupApplyCommand extends ClusterCommand {
         return !owners.isEmpty()
                 && owners.stream()
                         .flatMap(side -> side.serversNotRunning().stream())
-                        .noneMatch(ServerCondition::isPending);
+                        .noneMatch(ServerCondition::mayStillStart);
     }
 
     private GroupFile readValidFile(ClusterClient cluster) {

@@ -98,7 +98,10 @@ final class GroupShowCommand extends ClusterCommand {
                     .addRow("Priority", spec.priority())
                     .addRow("Labels", formatList(spec.labels().entrySet()));
         }
-        List<String> sections = new ArrayList<>(List.of(summary.formatRows(), formatRegions(details)));
+        List<String> sections = new ArrayList<>(List.of(
+                summary.formatRows(),
+                formatRegions(details)
+                        + ServerProblem.formatProblems(ServerProblem.listProblems(List.of(document.group())))));
         if (spec != null) {
             sections.add(formatDisks(spec));
         }
