@@ -5,7 +5,9 @@ import dev.custody.model.Shards;
 import dev.custody.runtime.ShardLoops;
 import dev.custody.security.ChannelSecurity;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.DomainSocketAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,14 +42,20 @@ public final class NbdServer {
 
     /** Binds {@code address} and returns the bound address. Call it once, not from a loop. */
     public InetSocketAddress start(InetSocketAddress address) {
-        Channel listener = loops.openClientListener(address, this::acceptChannel);
+        Channel listener = loops.openClientListener(address, channel -> acceptChannel(channel, security));
         shards.forEach(shard -> shard.loop().scheduleRepeatedly(clientTimeout, shard.budget()::evictStalledClients));
         return (InetSocketAddress) listener.localAddress();
     }
 
-    private void acceptChannel(Channel channel) {
+    /** Also serves every export on a Unix socket, without TLS. The permissions of its directory must restrict access. */
+    public void listenOnUnixSocket(Path socket) {
+        loops.openClientListener(
+                new DomainSocketAddress(socket.toString()), channel -> acceptChannel(channel, ChannelSecurity.PLAIN));
+    }
+
+    private void acceptChannel(Channel channel, ChannelSecurity channelSecurity) {
         var connection = new ClientConnection(channel);
         channel.pipeline().addLast(connection);
-        new Negotiation(connection, loops.getAcceptorLoop(), shards, security, clientTimeout).sendGreeting();
+        new Negotiation(connection, loops.getAcceptorLoop(), shards, channelSecurity, clientTimeout).sendGreeting();
     }
 }

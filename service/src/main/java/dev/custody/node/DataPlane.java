@@ -111,7 +111,7 @@ final class DataPlane implements GroupClient, AttachmentLister {
     }
 
     /** Blocks until the shards run and the NBD server listens. {@code region} must be connected. */
-    void start(ZooKeeperRegion region, AuditSink audit) {
+    void start(ZooKeeperRegion region, AuditSink audit) throws IOException {
         List<CompletableFuture<StartedShard>> startups = IntStream.range(0, Shards.COUNT)
                 .mapToObj(index -> {
                     Catalog catalog = region.createCatalog(index, loops.getLoop(index));
@@ -127,11 +127,12 @@ final class DataPlane implements GroupClient, AttachmentLister {
         groupClient.complete(
                 new ShardedGroupClient(shards.stream().map(StartedShard::client).toList()));
         new Routes(region, security, regionTransport, linkTransport).start(new Worker("routes", fatalHandler));
-        new NbdServer(
-                        loops,
-                        shards.stream().map(StartedShard::gateway).toList(),
-                        security.createChannelSecurity(NodeTls::createNbdSecurity))
-                .start(getBindAddress(configuration.nbdPort()));
+        var nbdServer = new NbdServer(
+                loops,
+                shards.stream().map(StartedShard::gateway).toList(),
+                security.createChannelSecurity(NodeTls::createNbdSecurity));
+        nbdServer.start(getBindAddress(configuration.nbdPort()));
+        serverDriver.bindGatewaySocket(nbdServer::listenOnUnixSocket);
     }
 
     ShardInstruments getInstruments() {

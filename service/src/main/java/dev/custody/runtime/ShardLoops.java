@@ -16,6 +16,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -79,16 +80,16 @@ public final class ShardLoops implements AutoCloseable {
     }
 
     /** Like {@link #openListener}, but for clients, whose connections are limited after their handshake too. */
-    public Channel openClientListener(InetSocketAddress address, Consumer<Channel> initializer) {
+    public Channel openClientListener(SocketAddress address, Consumer<Channel> initializer) {
         return bindListener(address, clientLimit, clientLimit::markEstablished, initializer);
     }
 
     private Channel bindListener(
-            InetSocketAddress address,
+            SocketAddress address,
             ConnectionLimit<Channel> limit,
             Consumer<Channel> onAdopted,
             Consumer<Channel> initializer) {
-        ChannelFuture binding = Sockets.createServerBootstrap(acceptorThread)
+        ChannelFuture binding = Sockets.createServerBootstrap(acceptorThread, address)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -111,7 +112,10 @@ public final class ShardLoops implements AutoCloseable {
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
             throw new UncheckedIOException(
-                    "cannot listen on %s:%d".formatted(address.getHostString(), address.getPort()),
+                    "cannot listen on "
+                            + (address instanceof InetSocketAddress inet
+                                    ? inet.getHostString() + ":" + inet.getPort()
+                                    : address),
                     new IOException(binding.cause().getMessage(), binding.cause()));
         }
         return binding.channel();

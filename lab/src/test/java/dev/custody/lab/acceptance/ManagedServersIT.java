@@ -4,6 +4,8 @@ import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.cli.ExitCode;
+import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.ClusterOptions;
@@ -119,11 +121,45 @@ class ManagedServersIT {
         }
     }
 
+    @Test
+    void refusesUnknownDriverAndReportsCrashedAndPausedServers() throws Exception {
+        CommandOutput refusal = runApply("{name: db, driver: recordre, disks: [{name: db, size: 1MiB}]}");
+        assertThat(refusal.exitCode()).isEqualTo(ExitCode.REFUSED);
+        assertThat(refusal.stdout()).contains("unknown_driver", "recordre");
+
+        Path eventFile = cluster.getWorkingDirectory().resolve("absent/events");
+        CommandOutput crash = runApply(formatRecorder("db", 1, eventFile, "0"));
+        assertThat(crash.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(crash.stdout()).containsPattern("orders +db +north-1 +crashed");
+
+        operator.waitFor("protected");
+        CommandOutput failover = cluster.runCustody("failover", "orders", "--to", SOUTH, "--yes");
+        assertThat(failover.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(failover.stdout()).contains("servers_not_running", "active in south", "db on south-1: crashed");
+
+        Files.createDirectory(eventFile.getParent());
+        applyGroup(formatRecorder("db", 1, eventFile, "0.1"));
+        assertThat(cluster.runCustodyJson("status").required("servers_not_running"))
+                .isEmpty();
+
+        long pid = listServerPids(SOUTH).getFirst();
+        cluster.runProgram("sh", "-c", "kill -STOP " + pid).assertSuccess();
+        Operator.awaitCondition("status shows the pause")
+                .untilAsserted(() -> assertThat(cluster.runCustody("status").stdout())
+                        .containsPattern("orders +db +south-1 +paused"));
+
+        cluster.runProgram("sh", "-c", "kill -CONT " + pid).assertSuccess();
+    }
+
     private void applyGroup(String servers) throws IOException {
+        runApply(servers).assertSuccess();
+        operator.waitFor("protected");
+    }
+
+    private CommandOutput runApply(String servers) throws IOException {
         Path file = cluster.writeGroupFile(
                 "groups: [{name: orders, active_region: north, servers: [%s]}]".formatted(servers));
-        cluster.runCustody("group", "apply", "-f", file.toString()).assertSuccess();
-        operator.waitFor("protected");
+        return cluster.runCustody("group", "apply", "-f", file.toString());
     }
 
     /** Each boot order has its own host. */

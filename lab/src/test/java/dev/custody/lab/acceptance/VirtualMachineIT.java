@@ -4,10 +4,14 @@ import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.lab.harness.Operator;
+import dev.custody.lab.harness.SmallVolumes;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.local.LocalNode;
+import dev.custody.lab.operations.NodeProbes;
 import dev.custody.node.NodeConfiguration.Driver;
 import dev.custody.servers.process.ManagedProcess;
 import java.io.IOException;
@@ -16,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -24,21 +29,22 @@ class VirtualMachineIT {
     private static final Path BOOT_IMAGE = Path.of("target", "test-guest.raw").toAbsolutePath();
     private static final String HOST = "north-1";
 
+    @Order(1)
     @RegisterExtension
     final TestCluster cluster = new TestCluster(ClusterOptions.DEFAULT
             .withTls(true)
             .withExtraDrivers(Map.of(
                     "vm", new Driver("qemu", List.of("qemu-system-x86_64", "-nodefaults", "-no-reboot"), "3m"))));
 
+    @Order(2)
+    @RegisterExtension
+    final SmallVolumes volumes = new SmallVolumes(cluster);
+
     private final Operator operator = new Operator(cluster, "orders");
 
     @Test
     void bootsSurvivesARestartOfItsNodeAndFlushesIntoTheBackup() throws Exception {
-        importDisks();
-        applyGroup("driver: vm, parameters: {memory: 128MiB, cpus: '1'},");
-        Operator.awaitCondition("the machine starts")
-                .until(() -> !listMachines(NORTH).isEmpty());
-        ManagedProcess machine = listMachines(NORTH).getFirst();
+        ManagedProcess machine = startMachine();
         Path console = machine.workingDirectory().resolve("db.console");
         waitForOrders(console, 12);
 
@@ -66,6 +72,65 @@ class VirtualMachineIT {
                 .isEqualTo(IntStream.rangeClosed(1, orderCount)
                         .mapToObj(number -> "order " + number)
                         .toList());
+    }
+
+    @Test
+    void reconnectsAfterItsNodeRestartsWithARotatedAuthority() throws Exception {
+        ManagedProcess machine = startMachine();
+        Path console = machine.workingDirectory().resolve("db.console");
+        waitForOrders(console, 1);
+
+        for (String step : List.of("add-ca", "renew", "retire-ca")) {
+            cluster.runCustody("credentials", step).assertSuccess();
+        }
+        LocalCluster localCluster = cluster.getLocalCluster();
+        localCluster.killNodes(List.of(HOST));
+        long countAtKill = countOrders(console);
+        localCluster.startAllProcesses();
+
+        waitForOrders(console, countAtKill + 5);
+        assertThat(listMachines(NORTH)).containsExactly(machine);
+        assertThat(console).content().doesNotContain("write failed", "I/O error");
+    }
+
+    @Test
+    void isReportedAsPausedWithoutSpaceAndResumesWhenSpaceReturns() throws Exception {
+        volumes.moveNodes();
+        ManagedProcess machine = startMachine();
+        Path console = machine.workingDirectory().resolve("db.console");
+        waitForOrders(console, 1);
+
+        List<LocalNode> nodes = cluster.getLocalCluster().listNodes(NORTH);
+        for (LocalNode node : nodes) {
+            volumes.leaveFreeBytes(node, SmallVolumes.RESERVED_BYTES / 8);
+        }
+        Operator.awaitCondition("the machine is reported as paused").untilAsserted(() -> {
+            JsonNode status = operator.getRegionStatus(NORTH);
+            assertThat(status.required("servers_not_running").toString()).contains("paused", "no space");
+            assertThat(status.required("running_servers")).isEmpty();
+        });
+        try (var probes = new NodeProbes(cluster.getLocalCluster())) {
+            Operator.awaitCondition("the metric counts the machine")
+                    .until(() -> probes.sumMetric(NORTH, "custody_not_running_servers", "paused") == 1);
+        }
+        long countAtPause = countOrders(console);
+        for (LocalNode node : nodes) {
+            volumes.freeSpace(node);
+        }
+
+        waitForOrders(console, countAtPause + 5);
+        Operator.awaitCondition("the machine is reported as running")
+                .until(() -> operator.getRegionStatus(NORTH)
+                        .required("servers_not_running")
+                        .isEmpty());
+        assertThat(listMachines(NORTH)).containsExactly(machine);
+        assertThat(console).content().doesNotContain("write failed", "I/O error");
+    }
+
+    private ManagedProcess startMachine() throws IOException, InterruptedException {
+        importDisks();
+        applyGroup("driver: vm, parameters: {memory: 128MiB, cpus: '1'},");
+        return listMachines(NORTH).getFirst();
     }
 
     private void importDisks() throws IOException, InterruptedException {

@@ -2,62 +2,37 @@ package dev.custody.lab.disks;
 
 import static dev.custody.lab.acceptance.Payloads.MIB;
 import static dev.custody.lab.harness.Operator.awaitCondition;
+import static dev.custody.lab.harness.SmallVolumes.RESERVED_BYTES;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.custody.lab.harness.CommandOutput;
+import dev.custody.lab.harness.SmallVolumes;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.nbd.NbdException;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Gives each node a small file system of its own, and fills it. It is skipped where mounting is not permitted. */
 class FullDiskIT {
-    private static final int VOLUME_BYTES = 256 * MIB;
 
-    /** An eighth of the volume is the store's reserve, which block data may not use. */
-    private static final int RESERVED_BYTES = VOLUME_BYTES / 8;
-
+    @Order(1)
     @RegisterExtension
     final TestCluster cluster = new TestCluster();
 
-    private final List<Path> mountPoints = new ArrayList<>();
+    @Order(2)
+    @RegisterExtension
+    final SmallVolumes volumes = new SmallVolumes(cluster);
 
     @BeforeEach
     void moveNodesToSmallVolumes() throws Exception {
-        cluster.getLocalCluster().stopAllProcesses();
-        for (LocalNode node : listAllNodes()) {
-            Path original = Files.move(
-                    node.dataDirectory(), cluster.getWorkingDirectory().resolve(node.name()));
-            Path mountPoint = Files.createDirectory(node.dataDirectory());
-            CommandOutput mount = cluster.runProgram(
-                    "mount", "-t", "tmpfs", "-o", "size=" + VOLUME_BYTES, "tmpfs", mountPoint.toString());
-            assumeTrue(mount.exitCode() == 0, "cannot mount a tmpfs: " + mount.stderr());
-            mountPoints.add(mountPoint);
-            cluster.runProgram("cp", "--archive", "--sparse=always", original + "/.", mountPoint.toString())
-                    .assertSuccess();
-        }
-        cluster.getLocalCluster().startAllProcesses();
-    }
-
-    @AfterEach
-    void unmountVolumes() throws Exception {
-        cluster.getLocalCluster().stopAllProcesses();
-        for (Path mountPoint : mountPoints) {
-            cluster.runProgram("umount", mountPoint.toString()).assertSuccess();
-        }
+        volumes.moveNodes();
     }
 
     @Test
@@ -88,7 +63,7 @@ class FullDiskIT {
 
     private void fillByWriting(TestGroup group, List<LocalNode> nodes) throws Exception {
         for (LocalNode node : nodes) {
-            leaveFreeBytes(node, RESERVED_BYTES + 16 * MIB);
+            volumes.leaveFreeBytes(node, RESERVED_BYTES + 16 * MIB);
         }
         int initialBytes = group.countWrittenBytes();
 
@@ -98,7 +73,7 @@ class FullDiskIT {
         assertThat(group.countWrittenBytes()).isGreaterThan(initialBytes);
         group.assertDiskContent();
         for (LocalNode node : nodes) {
-            freeSpace(node);
+            volumes.freeSpace(node);
         }
         awaitCondition("writing resumes")
                 .ignoreException(NbdException.class)
@@ -111,7 +86,7 @@ class FullDiskIT {
         List<LocalNode> followers = listFollowers(loser);
         loser.getOperator().healLink(NORTH);
         for (LocalNode follower : followers) {
-            leaveFreeBytes(follower, RESERVED_BYTES + 4 * MIB);
+            volumes.leaveFreeBytes(follower, RESERVED_BYTES + 4 * MIB);
         }
         awaitCondition("the primary knows the followers' space")
                 .until(() -> cluster.runCustody("resync", "orders", "--stand-down", NORTH, "--dry-run")
@@ -126,7 +101,7 @@ class FullDiskIT {
         assertThat(loser.getOperator().getState(NORTH)).isEqualTo("active");
         loser.assertDiskContent();
         for (LocalNode follower : followers) {
-            freeSpace(follower);
+            volumes.freeSpace(follower);
         }
         return loser.getOperator().resyncGroup(NORTH);
     }
@@ -134,14 +109,14 @@ class FullDiskIT {
     private void continueWithoutFullPrimaries(TestGroup active, TestGroup standby) throws Exception {
         List<LocalNode> nodes = List.of(active.getPrimary(), standby.getPrimary());
         for (LocalNode node : nodes) {
-            leaveFreeBytes(node, RESERVED_BYTES / 2);
+            volumes.leaveFreeBytes(node, RESERVED_BYTES / 2);
         }
 
         active.appendData(8 * MIB);
 
         active.getOperator().waitFor("mirrored");
         for (LocalNode node : nodes) {
-            freeSpace(node);
+            volumes.freeSpace(node);
         }
         active.awaitInSyncReplicas();
         standby.awaitInSyncReplicas();
@@ -157,7 +132,7 @@ class FullDiskIT {
     private void pauseMirrorWhileStandbyIsFull(TestGroup active) throws Exception {
         List<LocalNode> standbyNodes = cluster.getLocalCluster().listNodes(NORTH);
         for (LocalNode node : standbyNodes) {
-            leaveFreeBytes(node, RESERVED_BYTES + 4 * MIB);
+            volumes.leaveFreeBytes(node, RESERVED_BYTES + 4 * MIB);
         }
 
         active.appendData(24 * MIB);
@@ -168,7 +143,7 @@ class FullDiskIT {
         assertThat(cluster.getGroupStatus("orders").required("lag_seconds").asDouble())
                 .isPositive();
         for (LocalNode node : standbyNodes) {
-            freeSpace(node);
+            volumes.freeSpace(node);
         }
         active.getOperator().waitFor("mirrored");
     }
@@ -178,33 +153,15 @@ class FullDiskIT {
         List<LocalNode> nodes = cluster.getLocalCluster().listNodes(NORTH);
         cluster.getLocalCluster().killNodes(nodes.stream().map(LocalNode::name).toList());
         for (LocalNode node : nodes) {
-            leaveFreeBytes(node, 0);
+            volumes.leaveFreeBytes(node, 0);
         }
         cluster.getLocalCluster().startAllProcesses();
 
         standby.awaitInSyncReplicas();
         standby.assertBackupContent(backupId);
         for (LocalNode node : nodes) {
-            freeSpace(node);
+            volumes.freeSpace(node);
         }
-    }
-
-    private void leaveFreeBytes(LocalNode node, long freeBytes) throws Exception {
-        long fillerBytes = Files.getFileStore(node.dataDirectory()).getUsableSpace() - freeBytes;
-        cluster.runProgram(
-                        "fallocate",
-                        "--length",
-                        Long.toString(fillerBytes),
-                        getFillerFile(node).toString())
-                .assertSuccess();
-    }
-
-    private static void freeSpace(LocalNode node) throws IOException {
-        Files.delete(getFillerFile(node));
-    }
-
-    private static Path getFillerFile(LocalNode node) {
-        return node.dataDirectory().resolve("filler");
     }
 
     private List<LocalNode> listAllNodes() {

@@ -13,11 +13,11 @@ import java.net.http.HttpResponse;
 import java.util.List;
 
 /** Reads the probes and metrics of a local cluster with TLS, as a monitoring system would. */
-final class NodeProbes implements AutoCloseable {
+public final class NodeProbes implements AutoCloseable {
     private final LocalCluster cluster;
     private final HttpClient client;
 
-    NodeProbes(LocalCluster cluster) {
+    public NodeProbes(LocalCluster cluster) {
         this.cluster = cluster;
         client = HttpClient.newBuilder()
                 .sslContext(SslContexts.createForHttpsClient(
@@ -51,7 +51,7 @@ final class NodeProbes implements AutoCloseable {
     }
 
     /** Adds up the region's series with this name whose line contains {@code label}. */
-    double sumMetric(String region, String name, String label) throws IOException, InterruptedException {
+    public double sumMetric(String region, String name, String label) throws IOException, InterruptedException {
         double sum = 0;
         for (LocalNode node : cluster.listNodes(region)) {
             sum += scrapeMetrics(node).stream()

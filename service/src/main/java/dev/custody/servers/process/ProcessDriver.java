@@ -1,6 +1,7 @@
 package dev.custody.servers.process;
 
 import dev.custody.model.ServerSpec;
+import dev.custody.security.NbdUrls;
 import dev.custody.servers.ServerDriver;
 import dev.custody.servers.ServerInstance;
 import java.io.IOException;
@@ -26,6 +27,7 @@ public final class ProcessDriver implements ServerDriver {
     private static final Logger LOG = LoggerFactory.getLogger(ProcessDriver.class);
 
     private final ProcessRecordStore store;
+    private final GatewaySocket gatewaySocket;
     private final String region;
     private final String gatewayUrl;
     private final Map<String, ProcessDefinition> definitions;
@@ -35,6 +37,7 @@ public final class ProcessDriver implements ServerDriver {
     private ProcessDriver(
             Path dataDirectory, String region, String gatewayUrl, Map<String, ProcessDefinition> definitions) {
         this.store = new ProcessRecordStore(dataDirectory);
+        this.gatewaySocket = new GatewaySocket(dataDirectory);
         this.region = region;
         this.gatewayUrl = gatewayUrl;
         this.definitions = Map.copyOf(definitions);
@@ -77,6 +80,16 @@ public final class ProcessDriver implements ServerDriver {
         return processes;
     }
 
+    /** Calls {@code bind} with the path of the gateway's Unix socket, if a new or adopted machine may need it. */
+    public void bindGatewaySocket(Consumer<Path> bind) throws IOException {
+        boolean hasQemuDriver =
+                definitions.values().stream().anyMatch(definition -> definition.type() == ProcessDefinition.Type.QEMU);
+        if ((hasQemuDriver && NbdUrls.findTlsDirectory(URI.create(gatewayUrl)) != null)
+                || gatewaySocket.hasDirectory()) {
+            gatewaySocket.bindSocket(bind);
+        }
+    }
+
     @Override
     public List<ServerInstance> listAdoptedInstances() {
         return List.copyOf(adoptedInstances);
@@ -109,8 +122,12 @@ public final class ProcessDriver implements ServerDriver {
     @Override
     public State inspectInstance(ServerInstance instance) throws IOException {
         ProcessRecord record = getRecord(instance);
-        if (record.isLeaderAlive()) {
-            return State.RUNNING;
+        ProcessStatus leader = record.findLiveLeader();
+        if (leader != null && leader.paused()) {
+            return State.PAUSED;
+        }
+        if (leader != null) {
+            return isVirtualMachine(instance) ? createMonitor(instance, leader).inspectAndResume() : State.RUNNING;
         }
         if (!record.listProcesses().isEmpty()) {
             return State.EXITING;
@@ -122,12 +139,10 @@ public final class ProcessDriver implements ServerDriver {
 
     @Override
     public void requestStop(ServerInstance instance) throws IOException {
-        ProcessDefinition definition = definitions.get(instance.driverName());
-        ProcessRecord record = getRecord(instance);
-        if (definition != null && definition.type() == ProcessDefinition.Type.QEMU && record.isLeaderAlive()) {
+        ProcessStatus leader = getRecord(instance).findLiveLeader();
+        if (leader != null && isVirtualMachine(instance)) {
             // SIGTERM would end the machine as a power cut does, without the writes in the guest's cache.
-            QemuMonitor.pressPowerButton(
-                    Objects.requireNonNull(record.leader()).pid(), QemuArguments.formatMonitorName(instance));
+            createMonitor(instance, leader).pressPowerButton();
         } else {
             signalProcesses(instance, ProcessHandle::destroy);
         }
@@ -136,6 +151,15 @@ public final class ProcessDriver implements ServerDriver {
     @Override
     public void killInstance(ServerInstance instance) throws IOException {
         signalProcesses(instance, ProcessHandle::destroyForcibly);
+    }
+
+    private boolean isVirtualMachine(ServerInstance instance) {
+        ProcessDefinition definition = definitions.get(instance.driverName());
+        return definition != null && definition.type() == ProcessDefinition.Type.QEMU;
+    }
+
+    private static QemuMonitor createMonitor(ServerInstance instance, ProcessStatus leader) {
+        return new QemuMonitor(leader.pid(), QemuArguments.formatMonitorName(instance));
     }
 
     private void adoptRecord(ProcessRecord record) throws IOException {
@@ -162,7 +186,11 @@ public final class ProcessDriver implements ServerDriver {
         }
         List<String> command = new ArrayList<>(definition.command());
         if (definition.type() == ProcessDefinition.Type.QEMU) {
-            command.addAll(QemuArguments.createArguments(instance, server, URI.create(gatewayUrl)));
+            command.addAll(QemuArguments.createArguments(
+                    instance,
+                    server,
+                    URI.create(gatewayUrl),
+                    gatewaySocket.formatClientPath(store.getWorkingDirectory(instance))));
         }
         ProcessBuilder builder = ProcessSessions.createProcessBuilder(
                 store.wrapCommand(instance, command), store.getWorkingDirectory(instance), store.getLogFile(instance));

@@ -33,14 +33,20 @@ record ProcessRecord(
     }
 
     boolean isLeaderAlive() throws IOException {
+        return findLiveLeader() != null;
+    }
+
+    @Nullable
+    ProcessStatus findLiveLeader() throws IOException {
         if (leader == null) {
-            return false;
+            return null;
         }
         ProcessStatus process = ProcessStatus.findProcess(leader.pid());
-        return process != null
+        boolean isAlive = process != null
                 && !process.zombie()
                 && process.startTicks() == leader.startTicks()
                 && machineBootId.equals(ProcessStatus.readMachineBootId());
+        return isAlive ? process : null;
     }
 
     /** Returns the live processes of the instance, oldest first. It scans the process table. */

@@ -26,12 +26,13 @@ final class QemuArguments {
 
     private QemuArguments() {}
 
+    /** A monitor serves one client at a time, so the driver has its own, unless an earlier release started the machine. */
     static String formatMonitorName(ServerInstance instance) {
-        return instance.serverName() + ".qmp";
+        return instance.serverName() + (instance.diskNames() == null ? ".qmp" : ".driver-qmp");
     }
 
     /** Names hold no comma, so they cannot add a property to an option. Other text is passed as JSON. */
-    static List<String> createArguments(ServerInstance instance, ServerSpec server, URI gateway) {
+    static List<String> createArguments(ServerInstance instance, ServerSpec server, URI gateway, Path gatewaySocket) {
         List<String> arguments = new ArrayList<>(List.of(
                 "-name",
                 instance.groupName() + "/" + instance.serverName(),
@@ -39,30 +40,19 @@ final class QemuArguments {
                 "none",
                 "-qmp",
                 "unix:%s,server=on,wait=off".formatted(formatMonitorName(instance)),
+                "-qmp",
+                "unix:%s.qmp,server=on,wait=off".formatted(instance.serverName()),
                 "-chardev",
                 "file,id=custody-console,append=on,path=%s.console".formatted(instance.serverName()),
                 "-serial",
                 "chardev:custody-console"));
         server.parameters().forEach((name, value) -> arguments.addAll(convertParameter(name, value)));
-        Path tlsDirectory = NbdUrls.findTlsDirectory(gateway);
-        if (tlsDirectory != null) {
-            arguments.addAll(List.of(
-                    "-object",
-                    createObject()
-                            .put("qom-type", "tls-creds-x509")
-                            .put("id", "custody-tls")
-                            .put("endpoint", "client")
-                            .put("dir", tlsDirectory.toString())
-                            .toString()));
-        }
         for (int diskIndex = 0; diskIndex < server.disks().size(); diskIndex++) {
             DiskSpec disk = server.disks().get(diskIndex);
             String nodeName = "custody-disk-" + diskIndex;
-            ObjectNode blockDevice = describeExport(gateway, instance.formatExportName(disk.name()))
+            ObjectNode blockDevice = describeExport(gateway, gatewaySocket, instance.formatExportName(disk.name()))
                     .put("node-name", nodeName);
-            if (tlsDirectory != null) {
-                blockDevice.put("tls-creds", "custody-tls");
-            }
+
             String serial = disk.name()
                     .substring(0, Math.min(MAX_SERIAL_LENGTH, disk.name().length()));
             arguments.addAll(List.of(
@@ -87,16 +77,21 @@ final class QemuArguments {
                         .formatted(name, value));
     }
 
-    private static ObjectNode describeExport(URI gateway, String exportName) {
+    /** QEMU keeps the credentials with which it started, so over TLS it could not reconnect after a rotation or expiry. */
+    private static ObjectNode describeExport(URI gateway, Path gatewaySocket, String exportName) {
         ObjectNode export = createObject()
                 .put("driver", "nbd")
                 .put("export", exportName)
                 .put("discard", "unmap")
                 .put("reconnect-delay", RECONNECT_TIMEOUT.toSeconds());
-        export.putObject("server")
-                .put("type", "inet")
-                .put("host", gateway.getHost().replaceAll("[\\[\\]]", ""))
-                .put("port", Integer.toString(gateway.getPort()));
+        if (NbdUrls.findTlsDirectory(gateway) != null) {
+            export.putObject("server").put("type", "unix").put("path", gatewaySocket.toString());
+        } else {
+            export.putObject("server")
+                    .put("type", "inet")
+                    .put("host", gateway.getHost().replaceAll("[\\[\\]]", ""))
+                    .put("port", Integer.toString(gateway.getPort()));
+        }
         return export;
     }
 

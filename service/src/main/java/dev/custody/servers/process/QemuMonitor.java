@@ -3,6 +3,7 @@ package dev.custody.servers.process;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.custody.servers.ServerDriver.State;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
@@ -16,29 +17,45 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Sends commands to a virtual machine over QMP, QEMU's JSON protocol. */
-final class QemuMonitor {
+/** Sends commands over QMP, QEMU's JSON protocol, to {@code socketName} in the working directory of {@code pid}. */
+record QemuMonitor(long pid, String socketName) {
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     /** A frozen machine must not delay its SIGKILL. */
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-    private QemuMonitor() {}
-
     /** Asks the guest to shut down. QEMU exits once it has. */
-    static void pressPowerButton(long pid, String socketName) throws IOException {
+    void pressPowerButton() throws IOException {
+        if (runCommand("query-status").path("status").asText().equals("paused")) {
+            runCommand("cont");
+        }
+        runCommand("system_powerdown");
+    }
+
+    /** QEMU pauses a guest at ENOSPC. This resumes it, which repeats the write and pauses it again if that fails. */
+    State inspectAndResume() throws IOException {
+        return switch (runCommand("query-status").path("status").asText()) {
+            case "running" -> State.RUNNING;
+            case "io-error" -> {
+                runCommand("cont");
+                yield State.OUT_OF_SPACE;
+            }
+            default -> State.PAUSED;
+        };
+    }
+
+    private JsonNode runCommand(String command) throws IOException {
         // A socket's path is limited to 107 bytes, which a data directory's may exceed.
         Path socket = Path.of("/proc/" + pid + "/cwd", socketName);
-        var exchange = new FutureTask<>(() -> sendCommands(socket, List.of("qmp_capabilities", "system_powerdown")));
+        var exchange = new FutureTask<>(() -> sendCommands(socket, List.of("qmp_capabilities", command)));
         Thread.startVirtualThread(exchange);
         try {
-            exchange.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            return exchange.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).path("return");
         } catch (ExecutionException | TimeoutException | InterruptedException exception) {
             // The interrupt closes the channel.
             exchange.cancel(true);
             throw new IOException(
-                    "the monitor at socket=%s did not accept system_powerdown: %s".formatted(socket, exception),
-                    exception);
+                    "the monitor at socket=%s did not accept %s: %s".formatted(socket, command, exception), exception);
         }
     }
 

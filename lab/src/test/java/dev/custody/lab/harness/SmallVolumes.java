@@ -1,0 +1,73 @@
+package dev.custody.lab.harness;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.custody.lab.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** Gives each node a small file system of its own, which a test can fill. Register it after its cluster. */
+public final class SmallVolumes implements AfterEachCallback {
+    private static final int VOLUME_BYTES = 256 << 20;
+
+    /** An eighth of the volume is the store's reserve, which block data may not use. */
+    public static final int RESERVED_BYTES = VOLUME_BYTES / 8;
+
+    private final TestCluster cluster;
+    private final List<Path> mountPoints = new ArrayList<>();
+
+    public SmallVolumes(TestCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Restarts the nodes. The test is skipped where mounting is not permitted. */
+    public void moveNodes() throws Exception {
+        cluster.getLocalCluster().stopAllProcesses();
+        for (LocalNode node : cluster.getLocalCluster().readState().nodes()) {
+            Path original = Files.move(
+                    node.dataDirectory(), cluster.getWorkingDirectory().resolve(node.name()));
+            Path mountPoint = Files.createDirectory(node.dataDirectory());
+            CommandOutput mount = cluster.runProgram(
+                    "mount", "-t", "tmpfs", "-o", "size=" + VOLUME_BYTES, "tmpfs", mountPoint.toString());
+            assumeTrue(mount.exitCode() == 0, "cannot mount a tmpfs: " + mount.stderr());
+            mountPoints.add(mountPoint);
+            cluster.runProgram("cp", "--archive", "--sparse=always", original + "/.", mountPoint.toString())
+                    .assertSuccess();
+        }
+        cluster.getLocalCluster().startAllProcesses();
+    }
+
+    @Override
+    public void afterEach(ExtensionContext context) throws Exception {
+        if (mountPoints.isEmpty()) {
+            return;
+        }
+        cluster.getLocalCluster().stopAllProcesses();
+        for (Path mountPoint : mountPoints) {
+            cluster.runProgram("umount", mountPoint.toString()).assertSuccess();
+        }
+    }
+
+    public void leaveFreeBytes(LocalNode node, long freeBytes) throws Exception {
+        long fillerBytes = Files.getFileStore(node.dataDirectory()).getUsableSpace() - freeBytes;
+        cluster.runProgram(
+                        "fallocate",
+                        "--length",
+                        Long.toString(fillerBytes),
+                        getFillerFile(node).toString())
+                .assertSuccess();
+    }
+
+    public void freeSpace(LocalNode node) throws IOException {
+        Files.delete(getFillerFile(node));
+    }
+
+    private static Path getFillerFile(LocalNode node) {
+        return node.dataDirectory().resolve("filler");
+    }
+}
