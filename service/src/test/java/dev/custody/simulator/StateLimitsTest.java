@@ -61,7 +61,7 @@ final class StateLimitsTest {
         String southId = completeJob(south, JobAction.RESEED, JobTarget.NONE).backupId();
         pair.awaitMirrored();
         repeatUntilRefused(
-                300, _ -> north.runJob(GROUP_NAME, JobAction.RESTORE_IN_PLACE, false, fixture.selectBackup()));
+                300, _ -> north.runJob(GROUP_NAME, JobAction.RESTORE_IN_PLACE, true, fixture.selectBackup()));
         assertThat(north.awaitStatus(GROUP_NAME).backupCount()).isEqualTo(200);
         assertRefused(north.runJob(GROUP_NAME, JobAction.DELETE_GROUP, false, JobTarget.NONE));
         assertRefused(south.runJob(GROUP_NAME, JobAction.COPY_BACKUP, false, JobTarget.selectBackup(southId)));
