@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class Names {
     private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}(\\.drill)?");
     private static final String DRILL_SUFFIX = ".drill";
-    private static final String ROW_SEPARATOR = "/";
+    private static final String ROW_SEPARATOR = "#";
     private static final Pattern BACKUP_ID = Pattern.compile(".+\\.e\\d+-[0-9a-f]{8}");
     private static final Pattern VALID_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
 
@@ -70,7 +70,7 @@ public final class Names {
         return validName;
     }
 
-    /** No client can choose such an ID, because of its separator. */
+    /** No client can choose such an ID, because of its separator. The IDs that a group derives have a slash. */
     public static String formatRowRequestId(String jobRequestId, int rowIndex) {
         return jobRequestId + ROW_SEPARATOR + rowIndex;
     }
