@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
+import dev.custody.api.model.JobView;
 import dev.custody.api.model.SparseStreamTest;
 import dev.custody.group.GroupReply;
 import dev.custody.model.Backup;
@@ -17,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -24,11 +26,13 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupRoutesTest {
     private static final String BACKUP_ID = "orders.v2.e1-0000002a";
     private static final String CONTENT_PATH = "/v1/backups/" + BACKUP_ID + "/disks/data/content";
+    private static final String BULK_JOB = "{'request_id': 'bulk', 'action': '%s', 'backups': %s}";
     private static final int SIZE_BYTES = 5 * BLOCK_BYTES + 512;
 
     @AutoClose
@@ -73,6 +77,38 @@ class BackupRoutesTest {
         api.expectError("GET", "/v1/backups/orders.v2.e9-0", "", ApiError.Code.UNKNOWN_BACKUP);
         api.expectError("GET", CONTENT_PATH.replace("data", "log"), "", ApiError.Code.UNKNOWN_DISK);
         api.expectError("GET", CONTENT_PATH + "?offset=" + (SIZE_BYTES + 1), "", ApiError.Code.INVALID_REQUEST);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'created_by': 'r1', 'empty': true}            | 1
+            {'selector': {'id': 'orders.v2'}}              | 1
+            {'created_by': 'r2', 'empty': true}            | 0
+            {'created_by': 'r1', 'selector': {'id': 'x'}}  | 0
+            {'ids': ['orders.v2.e1-0000002b', 'x.e1-0']}   | 0
+            """)
+    void givesAJobTheBackupsThatSatisfyAllCriteria(String selection, int expectedCount) {
+        JobView job = api.post("/v1/jobs", BULK_JOB.formatted("delete_backup", selection), JobView.class);
+
+        assertThat(job.results())
+                .extracting(JobView.Result::backupId)
+                .isEqualTo(Collections.nCopies(expectedCount, BACKUP_ID));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            delete_backup    | {}
+            delete_backup    | {'ids': [null]}
+            delete_backup    | {'ids': ['orders']}
+            delete_backup    | {'created_by': ''}
+            delete_backup    | {'selector': {'id': null}}
+            delete_backup    | {'empty': true}, 'groups': {'all': true}
+            restore_in_place | {'empty': true}
+            """)
+    void badBackupSelectionStoresNoJob(String action, String selection) {
+        api.expectError("POST", "/v1/jobs", BULK_JOB.formatted(action, selection), ApiError.Code.INVALID_REQUEST);
+
+        assertThat(api.jobStore.listNewestJobs(1)).isEmpty();
     }
 
     @Test

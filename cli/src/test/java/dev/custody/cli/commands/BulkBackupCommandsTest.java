@@ -1,0 +1,119 @@
+package dev.custody.cli.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.api.model.BackupList;
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.JobView;
+import dev.custody.api.model.SparseStreamWriter;
+import dev.custody.cli.ApiSamples;
+import dev.custody.cli.ExitCode;
+import dev.custody.model.Backup;
+import dev.custody.model.Blocks;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import dev.custody.model.ServerSpec;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** North stores an intact backup of "good", and one of "damaged" whose only block is lost. South is down. */
+@Timeout(120)
+class BulkBackupCommandsTest {
+    private static final String GOOD_ID = "good.e1-00000001";
+    private static final String DAMAGED_ID = "damaged.e1-00000002";
+
+    @TempDir
+    Path directory;
+
+    @AutoClose
+    private FakeCluster cluster;
+
+    @BeforeEach
+    void createBackups() throws IOException {
+        cluster = new FakeCluster(directory);
+        List<BackupView> backups = List.of(serveBackup(DAMAGED_ID), serveBackup(GOOD_ID));
+        cluster.north.setHandler("/v1/backups/query", _ -> new BackupList("north", backups, List.of()));
+        cluster.south.crashNode();
+    }
+
+    @Test
+    void reportsALostBlockOnEveryRunAndReadsTheOtherBackups() throws IOException {
+        String export = "export --output-directory " + directory;
+        for (String command : List.of("verify", export, export)) {
+            FakeCluster.Result result = cluster.runCommand("backup " + command + " --created-by incident --json");
+
+            assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
+            assertThat(result.parseJson().findValuesAsText("outcome")).containsExactly("failed", "done");
+            assertThat(result.parseJson().required("complete").asBoolean()).isFalse();
+        }
+        assertThat(directory.resolve(GOOD_ID, "data.raw")).hasBinaryContent(new byte[Blocks.BLOCK_BYTES]);
+    }
+
+    @Test
+    void doesNotSucceedWhileARegionMayStoreOtherSelectedBackups() {
+        cluster.north.setHandler(
+                "/v1/jobs",
+                _ -> ApiSamples.createJob(
+                        "north",
+                        JobAction.HOLD_BACKUP,
+                        null,
+                        Map.of(),
+                        new JobView.Result("good", Outcome.DONE, null, GOOD_ID, 1L, "held")));
+
+        assertThat(cluster.runCommand("backup hold --created-by incident").exitCode())
+                .isEqualTo(ExitCode.INCOMPLETE);
+        assertThat(cluster.north.listRequests("/v1/jobs"))
+                .extracting(request -> request.body().required("dry_run").asBoolean())
+                .containsExactly(true, false);
+    }
+
+    private BackupView serveBackup(String backupId) {
+        String groupName = Names.findGroupOfBackup(backupId);
+        var server =
+                new ServerSpec("db", 1, null, Map.of(), Map.of(), List.of(new DiskSpec("data", Blocks.BLOCK_BYTES)));
+        var spec = new GroupSpec(groupName, 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server));
+        var backup = new BackupView(
+                backupId,
+                groupName,
+                "north",
+                1,
+                List.of(1L),
+                new UUID(0, 1),
+                0,
+                0,
+                0,
+                null,
+                "incident",
+                "ann",
+                spec,
+                Backup.Cause.STAND_DOWN,
+                false,
+                "north",
+                null,
+                null,
+                List.of());
+        cluster.north.setHandler("/v1/backups/" + backupId, _ -> backup);
+        cluster.north.setHandler("/v1/backups/" + backupId + "/disks/data/content", _ -> {
+            ByteArrayOutputStream stream = new ByteArrayOutputStream();
+            SparseStreamWriter writer = new SparseStreamWriter(stream, Blocks.BLOCK_BYTES);
+            if (backupId.equals(DAMAGED_ID)) {
+                writer.writeLostBlock(0);
+            }
+            writer.writeEnd();
+            return stream.toByteArray();
+        });
+        return backup;
+    }
+}
