@@ -81,5 +81,6 @@ testPage(
     await saveScreenshots(page, 'group-possibly-split');
     await openSection(page, 'Overview');
     await waitForText(page, /groups (is|are) possibly split/);
+    await waitForText(page, /Oldest unmirrored write\s*(Unknown|At least)/);
   },
 );

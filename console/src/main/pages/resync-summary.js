@@ -43,7 +43,10 @@ export function ResyncSummary({ fleet, job, reports, rows }) {
         tone: job.state === 'done' && unprotectedCount > 0 ? 'neutral' : STATE_TONES[job.state],
         title: `Reprotected by this job: ${formatNumber(reprotectedRows.length)} of ${formatCount(job.groupCount, 'group')}.`,
       },
-      unprotectedCount > 0 && `Of these, not known to be protected now: ${formatNumber(unprotectedCount)}.`,
+      // While the job runs, its answers are often newer than the fleet's.
+      job.state !== 'running' &&
+        unprotectedCount > 0 &&
+        `Of these, not known to be protected now: ${formatNumber(unprotectedCount)}.`,
     ),
     unresolvedCount > 0 &&
       h(
