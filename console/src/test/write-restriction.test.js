@@ -31,8 +31,7 @@ testPage('names the held groups in a command that releases their writes', '', as
   const command = await notice.locator('code').innerText();
   assert.equal(command, 'custody mirror pause ledger');
   assert.deepEqual((await cluster.runCommand('status')).held_groups, ['ledger']);
-  assert.match(await scrapeNorth(), /^custody_write_restricted_group\{group="ledger",.*restriction="held"} 1/m);
-  assert.match(await scrapeNorth(), /^custody_write_restricted_groups\{.*restriction="held"} 1/m);
+  assert.match(await scrapeNorth(), /^custody_write_restricted_groups\{group="ledger",.*restriction="held"} 1/m);
 
   await cluster.runCommand(...command.split(' ').slice(1), '--yes');
 

@@ -16,7 +16,7 @@ groups:
           summary: "{{ $value }} groups in {{ $labels.region }} acknowledge no writes, to hold their RPO"
           description: >-
             To release their writes and give up the RPO: `custody mirror pause
-            {{- range printf "custody_write_restricted_group{region=%q,restriction='held'}" $labels.region
+            {{- range printf "custody_write_restricted_groups{region=%q,group!='',restriction='held'}" $labels.region
             | query | sortByLabel "group" }} {{ .Labels.group }}{{ end }}`. `custody status` names any others.
 
       - alert: CustodyWritesPaced
@@ -27,7 +27,7 @@ groups:
           summary: "{{ $value }} groups in {{ $labels.region }} are slowed to the link's rate"
           description: >-
             To release their writes and give up the RPO: `custody mirror pause
-            {{- range printf "custody_write_restricted_group{region=%q,restriction='paced'}" $labels.region
+            {{- range printf "custody_write_restricted_groups{region=%q,group!='',restriction='paced'}" $labels.region
             | query | sortByLabel "group" }} {{ .Labels.group }}{{ end }}`. `custody status` names any others.
 
       - alert: CustodySplitBrainRisk

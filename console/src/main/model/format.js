@@ -58,3 +58,9 @@ export function formatEnum(value) {
 export function formatLabels(labels) {
   return Object.entries(labels).map(([key, value]) => `${key}=${value}`);
 }
+
+/** Zeroed ranges need neither space nor link time, so they are shown apart. @param {Schema<'GroupView.Status'>} status */
+export function formatDivergence(status) {
+  const zeroedBytes = status.diverged_bytes - status.diverged_data_bytes;
+  return formatBytes(status.diverged_data_bytes) + (zeroedBytes > 0 ? ` + ${formatBytes(zeroedBytes)} zeroed` : '');
+}

@@ -12,7 +12,15 @@ import { renderTable } from '../components/table.js';
 import { WriteRestrictionNotices } from '../components/write-restriction.js';
 import { sumBy } from '../model/collections.js';
 import { isSplit, mergeGroup } from '../model/fleet.js';
-import { formatBytes, formatCount, formatDuration, formatEnum, formatTime, NO_VALUE } from '../model/format.js';
+import {
+  formatBytes,
+  formatCount,
+  formatDivergence,
+  formatDuration,
+  formatEnum,
+  formatTime,
+  NO_VALUE,
+} from '../model/format.js';
 import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
 import { buildTimeline, isTruncated, MAX_EVENT_COUNT } from '../model/timeline.js';
 import { formatLink } from '../routes.js';
@@ -123,10 +131,7 @@ function SideCard({ group, region, report }) {
       facts: {
         Custody: h(Custody, { group, region }),
         ...(status && {
-          Diverged: formatBytes(status.diverged_bytes),
-          ...(status.diverged_bytes > status.diverged_data_bytes && {
-            'Of which zeroed': formatBytes(status.diverged_bytes - status.diverged_data_bytes),
-          }),
+          Diverged: formatDivergence(status),
           'Last write (UTC)': formatTime(status.last_write_time_millis),
           'Running servers': status.running_servers.join(', ') || 'None',
         }),

@@ -3,7 +3,7 @@ import { Badge, Card, Facts, GroupLinks, ItemLink, Notice } from '../components/
 import { FilterInput } from '../components/filters.js';
 import { renderTable } from '../components/table.js';
 import { filterItems } from '../model/filter.js';
-import { formatBytes, formatCount, formatDuration, formatNumber } from '../model/format.js';
+import { formatBytes, formatCount, formatDivergence, formatDuration, formatNumber } from '../model/format.js';
 import { findLosingRegion, keepsIdleSide, needsTakeover } from '../model/plan.js';
 import { useRouteParameter } from '../routes.js';
 
@@ -128,7 +128,7 @@ function createBytesColumn(title, side) {
   return {
     title,
     layout: 'numeric',
-    getValue: (decision) => decision[side].diverged_bytes,
-    renderCell: (decision) => formatBytes(decision[side].diverged_bytes),
+    getValue: (decision) => decision[side].diverged_data_bytes,
+    renderCell: (decision) => formatDivergence(decision[side]),
   };
 }

@@ -20,18 +20,16 @@ tests:
   - name: held writes fire at once, and paced writes only if they last
     interval: 1m
     input_series:
-      - series: 'custody_write_restricted_groups{region="north", node="north-1", restriction="held"}'
-        values: 0 2 0x8
-      - series: 'custody_write_restricted_groups{region="north", node="north-1", restriction="paced"}'
-        values: 3x10
-      - series: 'custody_write_restricted_group{region="north", group="orders", restriction="held"}'
+      - series: 'custody_write_restricted_groups{region="north", group="orders", restriction="held"}'
+        values: _ 1
+      - series: 'custody_write_restricted_groups{region="north", group="ledger", restriction="held"}'
+        values: _ 1
+      - series: 'custody_write_restricted_groups{region="north", restriction="held"}'
+        values: 0x10
+      - series: 'custody_write_restricted_groups{region="north", group="search", restriction="paced"}'
         values: 1x10
-      - series: 'custody_write_restricted_group{region="north", group="ledger", restriction="held"}'
-        values: 1x10
-      - series: 'custody_write_restricted_group{region="south", group="billing", restriction="held"}'
-        values: 1x10
-      - series: 'custody_write_restricted_group{region="north", group="search", restriction="paced"}'
-        values: 1x10
+      - series: 'custody_write_restricted_groups{region="north", restriction="paced"}'
+        values: 2x10
     alert_rule_test:
       - {alertname: CustodyWritesHeld, eval_time: 0m, exp_alerts: []}
       - alertname: CustodyWritesHeld

@@ -5,35 +5,35 @@ import dev.custody.model.WriteRestriction;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Gives alerts the names of paced and held groups, in a number of series that does not grow with the region. */
+/** Counts paced and held groups, and names the first few for alerts, so that the series do not grow with the region. */
 final class RestrictedGroupGauge {
-    private static final int MAX_SERIES_COUNT = 10;
+    private static final int MAX_NAME_COUNT = 10;
 
     private final MultiGauge gauge;
 
     RestrictedGroupGauge(MeterRegistry registry) {
-        gauge = MultiGauge.builder("custody.write.restricted.group")
-                .description("1 for each of the first %d paced or held groups that this node leads"
-                        .formatted(MAX_SERIES_COUNT))
+        gauge = MultiGauge.builder("custody.write.restricted.groups")
+                .description("Groups that this node leads whose writes are paced or held for their RPO")
                 .register(registry);
     }
 
     void updateSeries(List<Status> statuses) {
-        var rows = statuses.stream()
-                .filter(status -> status.writeRestriction() != WriteRestriction.NONE)
-                .sorted(Comparator.comparing(Status::writeRestriction)
-                        .reversed()
-                        .thenComparing(Status::name))
-                .limit(MAX_SERIES_COUNT)
-                .map(status -> Tags.of(
-                        "group", status.name(), "restriction", SampleGauges.formatLabel(status.writeRestriction())))
-                .<MultiGauge.Row<?>>map(tags -> MultiGauge.Row.of(tags, 1))
-                .toList();
-        // Without a series the metric would be absent, which a query cannot tell from a misspelt name.
-        gauge.register(
-                rows.isEmpty() ? List.of(MultiGauge.Row.of(Tags.of("group", "", "restriction", "none"), 0)) : rows);
+        List<MultiGauge.Row<?>> rows = new ArrayList<>();
+        for (WriteRestriction restriction : List.of(WriteRestriction.PACED, WriteRestriction.HELD)) {
+            Tags tags = Tags.of("restriction", SampleGauges.formatLabel(restriction));
+            List<String> names = statuses.stream()
+                    .filter(status -> status.writeRestriction() == restriction && !status.deleted())
+                    .map(Status::name)
+                    .sorted()
+                    .toList();
+            names.stream()
+                    .limit(MAX_NAME_COUNT)
+                    .forEach(name -> rows.add(MultiGauge.Row.of(tags.and("group", name), 1)));
+            rows.add(MultiGauge.Row.of(tags.and("group", ""), Math.max(0, names.size() - MAX_NAME_COUNT)));
+        }
+        gauge.register(rows, true);
     }
 }

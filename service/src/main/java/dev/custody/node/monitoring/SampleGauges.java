@@ -9,7 +9,6 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
-import dev.custody.model.WriteRestriction;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -48,14 +47,6 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
                             group -> group.state() != CustodyState.STANDBY && group.protection() == protection),
                     "protection",
                     formatLabel(protection));
-        }
-        for (WriteRestriction restriction : List.of(WriteRestriction.PACED, WriteRestriction.HELD)) {
-            registerGauge(
-                    "write.restricted.groups",
-                    "Groups that this node leads whose writes are paced or held for their RPO",
-                    sample -> sample.countGroups(group -> group.writeRestriction() == restriction),
-                    "restriction",
-                    formatLabel(restriction));
         }
         for (ServerCondition.State state : ServerCondition.State.values()) {
             registerGauge(
