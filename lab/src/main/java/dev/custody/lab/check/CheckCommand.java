@@ -67,7 +67,7 @@ final class CheckCommand {
             var schedule = new FaultSchedule(cluster, history, workload.seed, output::printProgress);
             var recorder = workload.createRecorder(cluster.createClient(), history);
             if (auditsRpo) {
-                var audits = new RpoAudits(cluster.connectLink(), schedule);
+                var audits = new RpoAudits(cluster.connectLink(), schedule, workload.usesStrictRpo);
                 recorder.recordDrills(drill -> audits.auditAfterEachFault(faults, drill));
             } else {
                 recorder.recordHistory(() -> schedule.injectFaults(faults, workload.usesAllOperations));

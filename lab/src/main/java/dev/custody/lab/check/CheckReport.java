@@ -14,6 +14,7 @@ import dev.custody.lab.check.verification.HistoryChecker;
 import dev.custody.lab.check.verification.Promise;
 import dev.custody.lab.check.verification.Violation;
 import dev.custody.model.AuditEvent;
+import dev.custody.model.RefusalReason;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,11 +53,25 @@ record CheckReport(Map<String, Long> counts, List<Violation> violations, List<Pr
         counts.put(
                 "resizes",
                 HistoryChecker.selectEvents(events, Event.Resize.class).count());
+        counts.put("abandoned_held_writes", countAbandonedWrites(events, true));
+        counts.put("abandoned_delayed_writes", countAbandonedWrites(events, false));
+        counts.put(
+                "request_id_conflicts",
+                HistoryChecker.selectEvents(events, JobAnswer.class)
+                        .filter(answer -> answer.result().reason() == RefusalReason.REQUEST_ID_CONFLICT)
+                        .count());
         counts.putAll(HistoryChecker.selectEvents(events, Event.CustodyLog.class)
                 .flatMap(log -> log.changes().stream())
                 .collect(Collectors.groupingBy(CheckReport::nameChange, TreeMap::new, Collectors.counting())));
         return new CheckReport(
                 counts, HistoryChecker.findViolations(events), HistoryChecker.listSkippedPromises(events));
+    }
+
+    private static long countAbandonedWrites(List<Event> events, boolean held) {
+        return HistoryChecker.selectEvents(events, Event.Reconnection.class)
+                .flatMap(reconnection -> reconnection.abandonedWrites().stream())
+                .filter(write -> write.held() == held)
+                .count();
     }
 
     private static String nameChange(GroupHistory.Event change) {

@@ -28,8 +28,13 @@ final class WorkloadOptions {
                     "Also fail over, apply plans, restore, drill, resize, pause, copy and delete, with automatic takeover on.")
     boolean usesAllOperations;
 
+    @Option(
+            names = "--strict-rpo",
+            description = "Give the groups rpo_policy: strict, and test the RPO during cuts too.")
+    boolean usesStrictRpo;
+
     Recorder createRecorder(ClusterClient client, HistoryFile history) {
-        return new Recorder(client, history, seed, groupCount, usesAllOperations);
+        return new Recorder(client, history, seed, groupCount, usesAllOperations, usesStrictRpo);
     }
 
     HistoryFile createHistory(boolean faultsRecorded) throws IOException {
@@ -46,7 +51,8 @@ final class WorkloadOptions {
                 System.currentTimeMillis(),
                 faultsRecorded,
                 Recorder.RPO.toMillis(),
-                usesAllOperations ? Recorder.AUTO_TAKEOVER.toMillis() : null));
+                usesAllOperations ? Recorder.AUTO_TAKEOVER.toMillis() : null,
+                usesStrictRpo));
         return history;
     }
 }

@@ -11,7 +11,8 @@ class CheckReportTest {
     @ParameterizedTest
     @CsvSource({"true, ''", "false, ' GUARDED_AUTO_TAKEOVER BOUNDED_LAG TRANSPARENT_FAILOVER'"})
     void reportsUntestedPromisesAsSkipped(boolean faultsRecorded, String expectedPromises) {
-        CheckReport report = CheckReport.checkHistory(List.of(new Event.Start(1, 0, faultsRecorded, 6000, null)));
+        CheckReport report =
+                CheckReport.checkHistory(List.of(new Event.Start(1, 0, faultsRecorded, 6000, null, false)));
 
         List<String> skippedPromises = report.formatText()
                 .lines()
@@ -20,7 +21,8 @@ class CheckReportTest {
                 .toList();
 
         assertEquals(
-                "EXACT_RESTORE ISOLATED_CLONE CLEAN_RESIZE LOSSLESS_FAILOVER" + expectedPromises,
+                "NO_LATE_WRITE EXACT_RESTORE GUARDED_RESTORE ISOLATED_CLONE CLEAN_RESIZE LOSSLESS_FAILOVER"
+                        + expectedPromises,
                 String.join(" ", skippedPromises));
     }
 }

@@ -21,10 +21,15 @@ public final class RpoAudits {
     /** Lets the status show protection well after the previous audit's requests. */
     private static final Duration SETTLING_TIME = Duration.ofSeconds(4);
 
+    /** Longer than the timeouts after which {@code rpo_policy: enforce} releases held writes. */
+    private static final Duration STRICT_TAKEOVER_DELAY = Duration.ofSeconds(18);
+
+    private final Duration takeoverDelay;
     private final LinkControl link;
     private final FaultSchedule schedule;
 
-    public RpoAudits(LinkControl link, FaultSchedule schedule) {
+    public RpoAudits(LinkControl link, FaultSchedule schedule, boolean usesStrictRpo) {
+        this.takeoverDelay = usesStrictRpo ? STRICT_TAKEOVER_DELAY : Duration.ZERO;
         this.link = link;
         this.schedule = schedule;
     }
@@ -41,7 +46,10 @@ public final class RpoAudits {
                 Polling.sleepFor(Recorder.RPO.dividedBy(2));
                 schedule.injectNodeFault(kind);
                 Polling.sleepFor(Recorder.RPO);
-                schedule.cutLinkDuring(drill::takeOverStandbys);
+                schedule.cutLinkDuring(() -> {
+                    Polling.sleepFor(takeoverDelay);
+                    drill.takeOverStandbys();
+                });
             } finally {
                 link.updateSettings(initial);
             }

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.StoredBackups.class),
     @JsonSubTypes.Type(Event.CloneStep.class),
     @JsonSubTypes.Type(Event.Resize.class),
+    @JsonSubTypes.Type(Event.Reconnection.class),
+    @JsonSubTypes.Type(Event.AttachedRestore.class),
+    @JsonSubTypes.Type(Event.RemainingCopies.class),
+    @JsonSubTypes.Type(Event.DeletedClone.class),
     @JsonSubTypes.Type(Event.FinalImage.class)
 })
 public sealed interface Event {
@@ -40,7 +44,9 @@ public sealed interface Event {
             long wallClockMillis,
             boolean faultsRecorded,
             long rpoMillis,
-            @Nullable Long autoTakeoverMillis) implements Event {}
+            @Nullable Long autoTakeoverMillis,
+            boolean strictRpo)
+            implements Event {}
 
     /**
      * A fault. The interval of a link cut lies within the cut; that of a node fault lasts until the nodes are ready.
@@ -79,6 +85,19 @@ public sealed interface Event {
     record ConnectionFailure(String group, String region, String gateway, Interval time, String message)
             implements GroupEvent {}
 
+    /**
+     * A client replaced its connections, and {@code gateway} acknowledged its write of {@code acknowledgedValue}. Once
+     * each of {@code abandonedWrites} to the same bytes was answered or had failed, a read returned {@code readValue}.
+     */
+    record Reconnection(
+            String group,
+            String gateway,
+            Interval time,
+            List<AbandonedWrite> abandonedWrites,
+            int acknowledgedValue,
+            int readValue)
+            implements GroupEvent {}
+
     record StatusSample(String group, String region, Interval time, GroupView.Status status) implements GroupEvent {}
 
     /** The result of one attempt of a request. {@code time} starts before the attempt was first sent. */
@@ -103,6 +122,16 @@ public sealed interface Event {
 
     /** The restored group or drill that {@code requestId} created acknowledged {@code writes}, in order, and then held {@code image}. */
     record CloneStep(String group, String requestId, List<CellRun> writes, List<CellRun> image) implements GroupEvent {}
+
+    /** The restored group that {@code requestId} created was deleted. {@code backupImage} is null without a backup. */
+    record DeletedClone(
+            String group, String requestId, @Nullable List<CellRun> backupImage) implements GroupEvent {}
+
+    /** A client kept a connection to {@code gateway} during {@code time}, which includes an unforced restore in place. */
+    record AttachedRestore(String group, String gateway, Interval time, boolean restored) implements GroupEvent {}
+
+    /** The regions that listed a backup after both were asked at once to delete it with {@code require_peer_copy}. */
+    record RemainingCopies(String group, String backupId, List<String> regions) implements GroupEvent {}
 
     /** A disk was grown to {@code requestedBytes}. A new connection then saw these two figures. */
     record Resize(String group, String region, long requestedBytes, long attachedBytes, long addedNonZeroBytes)

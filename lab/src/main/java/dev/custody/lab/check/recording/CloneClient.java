@@ -9,7 +9,9 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -81,13 +83,37 @@ final class CloneClient {
                 : current;
         current = null;
         recordStep(clone, 1);
+        List<JobView.Result> allResults = new ArrayList<>();
         RecordingContext.retryStep(() -> {
             List<JobView.Result> results = jobs.runForClone(
                     clone.name(), clone.region(), isDrill ? JobAction.STOP_DRILL : JobAction.DELETE_GROUP);
+            allResults.addAll(results);
             if (results.stream().anyMatch(result -> result.outcome() != Outcome.DONE)) {
                 throw new IOException("cannot delete a clone: " + results);
             }
             return results;
+        });
+        if (!isDrill) {
+            context.history.appendEvent(
+                    new Event.DeletedClone(group, clone.requestId(), readDeletionBackup(clone, allResults)));
+        }
+    }
+
+    /** Returns null if none of {@code results} names a backup. */
+    private @Nullable List<CellRun> readDeletionBackup(Clone clone, List<JobView.Result> results) throws IOException {
+        String backupId = results.stream()
+                .map(JobView.Result::backupId)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        if (backupId == null) {
+            return null;
+        }
+        return RecordingContext.retryStep(() -> {
+            try (var disks =
+                    DiskConnections.connectBackup(context.chooseGateway(clone.region(), random), group, backupId)) {
+                return disks.readImage();
+            }
         });
     }
 

@@ -1,6 +1,5 @@
 package dev.custody.lab.check.recording;
 
-import dev.custody.api.model.BackupView;
 import dev.custody.lab.check.history.CellRun;
 import dev.custody.lab.nbd.NbdClient;
 import java.io.Closeable;
@@ -42,8 +41,8 @@ final class DiskConnections implements Closeable {
         return connectExports(gateway, group, disk -> cloneName + "/" + disk);
     }
 
-    static DiskConnections connectBackup(Gateway gateway, BackupView backup) throws IOException {
-        return connectExports(gateway, backup.group(), disk -> "backup:" + backup.id() + "/" + disk);
+    static DiskConnections connectBackup(Gateway gateway, String group, String backupId) throws IOException {
+        return connectExports(gateway, group, disk -> "backup:" + backupId + "/" + disk);
     }
 
     private static DiskConnections connectExports(Gateway gateway, String group, Function<String, String> formatExport)

@@ -1,6 +1,7 @@
 package dev.custody.lab.check.recording;
 
 import dev.custody.api.model.GroupFile;
+import dev.custody.model.GroupSpec;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,15 +11,20 @@ final class GroupDefinitions {
     /** Only resizes write to it, so they do not fence the group's writer. */
     static final String GROWING_DISK = "growing";
 
+    /** Only an {@link AbandoningWriter} writes to it. */
+    static final String RECONNECTED_DISK = "reconnected";
+
     private GroupDefinitions() {}
 
     /** {@code growingBytes} is null for a run with custody changes only, which has no such disk and no automatic takeover. */
-    static GroupFile.Group defineGroup(String group, String region, @Nullable Long growingBytes) {
+    static GroupFile.Group defineGroup(
+            String group, String region, @Nullable Long growingBytes, boolean usesStrictRpo) {
         String diskSize = Integer.toString(CellCodec.CHECKED_BYTES + CellCodec.BLOCK_BYTES);
         List<GroupFile.Disk> disks = new ArrayList<>();
         for (int diskIndex = 0; diskIndex < CellCodec.DISK_COUNT; diskIndex++) {
             disks.add(new GroupFile.Disk(CellCodec.formatDiskName(diskIndex), diskSize));
         }
+        disks.add(new GroupFile.Disk(RECONNECTED_DISK, Integer.toString(CellCodec.BLOCK_BYTES)));
         if (growingBytes != null) {
             disks.add(new GroupFile.Disk(GROWING_DISK, growingBytes.toString()));
         }
@@ -27,7 +33,7 @@ final class GroupDefinitions {
                 region,
                 null,
                 Recorder.RPO.toSeconds() + "s",
-                null,
+                usesStrictRpo ? GroupSpec.RpoPolicy.STRICT : null,
                 null,
                 List.of(new GroupFile.Server("server", null, null, null, null, disks)),
                 growingBytes == null ? null : Recorder.AUTO_TAKEOVER.toSeconds() + "s",

@@ -1,10 +1,12 @@
 package dev.custody.lab.check.recording;
 
+import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.PlanRow;
 import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.Deadline;
 import dev.custody.lab.bench.ParallelTasks;
 import dev.custody.lab.check.history.Event.JobAnswer;
@@ -38,8 +40,9 @@ final class GroupJobs {
     private final RecordingContext context;
     private final String group;
     private final List<Request> requests = new ArrayList<>();
-    private final Map<String, JobView.Result> lastResultsByRequestId = new ConcurrentHashMap<>();
+    private final Map<Request, JobView.Result> lastResults = new ConcurrentHashMap<>();
     private int cloneRequestCount;
+    private int unforcedRestoreCount;
 
     GroupJobs(RecordingContext context, String group) {
         this.context = context;
@@ -53,6 +56,18 @@ final class GroupJobs {
     /** A restore in place is forced, so that it races with the attached writers. */
     Request createRequest(String region, JobAction action, JobTarget target) {
         return addRequest(formatNextId(), region, action, action == JobAction.RESTORE_IN_PLACE, target, null);
+    }
+
+    /** The request is not listed, so it is never retried after its caller's connection has ended. */
+    Request createUnforcedRestore(String region, String backupId) {
+        return new Request(
+                group + ":unforced:" + unforcedRestoreCount++,
+                region,
+                JobAction.RESTORE_IN_PLACE,
+                false,
+                JobTarget.selectBackup(backupId),
+                null,
+                new AtomicInteger());
     }
 
     /** Returns the plan's takeover, which has no group if the survivor needs none, and its resync. */
@@ -73,6 +88,10 @@ final class GroupJobs {
         return List.copyOf(requests);
     }
 
+    boolean hasResult(Request request) {
+        return lastResults.containsKey(request);
+    }
+
     /** Runs the next attempt of each of {@code concurrentRequests}, sending every one twice at the same time. */
     void runAttempts(List<Request> concurrentRequests) throws IOException {
         long startMicros = context.history.getNowMicros();
@@ -80,8 +99,8 @@ final class GroupJobs {
         List<Request> copies = new ArrayList<>(concurrentRequests);
         copies.addAll(concurrentRequests);
         ParallelTasks.runForEach(copies, copies.size(), request -> {
-            for (JobView.Result result : awaitResults(request, group)) {
-                lastResultsByRequestId.put(request.requestId(), result);
+            for (JobView.Result result : awaitResultsOrConflict(request)) {
+                lastResults.put(request, result);
                 context.history.appendEvent(new JobAnswer(
                         group,
                         request.region(),
@@ -102,10 +121,10 @@ final class GroupJobs {
     void standDown(String region) throws IOException {
         Request resync = createRequest(region, JobAction.RESYNC, false);
         runAttempts(List.of(resync));
-        JobView.Result result = lastResultsByRequestId.get(resync.requestId());
+        JobView.Result result = lastResults.get(resync);
         if (result != null
                 && result.reason() == RefusalReason.NO_COMMON_SNAPSHOT
-                && lastResultsByRequestId.values().stream()
+                && lastResults.values().stream()
                         .anyMatch(earlier -> earlier.message().contains("recovered from backup"))) {
             runRequest(region, JobAction.RESEED, false);
         }
@@ -116,7 +135,7 @@ final class GroupJobs {
         JobView.Result result;
         do {
             runAttempts(List.of(request));
-            result = lastResultsByRequestId.get(request.requestId());
+            result = lastResults.get(request);
         } while (result != null && result.outcome() == Outcome.INTERRUPTED);
         return result != null && result.outcome() == Outcome.DONE ? result : null;
     }
@@ -142,6 +161,24 @@ final class GroupJobs {
         var request = new Request(requestId, region, action, force, target, plan, new AtomicInteger());
         requests.add(request);
         return request;
+    }
+
+    /** A job that is rejected as a whole for its request ID counts as a refusal for the group. */
+    private List<JobView.Result> awaitResultsOrConflict(Request request) throws IOException {
+        try {
+            return awaitResults(request, group);
+        } catch (ApiException failure) {
+            if (failure.getCode() != ApiError.Code.REQUEST_ID_CONFLICT) {
+                throw failure;
+            }
+            return List.of(new JobView.Result(
+                    group,
+                    Outcome.REFUSED,
+                    RefusalReason.REQUEST_ID_CONFLICT,
+                    null,
+                    null,
+                    String.valueOf(failure.getMessage())));
+        }
     }
 
     private List<JobView.Result> awaitResults(Request request, String groupName) throws IOException {

@@ -19,6 +19,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.PlannedCustody;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -64,7 +65,7 @@ final class GroupOperations {
             case 6, 7 -> clone.startDrill(olderRegion);
             case 8, 9, 10 -> restoreInPlace(newerRegion);
             case 11, 12 -> useBackup(anyRegion, clone::restoreBackup);
-            case 13 -> useBackup(anyRegion, backup -> changeBackup(backup, JobAction.COPY_BACKUP));
+            case 13 -> useBackup(anyRegion, this::copyAndDeleteRedundant);
             default -> useBackup(anyRegion, this::holdAndDelete);
         }
     }
@@ -102,12 +103,56 @@ final class GroupOperations {
             if (!backup.storedIn().equals(region)) {
                 changeBackup(backup, JobAction.COPY_BACKUP);
             }
-            JobView.Result result = jobs.runToCompletion(
-                    jobs.createRequest(region, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backup.id())));
-            if (result != null) {
-                context.awaitSession(group, requireNonNull(result.epoch()));
-            }
+            restoreWhileAttached(region, backup);
+            runRestore(jobs.createRequest(region, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backup.id())));
         });
+    }
+
+    private void restoreWhileAttached(String region, BackupView backup) throws IOException {
+        Gateway gateway = context.chooseGateway(region, random);
+        long startMicros = context.history.getNowMicros();
+        NbdClient connection;
+        try {
+            connection = connectGrowingDisk(gateway);
+        } catch (IOException _) {
+            // The node is down or paused, or the region is not active.
+            return;
+        }
+        try (var _ = connection) {
+            boolean restored = runRestore(jobs.createUnforcedRestore(region, backup.id()));
+            context.history.appendEvent(new Event.AttachedRestore(
+                    group, gateway.name(), context.history.getIntervalSince(startMicros), restored));
+        }
+    }
+
+    /** Returns whether the restore in place is done. */
+    private boolean runRestore(GroupJobs.Request request) throws IOException {
+        JobView.Result result = jobs.runToCompletion(request);
+        if (result != null) {
+            context.awaitSession(group, requireNonNull(result.epoch()));
+        }
+        return result != null;
+    }
+
+    /** After half of the copies, both regions are asked at once to delete theirs if the peer keeps its own. */
+    private void copyAndDeleteRedundant(BackupView backup) throws IOException {
+        changeBackup(backup, JobAction.COPY_BACKUP);
+        if (random.nextBoolean()) {
+            return;
+        }
+        List<String> regions = context.client.listRegionNames();
+        jobs.runAttempts(regions.stream()
+                .map(region -> jobs.createRequest(
+                        region, JobAction.DELETE_BACKUP, JobTarget.selectRedundantBackup(backup.id())))
+                .toList());
+        List<String> storingRegions = new ArrayList<>();
+        for (String region : regions) {
+            if (context.readDetail(group, region).backups().stream()
+                    .anyMatch(stored -> stored.id().equals(backup.id()))) {
+                storingRegions.add(region);
+            }
+        }
+        context.history.appendEvent(new Event.RemainingCopies(group, backup.id(), storingRegions));
     }
 
     private void holdAndDelete(BackupView backup) throws IOException {
@@ -141,7 +186,7 @@ final class GroupOperations {
         long newBytes = oldBytes + filler.length;
         RecordingContext.retryStep(() -> applySize(region, newBytes));
         context.history.appendEvent(RecordingContext.retryStep(() -> {
-            try (NbdClient disk = connectGrowingDisk(region)) {
+            try (NbdClient disk = connectGrowingDisk(context.chooseGateway(region, random))) {
                 byte[] added = disk.getSizeBytes() < newBytes ? new byte[0] : disk.read(oldBytes, filler.length);
                 long nonZeroBytes = IntStream.range(0, added.length)
                         .filter(index -> added[index] != 0)
@@ -149,7 +194,7 @@ final class GroupOperations {
                 return new Event.Resize(group, region, newBytes, disk.getSizeBytes(), nonZeroBytes);
             }
         }));
-        try (NbdClient disk = connectGrowingDisk(region)) {
+        try (NbdClient disk = connectGrowingDisk(context.chooseGateway(region, random))) {
             disk.write(oldBytes, filler);
         } catch (IOException _) {
             // The node is down or paused. No check depends on this write.
@@ -157,7 +202,8 @@ final class GroupOperations {
     }
 
     private ApplyResult.Change applySize(String region, long sizeBytes) throws IOException {
-        var file = new GroupFile(List.of(GroupDefinitions.defineGroup(group, region, sizeBytes)));
+        var file =
+                new GroupFile(List.of(GroupDefinitions.defineGroup(group, region, sizeBytes, context.usesStrictRpo)));
         ApplyResult.GroupChange result = context.client
                 .getRegion(region)
                 .applyGroups(file, false)
@@ -169,10 +215,8 @@ final class GroupOperations {
         return result.change();
     }
 
-    private NbdClient connectGrowingDisk(String region) throws IOException {
+    private NbdClient connectGrowingDisk(Gateway gateway) throws IOException {
         return NbdClient.connect(
-                context.chooseGateway(region, random).nbdUrl(),
-                group + "/" + GroupDefinitions.GROWING_DISK,
-                DiskConnections.HANDSHAKE_TIMEOUT);
+                gateway.nbdUrl(), group + "/" + GroupDefinitions.GROWING_DISK, DiskConnections.HANDSHAKE_TIMEOUT);
     }
 }

@@ -18,6 +18,7 @@ final class GroupOperator {
     private final String group;
     private final GroupJobs jobs;
     private final Random random;
+    private final RequestIdReuse idReuse;
     private final @Nullable GroupOperations operations;
 
     /** With {@code operations}, each of the steps is more likely to be one of those than a change of custody. */
@@ -32,6 +33,7 @@ final class GroupOperator {
         this.group = group;
         this.jobs = jobs;
         this.random = random;
+        this.idReuse = new RequestIdReuse(context, jobs, new Random(group.hashCode()));
     }
 
     void operateUntilStopped() throws IOException {
@@ -53,6 +55,7 @@ final class GroupOperator {
             } else {
                 operateMirroredGroup(newerRegion, context.getPeerRegion(newerRegion));
             }
+            idReuse.reuseRequestId();
             if (random.nextInt(3) == 0) {
                 retryRequest();
             }

@@ -46,9 +46,15 @@ public final class Recorder {
     private final boolean usesAllOperations;
 
     /** The groups are named after {@code seed}, and must not exist. */
-    public Recorder(ClusterClient client, HistoryFile history, long seed, int groupCount, boolean usesAllOperations) {
+    public Recorder(
+            ClusterClient client,
+            HistoryFile history,
+            long seed,
+            int groupCount,
+            boolean usesAllOperations,
+            boolean usesStrictRpo) {
         this.usesAllOperations = usesAllOperations;
-        context = new RecordingContext(client, history);
+        context = new RecordingContext(client, history, usesStrictRpo);
         groups = IntStream.range(0, groupCount)
                 .mapToObj(index -> "check-%d-%d".formatted(seed, index))
                 .toList();
@@ -89,6 +95,9 @@ public final class Recorder {
         for (String region : context.client.listRegionNames()) {
             var writer = new GroupWriter(context, group, region, new Random(random.nextLong()), lastId);
             executor.execute(() -> runOrRecordStall(group, writer::writeUntilStopped));
+            var abandoningWriter =
+                    new AbandoningWriter(context, group, region, new Random((group + region).hashCode()));
+            executor.execute(() -> runOrRecordStall(group, abandoningWriter::writeUntilStopped));
         }
         var jobs = new GroupJobs(context, group);
         if (hasOperator) {
@@ -134,7 +143,8 @@ public final class Recorder {
                 .mapToObj(index -> GroupDefinitions.defineGroup(
                         groups.get(index),
                         regions.get(index % regions.size()),
-                        usesAllOperations ? Long.valueOf(CellCodec.BLOCK_BYTES) : null))
+                        usesAllOperations ? Long.valueOf(CellCodec.BLOCK_BYTES) : null,
+                        context.usesStrictRpo))
                 .toList());
         var applier = new GroupApplier(context.client, new Deadline(RecordingContext.STALL_TIMEOUT), _ -> {});
         for (GroupApplier.Result result : applier.applyFile(file, false)) {

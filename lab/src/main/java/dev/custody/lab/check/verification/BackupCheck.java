@@ -2,6 +2,7 @@ package dev.custody.lab.check.verification;
 
 import dev.custody.lab.check.history.Event.BackupImage;
 import dev.custody.lab.check.history.Event.JobAnswer;
+import dev.custody.lab.check.history.Event.RemainingCopies;
 import dev.custody.lab.check.history.Event.StoredBackups;
 import dev.custody.model.JobAction;
 import java.util.HashSet;
@@ -24,9 +25,15 @@ final class BackupCheck {
                             run));
         }
         record.listEvents(StoredBackups.class).forEach(stored -> checkList(record, stored));
+        record.listEvents(RemainingCopies.class).stream()
+                .filter(copies -> copies.regions().isEmpty())
+                .forEach(copies -> record.reportViolation(
+                        Promise.KEPT_BACKUP,
+                        "the last copy of backup=%s was deleted despite require_peer_copy",
+                        copies.backupId()));
     }
 
-    /** A group's requests for backups do not overlap, so the order of their answers is that of their effects. */
+    /** A group's requests for backups do not overlap in a region, so the order of their answers is that of their effects. */
     private static void checkList(GroupRecord record, StoredBackups stored) {
         Set<@Nullable String> expectedIds = new HashSet<>();
         Set<@Nullable String> heldIds = new HashSet<>();

@@ -1,8 +1,11 @@
 package dev.custody.lab.check.verification;
 
+import dev.custody.lab.check.history.Event.AttachedRestore;
 import dev.custody.lab.check.history.Event.ConnectionFailure;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.Event.JobAnswer;
+import dev.custody.lab.check.history.FaultKind;
+import dev.custody.lab.check.history.Interval;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,9 +20,7 @@ final class ConnectionCheck {
                 .filter(GroupRecord::isFencing)
                 .toList();
         for (ConnectionFailure failure : record.listEvents(ConnectionFailure.class)) {
-            boolean gatewayFailed = faults.stream()
-                    .anyMatch(fault -> fault.nodes().contains(failure.gateway())
-                            && fault.time().overlaps(failure.time()));
+            boolean gatewayFailed = hasFault(faults, failure.gateway(), failure.time());
             boolean fenced = fencingRequests.stream()
                     .anyMatch(answer -> answer.region().equals(failure.region())
                             && answer.time().overlaps(failure.time()));
@@ -30,5 +31,24 @@ final class ConnectionCheck {
                         failure);
             }
         }
+    }
+
+    /** A fault of the gateway may have ended the attachment, unless the node kept running. */
+    static void checkAttachedRestores(GroupRecord record, List<Fault> faults) {
+        List<Fault> kills = faults.stream()
+                .filter(fault -> fault.kind() != FaultKind.PAUSE && fault.kind() != FaultKind.ISOLATE)
+                .toList();
+        record.listEvents(AttachedRestore.class).stream()
+                .filter(restore -> restore.restored() && !hasFault(kills, restore.gateway(), restore.time()))
+                .forEach(restore -> record.reportViolation(
+                        Promise.GUARDED_RESTORE,
+                        "an unforced restore in place was done with a client attached: %s",
+                        restore));
+    }
+
+    private static boolean hasFault(List<Fault> faults, String gateway, Interval time) {
+        return faults.stream()
+                .anyMatch(
+                        fault -> fault.nodes().contains(gateway) && fault.time().overlaps(time));
     }
 }

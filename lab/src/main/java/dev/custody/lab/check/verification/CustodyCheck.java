@@ -1,6 +1,7 @@
 package dev.custody.lab.check.verification;
 
 import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupHistory;
 import dev.custody.api.model.GroupView;
 import dev.custody.lab.check.history.Event;
 import dev.custody.lab.check.history.Event.Fault;
@@ -57,9 +58,14 @@ final class CustodyCheck {
                 .collect(Collectors.toSet());
         log.changes().stream()
                 .filter(change -> change.action().equals("takeover")
-                        && (GroupRecord.isAutomatic(change) || failoverIds.contains(change.requestId())))
+                        && (GroupRecord.isAutomatic(change) || failoverIds.contains(removeEpochSuffix(change))))
                 .forEach(change -> observations.add(
                         new Observation(log.region(), change.epoch(), true, new Interval(0, Long.MAX_VALUE))));
+    }
+
+    /** A failover's takeover is logged as {@code ID/EPOCH} if its region already had a request with that ID. */
+    private static String removeEpochSuffix(GroupHistory.Event change) {
+        return change.requestId().replace("/" + change.epoch(), "");
     }
 
     void checkCustody() {
@@ -73,7 +79,8 @@ final class CustodyCheck {
             if (GroupRecord.isStandDown(answer)) {
                 checkPeerWasReachable(answer);
                 record.listOriginalBackups().stream()
-                        .filter(backup -> backup.label().requestId().equals(answer.requestId()))
+                        .filter(backup -> backup.label().requestId().equals(answer.requestId())
+                                && backup.region().equals(answer.region()))
                         .forEach(backup -> checkStandDown(answer, backup.label()));
             }
         }

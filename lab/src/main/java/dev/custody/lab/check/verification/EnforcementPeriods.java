@@ -15,7 +15,8 @@ import java.util.List;
 
 /**
  * Derives when a region had to enforce a group's RPO: from a status of {@code protected} until the next event that may
- * end enforcement. A fault of one node per region, or of the whole enforcing region, is no such event.
+ * end enforcement. A fault of one node per region, or of the whole enforcing region, is no such event. Under the strict
+ * policy, no fault is.
  */
 final class EnforcementPeriods {
     /** The time that a region may need to react to such an event. */
@@ -27,19 +28,21 @@ final class EnforcementPeriods {
     private final List<StatusSample> samples;
     private final List<Interval> exemptions = new ArrayList<>();
 
-    EnforcementPeriods(GroupRecord record, List<Fault> faults, String region) {
+    EnforcementPeriods(GroupRecord record, List<Fault> faults, String region, boolean isStrict) {
         samples = record.listEvents(StatusSample.class).stream()
                 .filter(sample -> sample.region().equals(region))
                 .toList();
-        faults.stream()
-                .filter(fault -> fault.kind() == FaultKind.LINK_CUT
-                        || (fault.kind() == FaultKind.REGION_KILL
-                                && !fault.nodes().getFirst().startsWith(region + "-")))
-                .forEach(fault -> addExemption(fault.time()));
+        if (!isStrict) {
+            faults.stream()
+                    .filter(fault -> fault.kind() == FaultKind.LINK_CUT
+                            || (fault.kind() == FaultKind.REGION_KILL
+                                    && !fault.nodes().getFirst().startsWith(region + "-")))
+                    .forEach(fault -> addExemption(fault.time()));
+            addPeerTimeouts();
+        }
         record.listEvents(JobAnswer.class).stream()
                 .filter(answer -> answer.result().outcome() != Outcome.REFUSED && mayEndEnforcement(answer))
                 .forEach(answer -> addExemption(answer.time()));
-        addPeerTimeouts();
         if (record.listEvents(Event.CustodyLog.class).stream()
                 .flatMap(log -> log.changes().stream())
                 .anyMatch(GroupRecord::isAutomatic)) {

@@ -51,13 +51,13 @@ final class GroupRecord {
 
     /** Returns the first {@code done} answer to each request. Its interval includes the request's effect. */
     List<JobAnswer> listCompletedRequests() {
-        Map<String, JobAnswer> answersByRequestId = new LinkedHashMap<>();
+        Map<List<?>, JobAnswer> answersByRequest = new LinkedHashMap<>();
         for (JobAnswer answer : listEvents(JobAnswer.class)) {
             if (answer.result().outcome() == Outcome.DONE) {
-                answersByRequestId.putIfAbsent(answer.requestId(), answer);
+                answersByRequest.putIfAbsent(getRequestKey(answer), answer);
             }
         }
-        return List.copyOf(answersByRequestId.values());
+        return List.copyOf(answersByRequest.values());
     }
 
     List<JobAnswer> listCompletedRequests(JobAction action) {
@@ -80,6 +80,11 @@ final class GroupRecord {
                 .filter(backup -> backup.label().id().equals(backupId))
                 .map(BackupImage::image)
                 .findFirst();
+    }
+
+    /** Requests in different regions, or with different actions, are distinct even if they have the same ID. */
+    static List<?> getRequestKey(JobAnswer answer) {
+        return List.of(answer.requestId(), answer.region(), answer.action());
     }
 
     static boolean isAutomatic(GroupHistory.Event change) {

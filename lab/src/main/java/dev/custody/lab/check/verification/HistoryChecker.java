@@ -48,7 +48,15 @@ public final class HistoryChecker {
                         selectEvents(events, Event.CloneStep.class).findAny().isEmpty();
                     case CLEAN_RESIZE ->
                         selectEvents(events, Event.Resize.class).findAny().isEmpty();
-                    case LOSSLESS_FAILOVER -> !doneActions.contains(JobAction.FAILOVER);
+                    case NO_LATE_WRITE ->
+                        selectEvents(events, Event.Reconnection.class).findAny().isEmpty();
+                    case GUARDED_RESTORE ->
+                        !getStart(events).faultsRecorded()
+                                || selectEvents(events, Event.AttachedRestore.class)
+                                        .findAny()
+                                        .isEmpty();
+                    case LOSSLESS_FAILOVER ->
+                        !doneActions.contains(JobAction.FAILOVER) && !doneActions.contains(JobAction.RELEASE);
                     default -> false;
                 })
                 .toList();
@@ -76,8 +84,11 @@ public final class HistoryChecker {
         RequestCheck.checkRequests(record);
         BackupCheck.checkBackups(record);
         new OperationCheck(record, lineage, lagCheck).checkOperations();
+        LateWriteCheck.checkReconnections(record, start.faultsRecorded());
         if (start.faultsRecorded()) {
-            lagCheck.checkAcknowledgements(faults);
+            lagCheck.checkAcknowledgements(faults, start.strictRpo());
+            ReleaseCheck.checkReleases(record, faults);
+            ConnectionCheck.checkAttachedRestores(record, faults);
             ConnectionCheck.checkFailures(record, faults);
             AutomaticTakeoverCheck.checkTakeovers(record, start);
         }

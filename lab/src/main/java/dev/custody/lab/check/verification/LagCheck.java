@@ -12,6 +12,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -52,6 +53,15 @@ final class LagCheck {
 
     void checkStatuses() {
         checkStatuses(images, Long.MAX_VALUE);
+        record.listEvents(StatusSample.class).stream()
+                .filter(sample -> sample.status().splitBrainRisk()
+                        && (Objects.equals(sample.status().lagSeconds(), 0.0)
+                                || Objects.equals(sample.status().ageSeconds(), 0.0)))
+                .findFirst()
+                .ifPresent(sample -> record.reportViolation(
+                        Promise.HONEST_LAG,
+                        "a flagged region has no standby, but reports a lag or age of 0: %s",
+                        sample));
     }
 
     /** A drill's first image must hold what was reported as mirrored before it was requested. */
@@ -85,11 +95,11 @@ final class LagCheck {
     }
 
     /** A write's acknowledgement also vouches for the earlier sessions of its region and epoch. */
-    void checkAcknowledgements(List<Fault> faults) {
+    void checkAcknowledgements(List<Fault> faults, boolean isStrict) {
         for (SessionLog log : record.sessions) {
             Session session = log.session;
             List<Interval> periods =
-                    new EnforcementPeriods(record, faults, session.region()).listPeriods(session.epoch());
+                    new EnforcementPeriods(record, faults, session.region(), isStrict).listPeriods(session.epoch());
             Stream<Claim> claims = record.sessions.stream()
                     .filter(other ->
                             other.session.region().equals(session.region()) && other.session.epoch() == session.epoch())

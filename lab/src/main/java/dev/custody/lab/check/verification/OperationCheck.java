@@ -2,6 +2,7 @@ package dev.custody.lab.check.verification;
 
 import dev.custody.lab.check.history.CellRun;
 import dev.custody.lab.check.history.Event.CloneStep;
+import dev.custody.lab.check.history.Event.DeletedClone;
 import dev.custody.lab.check.history.Event.JobAnswer;
 import dev.custody.lab.check.history.Event.Resize;
 import dev.custody.model.JobAction;
@@ -64,6 +65,27 @@ record OperationCheck(GroupRecord record, Lineage lineage, LagCheck lagCheck) {
                 return;
             }
             promise = Promise.ISOLATED_CLONE;
+        }
+        record.listEvents(DeletedClone.class).stream()
+                .filter(deletion -> deletion.requestId().equals(creation.requestId()))
+                .forEach(deletion -> checkDeletionBackup(deletion, expected));
+    }
+
+    private void checkDeletionBackup(DeletedClone deletion, Image finalImage) {
+        List<CellRun> backupImage = deletion.backupImage();
+        if (backupImage == null) {
+            record.reportViolation(
+                    Promise.NO_LOST_WRITE,
+                    "the clone of request=%s was deleted without a backup",
+                    deletion.requestId());
+        } else {
+            finalImage
+                    .findDifference(backupImage)
+                    .ifPresent(run -> record.reportViolation(
+                            Promise.EXACT_BACKUP,
+                            "the backup of the deleted clone of request=%s holds %s, unlike its final state",
+                            deletion.requestId(),
+                            run));
         }
     }
 

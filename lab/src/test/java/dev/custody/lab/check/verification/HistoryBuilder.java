@@ -26,6 +26,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
 import dev.custody.model.WriteRestriction;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,13 +44,23 @@ final class HistoryBuilder {
     static final String GROUP = "orders";
 
     private final List<Event> events =
-            new ArrayList<>(List.of(new Start(1, 0, true, RPO_MILLIS, AUTO_TAKEOVER_MILLIS)));
+            new ArrayList<>(List.of(new Start(1, 0, true, RPO_MILLIS, AUTO_TAKEOVER_MILLIS, false)));
     private final Map<String, Integer> sessionIdsByRegion = new HashMap<>();
     private final List<GroupHistory.Event> custodyChanges = new ArrayList<>();
     private final List<GroupHistory.Event> southChanges = new ArrayList<>();
     private long nowMicros;
     private int lastWriteId;
     private int lastSessionId;
+    private boolean isFlagged;
+
+    void replaceStart(boolean faultsRecorded, boolean strictRpo) {
+        events.set(0, new Start(1, 0, faultsRecorded, RPO_MILLIS, AUTO_TAKEOVER_MILLIS, strictRpo));
+    }
+
+    /** Sets {@code split_brain_risk} in every later status. */
+    void setFlag() {
+        isFlagged = true;
+    }
 
     void addEvent(Event event) {
         events.add(event);
@@ -81,7 +92,7 @@ final class HistoryBuilder {
         addEvent(new Read(GROUP, sessionIdsByRegion.get(region), region + "-1", advanceTime(), toRuns(cells)));
     }
 
-    /** The flag is never set. {@code lagSeconds} is also the age. */
+    /** {@code lagSeconds} is also the age. */
     void addStatus(String region, CustodyState state, long epoch, Double lagSeconds, GroupView.Peer peer) {
         addStatus(region, state, epoch, Protection.UNKNOWN, lagSeconds, peer);
     }
@@ -99,7 +110,7 @@ final class HistoryBuilder {
         nowMicros += stepCount * STEP_MICROS;
     }
 
-    private void addStatus(
+    void addStatus(
             String region,
             CustodyState state,
             long epoch,
@@ -109,7 +120,7 @@ final class HistoryBuilder {
         var status = new GroupView.Status(
                 state,
                 epoch,
-                false,
+                isFlagged,
                 protection,
                 null,
                 lagSeconds,
@@ -141,8 +152,7 @@ final class HistoryBuilder {
         String newBackupId = action == JobAction.RESTORE_IN_PLACE ? "backup-" + requestId : null;
         var result = new JobView.Result(GROUP, Outcome.DONE, null, newBackupId, epoch, "");
         addEvent(new JobAnswer(GROUP, region, action, requestId, backupId, advanceTime(), result));
-        (region.equals(NORTH) ? custodyChanges : southChanges)
-                .add(new GroupHistory.Event("change", epoch, 0, requestId, ""));
+        logCustodyChange(region, "change", requestId, epoch);
     }
 
     void logAutomaticTakeover(long epoch) {
@@ -154,14 +164,20 @@ final class HistoryBuilder {
         addEvent(new Event.CloneStep(GROUP, creation.name(), writes, toRuns(cells)));
     }
 
-    void logCustodyChange(String requestId, long epoch) {
-        custodyChanges.add(new GroupHistory.Event("change", epoch, 0, requestId, ""));
+    void refuseConflictingRequest(String region, JobAction action, String requestId) {
+        var result = new JobView.Result(GROUP, Outcome.REFUSED, RefusalReason.REQUEST_ID_CONFLICT, null, null, "");
+        addEvent(new JobAnswer(GROUP, region, action, requestId, null, advanceTime(), result));
+    }
+
+    void logCustodyChange(String region, String action, String requestId, long epoch) {
+        (region.equals(NORTH) ? custodyChanges : southChanges)
+                .add(new GroupHistory.Event(action, epoch, 0, requestId, ""));
     }
 
     /** Adds a resync that is done, and its backup. */
     void standDown(String region, String labelRegion, long labelEpoch, int... backupCells) {
         answerRequest(region, JobAction.RESYNC, "resync", Outcome.DONE, 2);
-        logCustodyChange("resync", 2);
+        logCustodyChange(region, "stand_down", "resync", 2);
         readBackup(region, labelRegion, labelEpoch, "resync", backupCells);
     }
 

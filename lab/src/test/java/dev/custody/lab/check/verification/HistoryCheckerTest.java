@@ -125,7 +125,7 @@ class HistoryCheckerTest {
     @Test
     void reportsEpochHeldByBothRegions() {
         history.answerRequest(SOUTH, JobAction.TAKEOVER, "takeover", Outcome.DONE, 1);
-        history.logCustodyChange("takeover", 1);
+        history.logCustodyChange(SOUTH, "takeover", "takeover", 1);
 
         assertViolation(history.finishHistory(NORTH, 1, 1), Promise.UNIQUE_EPOCH);
     }
@@ -194,7 +194,7 @@ class HistoryCheckerTest {
             Outcome firstOutcome, Outcome secondOutcome, long secondEpoch, int changeCount, Promise expectedPromise) {
         history.answerRequest(NORTH, JobAction.TAKEOVER, "takeover", firstOutcome, 3);
         history.answerRequest(NORTH, JobAction.TAKEOVER, "takeover", secondOutcome, secondEpoch);
-        IntStream.range(0, changeCount).forEach(_ -> history.logCustodyChange("takeover", 3));
+        IntStream.range(0, changeCount).forEach(_ -> history.logCustodyChange(NORTH, "takeover", "takeover", 3));
 
         assertViolation(history.finishHistory(NORTH, secondEpoch, 1), expectedPromise);
     }

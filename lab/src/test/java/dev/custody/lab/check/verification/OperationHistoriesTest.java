@@ -6,8 +6,11 @@ import static dev.custody.lab.check.verification.HistoryBuilder.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.GroupView;
+import dev.custody.lab.check.history.AbandonedWrite;
 import dev.custody.lab.check.history.CellRun;
 import dev.custody.lab.check.history.Event;
+import dev.custody.lab.check.history.FaultKind;
+import dev.custody.lab.check.history.Interval;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.Protection;
@@ -111,6 +114,102 @@ class OperationHistoriesTest {
                 new GroupView.Peer(true, CustodyState.ACTIVE, 2, Protection.PROTECTED));
         history.skipSteps(silentSeconds);
         history.logAutomaticTakeover(3);
+
+        assertViolation(finishHistory(), expectedPromise);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, south-2, true, 8,",
+        "true, south-2, true, 7, NO_LATE_WRITE",
+        "true, south-1, true, 7, NO_LATE_WRITE",
+        "false, south-2, true, 7, NO_LATE_WRITE",
+        "false, south-1, false, 7, NO_LATE_WRITE",
+        "false, south-1, true, 7,"
+    })
+    void checksValueAfterAbandonedWrite(
+            boolean isLocalCluster, String oldGateway, boolean held, int readValue, Promise expectedPromise) {
+        history.replaceStart(isLocalCluster, false);
+        history.addEvent(new Event.Reconnection(
+                GROUP, "south-1", new Interval(0, 1), List.of(new AbandonedWrite(oldGateway, 7, held)), 8, readValue));
+
+        assertViolation(finishHistory(), expectedPromise);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,", "0, LOSSLESS_FAILOVER"})
+    void checksFirstImageAfterRelease(int cell2, Promise expectedPromise) {
+        history.completeRequest(SOUTH, JobAction.RELEASE, null, 2);
+        history.startSession(NORTH, 3, 1, 0, cell2);
+
+        assertViolation(history.finishHistory(NORTH, 3, 1, 0, cell2), expectedPromise);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,", "2, LOSSLESS_FAILOVER"})
+    void checksReleaseAgainstCutAlthoughWriteArrivesLater(int cutStepCount, Promise expectedPromise) {
+        history.skipSteps(1);
+        history.addFault(FaultKind.LINK_CUT, cutStepCount * HistoryBuilder.STEP_MICROS);
+        history.writeCells(SOUTH, true, 3);
+        history.completeRequest(SOUTH, JobAction.RELEASE, null, 2);
+        history.startSession(NORTH, 3, 1, 0, 3, 4);
+
+        assertViolation(history.finishHistory(NORTH, 3, 1, 0, 3, 4), expectedPromise);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void checksAcknowledgementDuringCutUnderStrictPolicy(boolean isStrict) {
+        history.replaceStart(true, isStrict);
+        history.completeRequest(SOUTH, JobAction.FAILOVER, null, 3);
+        history.startSession(NORTH, 3, 1, 0, 3);
+        history.skipSteps(4);
+        history.addStatus(NORTH, CustodyState.ACTIVE, 3, Protection.PROTECTED, null, null);
+        history.skipSteps(1);
+        history.addFault(FaultKind.LINK_CUT, 20 * HistoryBuilder.STEP_MICROS);
+        history.writeCells(NORTH, true, 1);
+        history.skipSteps(7);
+        history.writeCells(NORTH, true, 3);
+        history.startSession(SOUTH, 4, 1, 0, 3);
+
+        assertThat(history.listViolatedPromises().contains(Promise.BOUNDED_LAG)).isEqualTo(isStrict);
+    }
+
+    @ParameterizedTest
+    @CsvSource({",", "0.0, HONEST_LAG"})
+    void checksLagOfFlaggedRegion(Double lagSeconds, Promise expectedPromise) {
+        history.setFlag();
+        history.addStatus(SOUTH, CustodyState.ACTIVE, 2, lagSeconds, null);
+
+        assertViolation(finishHistory(), expectedPromise);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, PAUSE,", "true, KILL,", "true, PAUSE, GUARDED_RESTORE"})
+    void checksUnforcedRestoreWithAttachedClient(boolean restored, FaultKind gatewayFault, Promise expectedPromise) {
+        history.addFault(gatewayFault, 1, "south-1");
+        history.addEvent(new Event.AttachedRestore(GROUP, "south-1", new Interval(0, Long.MAX_VALUE), restored));
+
+        assertViolation(finishHistory(), expectedPromise);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,", "false, KEPT_BACKUP"})
+    void checksCopiesAfterConcurrentDeletions(boolean hasCopy, Promise expectedPromise) {
+        history.addEvent(new Event.RemainingCopies(GROUP, BACKUP_ID, hasCopy ? List.of(NORTH) : List.of()));
+
+        assertViolation(finishHistory(), expectedPromise);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9,", "1, EXACT_BACKUP", ", NO_LOST_WRITE"})
+    void checksBackupOfDeletedGroup(Integer backupCell, Promise expectedPromise) {
+        history.completeRequest(NORTH, JobAction.RESTORE_AS_GROUP, BACKUP_ID, 2);
+        history.readClone(JobAction.RESTORE_AS_GROUP, List.of(new CellRun(0, 1, 9)), 9, 2);
+        history.addEvent(new Event.DeletedClone(
+                GROUP,
+                JobAction.RESTORE_AS_GROUP.name(),
+                backupCell == null ? null : List.of(new CellRun(0, 1, backupCell))));
 
         assertViolation(finishHistory(), expectedPromise);
     }
