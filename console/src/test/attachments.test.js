@@ -13,6 +13,7 @@ testPage('lists attached clients, and names a node that does not answer', 'group
   try {
     const row = await findRow(page, 'orders/data@1').innerText();
     assert.match(row, /north\s+north-3\s+127\.0\.0\.1:\d+\s+Read-write\s+Unmanaged/);
+    await findRow(page, 'orders/data@1').scrollIntoViewIfNeeded();
     await saveScreenshots(page, 'attachments');
   } finally {
     client.kill();

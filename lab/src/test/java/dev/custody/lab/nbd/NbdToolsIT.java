@@ -95,17 +95,20 @@ class NbdToolsIT {
     @Test
     void fencesThePreviousGatewayAndWaitsThroughARestartOfThePrimary() throws Exception {
         try (NbdClient fenced = NbdClient.connect(primary.nbdUrl(), EXPORT_NAME);
-                NbdClient current = NbdClient.connect(otherNode.nbdUrl(), EXPORT_NAME)) {
+                NbdClient stale = NbdClient.connect(otherNode.nbdUrl(), EXPORT_NAME)) {
             fenced.write(0, new byte[] {1});
-            current.write(1, new byte[] {2});
-            assertThatThrownBy(() -> fenced.write(1, new byte[] {9})).isInstanceOf(IOException.class);
+            try (NbdClient current = NbdClient.connect(otherNode.nbdUrl(), EXPORT_NAME)) {
+                current.write(1, new byte[] {2});
+                assertThatThrownBy(() -> fenced.write(1, new byte[] {9})).isInstanceOf(IOException.class);
+                assertThatThrownBy(() -> stale.write(0, new byte[] {9})).isInstanceOf(IOException.class);
 
-            cluster.getLocalCluster().killNodes(List.of(primary.name()));
-            CompletableFuture<Void> write = current.writeAsync(2, new byte[] {3});
-            cluster.getLocalCluster().startNode(primary.name());
+                cluster.getLocalCluster().killNodes(List.of(primary.name()));
+                CompletableFuture<Void> write = current.writeAsync(2, new byte[] {3});
+                cluster.getLocalCluster().startNode(primary.name());
 
-            current.awaitReply(write);
-            assertThat(current.read(0, 3)).containsExactly(1, 2, 3);
+                current.awaitReply(write);
+                assertThat(current.read(0, 3)).containsExactly(1, 2, 3);
+            }
         }
     }
 
