@@ -30,9 +30,17 @@ final class GroupFinder {
             return placement.groupName();
         }
 
-        /** A deleted group stays visible while it is flagged, so that the split can be resolved. */
-        boolean isDeleted() {
-            return status != null && status.deleted() && !status.splitBrainRisk();
+        /**
+         * A refused creation leaves a placement at epoch 0 in both regions. A deleted group stays visible while it is
+         * flagged, so that the split can be resolved.
+         */
+        boolean isAbsent() {
+            if (status == null) {
+                return false;
+            }
+            boolean isUncreated = status.epoch() == 0
+                    && (status.peer() == null || status.peer().epoch() == 0);
+            return isUncreated || (status.deleted() && !status.splitBrainRisk());
         }
 
         /** Also true if the state is unknown. */
@@ -100,7 +108,7 @@ final class GroupFinder {
      * drill matches only by name.
      */
     private List<FoundGroup> selectGroups(GroupSelection selection, boolean ignoreMissing, StatusQuery query) {
-        return filterGroups(selection, ignoreMissing, query, group -> !group.isDeleted());
+        return filterGroups(selection, ignoreMissing, query, group -> !group.isAbsent());
     }
 
     /** Includes deleted groups, because their backups stay. */
@@ -156,7 +164,7 @@ final class GroupFinder {
 
     private List<FoundGroup> selectByState(GroupSelection selection, Predicate<CustodyState> condition) {
         return filterGroups(
-                selection, true, JOB_SELECTION, group -> !group.isDeleted() && group.mayHaveState(condition));
+                selection, true, JOB_SELECTION, group -> !group.isAbsent() && group.mayHaveState(condition));
     }
 
     private List<FoundGroup> filterGroups(

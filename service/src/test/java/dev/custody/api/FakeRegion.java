@@ -84,7 +84,7 @@ final class FakeRegion implements Region, GroupClient {
                 group.spec == null ? Map.of() : group.spec.labels(),
                 group.spec == null ? null : group.spec.rpoMillis(),
                 group.state,
-                1,
+                group.spec == null ? 0 : 1,
                 group.split,
                 group.split ? Protection.SPLIT : group.protection,
                 group.stall,

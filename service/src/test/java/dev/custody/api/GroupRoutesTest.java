@@ -63,6 +63,17 @@ class GroupRoutesTest {
     }
 
     @Test
+    void omitsGroupThatWasPlacedButNeverCreated() {
+        api.createGroups("created");
+        api.region.createGroups(List.of("refused")).join();
+
+        assertThat(api.post("/v1/groups/query", "{'all': true}", GroupList.class)
+                        .groups())
+                .extracting(GroupView::name)
+                .containsExactly("created");
+    }
+
+    @Test
     void appliesOnlyThisRegionsGroups() {
         api.createGroups("same", "grown", "standby");
         api.region.getGroup("standby").state = CustodyState.STANDBY;
