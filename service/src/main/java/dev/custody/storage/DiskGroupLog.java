@@ -16,8 +16,8 @@ final class DiskGroupLog implements GroupLog {
      * @param movedCount how many entries of the image's tail the checkpoint moves to archives
      * @param canExtendArchive whether they may be appended to the last archive
      */
-    record Capture(GroupImage.LogImage image, int movedCount, boolean canExtendArchive) {
-        GroupImage.LogImage writeArchives(StorageContext context, OutputFiles output) {
+    record Capture(LogImage image, int movedCount, boolean canExtendArchive) {
+        LogImage writeArchives(StorageContext context, OutputFiles output) {
             List<Archive> archives = new ArrayList<>(image.archives());
             boolean isOpen = canExtendArchive && !archives.isEmpty();
             for (EntryLocation location : image.tail().subList(0, movedCount)) {
@@ -34,7 +34,7 @@ final class DiskGroupLog implements GroupLog {
             }
             List<EntryLocation> tail =
                     image.tail().subList(movedCount, image.tail().size());
-            return new GroupImage.LogImage(
+            return new LogImage(
                     image.firstIndex(),
                     image.precedingTerm(),
                     archives,
@@ -58,7 +58,7 @@ final class DiskGroupLog implements GroupLog {
     /** The last archive as it was written. It is extended only if unchanged, never over slots of truncated entries. */
     private @Nullable Archive lastWrittenArchive;
 
-    DiskGroupLog(StorageContext context, DiskGroupStore group, ShardServices shard, GroupImage.LogImage image) {
+    DiskGroupLog(StorageContext context, DiskGroupStore group, ShardServices shard, LogImage image) {
         this.context = context;
         this.group = group;
         writeAheadLog = shard.writeAheadLog();
@@ -211,13 +211,13 @@ final class DiskGroupLog implements GroupLog {
                 .listTailLocations(0, Math.max(appliedIndex, lastCapturedIndex))
                 .size();
         lastCapturedIndex = getLastIndex();
-        GroupImage.LogImage image = locations.createImage(retainedIndex, replicaState);
+        LogImage image = locations.createImage(retainedIndex, replicaState);
         boolean canExtendArchive =
                 !image.archives().isEmpty() && image.archives().getLast().equals(lastWrittenArchive);
         return new Capture(image, movedCount, canExtendArchive);
     }
 
-    void completeCheckpoint(Capture capture, GroupImage.LogImage image) {
+    void completeCheckpoint(Capture capture, LogImage image) {
         if (capture.movedCount() > 0) {
             lastWrittenArchive = image.archives().getLast();
             capture.image().tail().subList(0, capture.movedCount()).forEach(cache::removeEntry);

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One replica in a {@link DiskShardStore}. */
-final class DiskGroupStore implements GroupStore {
+final class DiskGroupStore implements GroupStore, RewriteTarget {
     private record EncodedState(long appliedIndex, byte[] bytes) {}
 
     private final StorageContext context;
@@ -123,7 +123,8 @@ final class DiskGroupStore implements GroupStore {
         return groupId;
     }
 
-    LayerTree getTree() {
+    @Override
+    public LayerTree getTree() {
         return tree;
     }
 
@@ -137,12 +138,13 @@ final class DiskGroupStore implements GroupStore {
                 .toList();
     }
 
-    boolean isRetired() {
+    @Override
+    public boolean isRetired() {
         return retired;
     }
 
-    /** Precedes every change, so that the next checkpoint captures the group. */
-    void markDirty() {
+    @Override
+    public void markDirty() {
         checkNotRetired();
         shard.checkpointer().markDirty(this);
     }
@@ -171,8 +173,14 @@ final class DiskGroupStore implements GroupStore {
         });
     }
 
-    void reportDamage(CorruptDataException damage) {
+    @Override
+    public void reportDamage(CorruptDataException damage) {
         shard.damageReporter().reportDamage(this, damage);
+    }
+
+    @Override
+    public void verifyAddresses(List<Long> addresses) {
+        layers.verifyAddresses(addresses);
     }
 
     void removeExport(DiskReplicaExport export) {
@@ -182,12 +190,14 @@ final class DiskGroupStore implements GroupStore {
         }
     }
 
-    RewritePlanner getPlanner() {
+    @Override
+    public RewritePlanner getPlanner() {
         return planner;
     }
 
     /** An export reads the base as it was, so the root is compacted instead of folded while one is open. */
-    boolean allowsFolds() {
+    @Override
+    public boolean allowsFolds() {
         return exports.isEmpty();
     }
 
@@ -236,8 +246,8 @@ final class DiskGroupStore implements GroupStore {
         }
     }
 
-    /** Completes a compaction or an indexing. */
-    void installRuns(RewriteTask task, List<Run> runs) {
+    @Override
+    public void installRuns(RewriteTask task, List<Run> runs) {
         markDirty();
         hold.addFiles(BlockSource.listFiles(runs));
         if (task instanceof RewriteTask.Indexing indexing) {
@@ -248,8 +258,8 @@ final class DiskGroupStore implements GroupStore {
         }
     }
 
-    /** Completes a fold. */
-    void installBase(RewriteTask task, Base base) {
+    @Override
+    public void installBase(RewriteTask task, Base base) {
         markDirty();
         hold.addFiles(base.listFiles());
         tree.replaceBase(base, task.inputs().size());

@@ -81,10 +81,10 @@ final class DiskReplicaImport implements ReplicaImport {
             throw new IllegalStateException("groupId=%s: cannot install a copy in state=%s".formatted(groupId, state));
         }
         state = State.CLOSED;
-        List<GroupImage.LayerImage> layers = header.layers().stream()
-                .map(link -> new GroupImage.LayerImage(link, runs.getOrDefault(link.layerId(), List.of())))
+        List<LayerImage> layers = header.layers().stream()
+                .map(link -> new LayerImage(link, runs.getOrDefault(link.layerId(), List.of())))
                 .toList();
-        var log = GroupImage.LogImage.createEmpty(header.appliedIndex(), header.appliedTerm(), replicaState);
+        var log = LogImage.createEmpty(header.appliedIndex(), header.appliedTerm(), replicaState);
         return installer.apply(new GroupImage(
                 groupId, header.appliedIndex(), machineState.toByteArray(), baseWriter.finishBase(), layers, log));
     }

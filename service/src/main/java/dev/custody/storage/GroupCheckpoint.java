@@ -22,7 +22,7 @@ record GroupCheckpoint(
      */
     Result writeFiles(StorageContext context, OutputFiles output, AppendFile indexFile, long endSegmentNumber) {
         int maxBlockCount = context.options().runSegmentBlockCount();
-        List<GroupImage.LayerImage> layerImages = new ArrayList<>();
+        List<LayerImage> layerImages = new ArrayList<>();
         for (LayerTree.FrozenLayer layer : layers) {
             RunWriter writer = new RunWriter(indexFile);
             for (MergeScan scan = new MergeScan(context, layer.memtables(), 0, END_ADDRESS); !scan.isFinished(); ) {
@@ -30,7 +30,7 @@ record GroupCheckpoint(
             }
             List<Run> runs = new ArrayList<>(layer.runs());
             runs.addAll(writer.finishReferenceRun(endSegmentNumber));
-            layerImages.add(new GroupImage.LayerImage(layer.link(), runs));
+            layerImages.add(new LayerImage(layer.link(), runs));
         }
         GroupImage image = new GroupImage(
                 group.getGroupId(), appliedIndex, machineState, base, layerImages, log.writeArchives(context, output));

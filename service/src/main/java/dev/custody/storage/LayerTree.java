@@ -50,9 +50,9 @@ final class LayerTree {
     private Base base;
     private @Nullable PathIndex pathIndex;
 
-    LayerTree(Base base, List<GroupImage.LayerImage> images) {
+    LayerTree(Base base, List<LayerImage> images) {
         this.base = base;
-        for (GroupImage.LayerImage image : images) {
+        for (LayerImage image : images) {
             LayerLink link = image.link();
             addLayer(link.layerId(), layers.isEmpty() ? null : getLayer(link.parentLayerId()))
                     .runs

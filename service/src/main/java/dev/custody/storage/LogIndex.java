@@ -11,15 +11,15 @@ final class LogIndex {
     private long firstIndex;
     private long precedingTerm;
 
-    LogIndex(GroupImage.LogImage image) {
+    LogIndex(LogImage image) {
         archives = new ArrayList<>(image.archives());
         tail = new ArrayList<>(image.tail());
         firstIndex = image.firstIndex();
         precedingTerm = image.precedingTerm();
     }
 
-    GroupImage.LogImage createImage(long retainedIndex, byte[] replicaState) {
-        return new GroupImage.LogImage(
+    LogImage createImage(long retainedIndex, byte[] replicaState) {
+        return new LogImage(
                 firstIndex, precedingTerm, List.copyOf(archives), List.copyOf(tail), retainedIndex, replicaState);
     }
 

@@ -39,20 +39,20 @@ final class Maintenance {
 
     private final StorageContext context;
     private final ShardLoad load;
-    private final Collection<DiskGroupStore> groups;
+    private final Collection<? extends RewriteTarget> groups;
     private final LogReclaimer reclaimer;
     private final RewriteQueue smallRewrites;
     private final RewriteQueue largeRewrites;
 
     /** The groups whose fold or compaction waits until the disk has more time. */
-    private final Set<DiskGroupStore> deferredGroups = new LinkedHashSet<>();
+    private final Set<RewriteTarget> deferredGroups = new LinkedHashSet<>();
 
-    private final SequencedSet<DiskGroupStore> unplannedGroups = new LinkedHashSet<>();
+    private final SequencedSet<RewriteTarget> unplannedGroups = new LinkedHashSet<>();
     private int maxPackedRunCount;
     private long bulkRunBytes;
 
     /** {@code groups} is a live view of the shard's groups. */
-    Maintenance(StorageContext context, ShardLoad load, Collection<DiskGroupStore> groups) {
+    Maintenance(StorageContext context, ShardLoad load, Collection<? extends RewriteTarget> groups) {
         this.context = context;
         this.load = load;
         this.groups = groups;
@@ -85,7 +85,7 @@ final class Maintenance {
     }
 
     /** A group waits for its turn unplanned, because a later plan merges more runs and skips more overwritten blocks. */
-    void planPackedRewrites(DiskGroupStore group) {
+    void planPackedRewrites(RewriteTarget group) {
         unplannedGroups.add(group);
         planWaitingGroups();
     }
@@ -97,7 +97,7 @@ final class Maintenance {
         }
     }
 
-    private void planGroup(DiskGroupStore group) {
+    private void planGroup(RewriteTarget group) {
         if (group.isRetired()) {
             return;
         }
@@ -117,7 +117,7 @@ final class Maintenance {
     private void planLogReclaim(long endSegmentNumber) {
         long maxFoldBytes = DIRECT_FOLD_CHECKPOINT_COUNT * context.options().checkpointBytes();
         boolean isVolumeFull = load.isVolumeFull();
-        for (DiskGroupStore group : groups) {
+        for (RewriteTarget group : groups) {
             for (RewriteTask task : group.getPlanner()
                     .planLogReclaim(
                             endSegmentNumber,
@@ -172,7 +172,7 @@ final class Maintenance {
     }
 
     private void completeRewrite(Rewrite rewrite) {
-        DiskGroupStore group = rewrite.getGroup();
+        RewriteTarget group = rewrite.getGroup();
         RewriteTask task = rewrite.getTask();
         switch (group.isRetired() ? new Rewrite.Outcome.Cancelled() : requireNonNull(rewrite.getOutcome())) {
             case Rewrite.Outcome.Written(List<Run> runs) -> {
@@ -198,14 +198,14 @@ final class Maintenance {
     }
 
     private void continueGroup(Rewrite rewrite) {
-        DiskGroupStore group = rewrite.getGroup();
-        group.getLayers().verifyAddresses(rewrite.getDamagedAddresses());
+        RewriteTarget group = rewrite.getGroup();
+        group.verifyAddresses(rewrite.getDamagedAddresses());
         group.getPlanner().releaseClaim(rewrite.getTask());
         planPackedRewrites(group);
     }
 
     /** The checkpoint that this causes plans the group's rewrites again, and leads to another round. */
-    private static void retryTask(DiskGroupStore group, RewriteTask task) {
+    private static void retryTask(RewriteTarget group, RewriteTask task) {
         if (!group.isRetired()) {
             group.getPlanner().releaseClaim(task);
             group.markDirty();

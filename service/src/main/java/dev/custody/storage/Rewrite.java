@@ -16,9 +16,6 @@ final class Rewrite {
     /** The scrub finds the damaged blocks that a rewrite does not list. */
     private static final int MAX_DAMAGED_ADDRESS_COUNT = 256;
 
-    /** A scattered write takes a disk about as long as this many adjacent blocks. */
-    static final int SEEK_BLOCK_COUNT = 16;
-
     sealed interface Outcome {
         /** {@code runs} is empty if the masks hide all the inputs. */
         record Written(List<Run> runs) implements Outcome {}
@@ -35,7 +32,7 @@ final class Rewrite {
     private record Destination(Consumer<MergeScan.Step> writer, Supplier<Outcome> finisher) {}
 
     private final StorageContext context;
-    private final DiskGroupStore group;
+    private final RewriteTarget group;
     private final RewriteTask task;
     private final FileRegistry.Hold hold;
     private final OutputFiles output;
@@ -47,7 +44,7 @@ final class Rewrite {
     private @Nullable Outcome outcome;
 
     /** Called on the event loop. */
-    Rewrite(StorageContext context, DiskGroupStore group, RewriteTask task) {
+    Rewrite(StorageContext context, RewriteTarget group, RewriteTask task) {
         this.context = context;
         this.group = group;
         this.task = task;
@@ -62,7 +59,7 @@ final class Rewrite {
         destination = createDestination();
     }
 
-    DiskGroupStore getGroup() {
+    RewriteTarget getGroup() {
         return group;
     }
 
@@ -111,7 +108,8 @@ final class Rewrite {
                 return 0;
             }
             MergeScan.Step step = scan.advance(
-                    isFold ? Math.min(stepBlockCount / SEEK_BLOCK_COUNT, maxBlockCount) : maxBlockCount, maxBlockCount);
+                    isFold ? Math.min(stepBlockCount / RewriteTask.SEEK_BLOCK_COUNT, maxBlockCount) : maxBlockCount,
+                    maxBlockCount);
             long dataBlockCount = task instanceof RewriteTask.Indexing ? 0 : step.countDataBlocks();
             if (dataBlockCount * BLOCK_BYTES > usableBytes) {
                 outcome = new Outcome.OutOfSpace(!isFirstBatch);
@@ -120,7 +118,7 @@ final class Rewrite {
             destination.writer().accept(step);
             outcome = scan.isFinished() ? destination.finisher().get() : null;
             long seekCount = (isFold ? step.extents().size() : 0) + (isFirstBatch ? 4L : 1L);
-            return (dataBlockCount + seekCount * SEEK_BLOCK_COUNT) * BLOCK_BYTES;
+            return (dataBlockCount + seekCount * RewriteTask.SEEK_BLOCK_COUNT) * BLOCK_BYTES;
         } catch (CorruptDataException damage) {
             outcome = new Outcome.Failed(damage);
             return 0;

@@ -35,18 +35,18 @@ final class RewritePlanner {
     /** The runs under which an interrupted fold may have allocated blocks that the base does not count. */
     private final Set<Run> partlyFoldedRuns = new HashSet<>();
 
-    private List<GroupImage.LayerImage> durableLayers;
+    private List<LayerImage> durableLayers;
     private Set<Run> durableRootRuns;
     private boolean isIndexing;
 
-    RewritePlanner(LayerTree tree, List<GroupImage.LayerImage> durableLayers) {
+    RewritePlanner(LayerTree tree, List<LayerImage> durableLayers) {
         this.tree = tree;
         this.durableLayers = durableLayers;
         durableRootRuns = Set.copyOf(durableLayers.getFirst().runs());
         partlyFoldedRuns.addAll(durableRootRuns);
     }
 
-    void setDurableLayers(List<GroupImage.LayerImage> layers) {
+    void setDurableLayers(List<LayerImage> layers) {
         durableLayers = layers;
         durableRootRuns = Set.copyOf(layers.getFirst().runs());
     }
@@ -116,7 +116,7 @@ final class RewritePlanner {
     }
 
     static boolean isDense(long extentCount, long dataBlockCount) {
-        return extentCount <= FREE_EXTENT_COUNT + dataBlockCount / Rewrite.SEEK_BLOCK_COUNT;
+        return extentCount <= FREE_EXTENT_COUNT + dataBlockCount / RewriteTask.SEEK_BLOCK_COUNT;
     }
 
     /** Records that {@code replacement} has taken the place of the task's inputs. */

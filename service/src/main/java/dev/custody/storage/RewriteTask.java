@@ -6,6 +6,9 @@ import java.util.List;
 
 /** Background work on consecutive runs of a group, which leaves every layer's content unchanged. */
 sealed interface RewriteTask {
+    /** A scattered write takes a disk about as long as this many adjacent blocks. */
+    int SEEK_BLOCK_COUNT = 16;
+
     List<Run> inputs();
 
     /** Newer runs of the same layer. What they have overwritten is not copied. */
@@ -18,7 +21,7 @@ sealed interface RewriteTask {
                         .mapToLong(run -> run.changes().extentCount())
                         .sum()
                 : 0;
-        return Run.sumBytes(inputs()) + seekCount * Rewrite.SEEK_BLOCK_COUNT * BLOCK_BYTES;
+        return Run.sumBytes(inputs()) + seekCount * SEEK_BLOCK_COUNT * BLOCK_BYTES;
     }
 
     /**
