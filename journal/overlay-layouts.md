@@ -6,7 +6,7 @@ The changes above a snapshot are written once, read in address order for a delta
 
 ## Options
 
-All three exist in the store, so `OverlayLayoutBenchmark` runs the production code. It scatters 64 MiB of 4 KiB blocks over
+All three exist in the store, so `OverlayLayoutBenchmark` (in c8096d8) runs the production code. It scatters 64 MiB of 4 KiB blocks over
 64 GiB, and evicts its own files from the page cache before each read. The log that all three start from is not timed.
 Three runs on a shared machine, at a load average of 38 to 55 and with a busy disk, so only large ratios mean anything:
 

@@ -1,6 +1,7 @@
 package dev.custody.lab;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -15,6 +16,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Enforces the direction of dependencies, and that a simulator can replay the protocol and storage logic. */
 class ArchitectureTest {
@@ -93,6 +95,15 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAnyPackage(toPackagePatterns(higherLayers.toArray(String[]::new)))
                 .check(CLASSES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"group", "storage"})
+    void subpackagesHaveNoCycles(String layer) {
+        slices().matching("dev.custody.(**)")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES.that(JavaClass.Predicates.resideInAPackage(ROOT_PACKAGE + layer + "..")));
     }
 
     @Test

@@ -126,6 +126,10 @@ public record RegionCustody(
                 : observed;
     }
 
+    public boolean isResyncing() {
+        return demotion != null || atFork;
+    }
+
     /** Returns whether the target holds newer custody of a history that contains the source's final snapshot. */
     private static boolean isHandover(
             CustodyRecord source, List<UUID> sourceSnapshotIds, CustodyRecord target, List<UUID> targetSnapshotIds) {

@@ -10,12 +10,14 @@ import java.util.NavigableMap;
  */
 final class AuditExport {
     private final PrimaryContext context;
+    private final AuditSink sink;
     private long confirmedLogIndex;
     private boolean waiting;
     private boolean stopped;
 
-    AuditExport(PrimaryContext context) {
+    AuditExport(PrimaryContext context, AuditSink sink) {
         this.context = context;
+        this.sink = sink;
     }
 
     void advance() {
@@ -28,10 +30,7 @@ final class AuditExport {
         List<AuditEvent> events = unconfirmed.tailMap(confirmedLogIndex, false).entrySet().stream()
                 .map(change -> change.getValue().toEvent(context.getGroupName(), change.getKey()))
                 .toList();
-        context.getShard()
-                .context()
-                .audit()
-                .submitEvents(events, () -> context.getLoop().execute(() -> confirmChanges(lastLogIndex)));
+        sink.submitEvents(events, () -> context.getLoop().execute(() -> confirmChanges(lastLogIndex)));
     }
 
     void stop() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
+import dev.custody.model.LostRange;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
 import java.util.LinkedHashMap;
@@ -98,8 +99,7 @@ final class BackupCopies {
         editor.writeBlocks(current.backup().layerId());
         StoredBackup backup = current.backup();
         if (chunk.lostRanges() != null) {
-            backup = backup.withLostRanges(
-                    BackupLosses.mergeRanges(backup.label().lostRanges(), chunk.lostRanges()));
+            backup = backup.withLostRanges(LostRange.mergeRanges(backup.label().lostRanges(), chunk.lostRanges()));
         }
         incoming = new Incoming(current.copyId(), backup, chunk.endAddress(), chunk.timeMillis());
         if (chunk.endAddress() == Blocks.END_ADDRESS) {

@@ -8,6 +8,7 @@ import dev.custody.mirror.MirrorMessage.CopyAnswer;
 import dev.custody.mirror.MirrorMessage.CopyOffer;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.mirror.TransferScheduler;
 import dev.custody.model.LostRange;
 import java.time.Duration;
 import java.util.List;
@@ -20,11 +21,13 @@ final class BackupCopyReceiver implements ChunkReceiver.Target {
     private static final Duration IDLE_TIMEOUT = Duration.ofDays(1);
 
     private final PrimaryContext context;
+    private final TransferScheduler transfers;
     private final ChunkReceiver chunks;
 
-    BackupCopyReceiver(PrimaryContext context) {
+    BackupCopyReceiver(PrimaryContext context, TransferScheduler transfers) {
         this.context = context;
-        this.chunks = new ChunkReceiver(context, this);
+        this.transfers = transfers;
+        this.chunks = new ChunkReceiver(context, this, transfers);
     }
 
     void handleOffer(String peerNode, CopyOffer offer) {
@@ -57,7 +60,7 @@ final class BackupCopyReceiver implements ChunkReceiver.Target {
                 answer,
                 incoming == null ? 0 : incoming.endAddress(),
                 stored == null ? List.of() : stored.label().lostRanges());
-        context.publish(() -> context.getShard().context().linkNetwork().send(peerNode, message));
+        context.publish(() -> transfers.getLink().send(peerNode, message));
     }
 
     void handleChunk(String peerNode, DeltaChunk chunk) {
@@ -100,9 +103,8 @@ final class BackupCopyReceiver implements ChunkReceiver.Target {
     /** A chunk does not name its backup, so the sender is asked to repeat its offer, which does. */
     @Override
     public void sendState(String peerNode, Delta delta) {
-        context.getShard()
-                .context()
-                .linkNetwork()
+        transfers
+                .getLink()
                 .send(
                         peerNode,
                         new CopyAnswer(

@@ -10,6 +10,7 @@ import dev.custody.mirror.MirrorMessage.CopyOffer;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.mirror.TransferScheduler;
 import dev.custody.mirror.link.Precedence;
 import dev.custody.model.CommandResult;
 import dev.custody.model.LostRange;
@@ -24,12 +25,14 @@ final class BackupCopySender {
     private static final long OFFER_INTERVAL_MILLIS = 1_000;
 
     private final PrimaryContext context;
+    private final TransferScheduler transfers;
     private final PeerChannel channel;
     private @Nullable DeltaTransfer transfer;
     private long nextOfferMillis = Long.MIN_VALUE;
 
-    BackupCopySender(PrimaryContext context, PeerChannel channel) {
+    BackupCopySender(PrimaryContext context, PeerChannel channel, TransferScheduler transfers) {
         this.context = context;
+        this.transfers = transfers;
         this.channel = channel;
     }
 
@@ -126,9 +129,8 @@ final class BackupCopySender {
         StoredBackup backup = getBackup(copy);
         if (backup.label().differingBytes() != null) {
             nextOfferMillis = context.getLoop().getMonotonicMillis() + OFFER_INTERVAL_MILLIS;
-            context.getShard()
-                    .context()
-                    .linkNetwork()
+            transfers
+                    .getLink()
                     .send(
                             peerNode,
                             new CopyOffer(
@@ -149,13 +151,11 @@ final class BackupCopySender {
                     getBackup(copy).layerId(),
                     new Snapshot(copy.copyId(), copy.baseSnapshotId(), 0, 0, null),
                     peerNode);
-            transfer = context.getShard()
-                    .transfers()
-                    .startTransfer(
-                            plan, startAddress, Precedence.BACKGROUND, context.getLayersWithLostBlocks(), damage -> {
-                                context.reportCorruption(damage);
-                                return context.isRepairExpected();
-                            });
+            transfer = transfers.startTransfer(
+                    plan, startAddress, Precedence.BACKGROUND, context.getLayersWithLostBlocks(), damage -> {
+                        context.reportCorruption(damage);
+                        return context.isRepairExpected();
+                    });
         }
     }
 

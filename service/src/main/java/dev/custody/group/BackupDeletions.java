@@ -1,21 +1,10 @@
 package dev.custody.group;
 
-import dev.custody.model.Backup;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Deletes backups on an operator's request, and those of deleted groups when they expire. */
 record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
-    /** Lists the backups on which a conditional deletion in the peer region may rely. */
-    static List<String> listKeptIds(PrimaryContext context) {
-        return context.getProposed().listBackups().stream()
-                .map(StoredBackup::label)
-                .filter(label -> label.lostRanges().isEmpty()
-                        && context.getCommitted().findBackup(label.id()) != null
-                        && !context.getPendingDeletionIds().contains(label.id()))
-                .map(Backup::id)
-                .toList();
-    }
 
     /**
      * A conditional deletion withdraws the backup from this region's reports before it asks the peer. Of two that

@@ -10,7 +10,6 @@ import dev.custody.model.DiskSpec;
 import dev.custody.model.LostRange;
 import dev.custody.storage.Layers;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -19,7 +18,6 @@ import org.slf4j.LoggerFactory;
 /** Keeps the lost ranges in a backup's label in step with what reads of the backup find. */
 final class BackupLosses {
     private static final Logger LOG = LoggerFactory.getLogger(BackupLosses.class);
-    private static final int MAX_RANGE_COUNT = 32;
 
     private BackupLosses() {}
 
@@ -37,7 +35,7 @@ final class BackupLosses {
                 .flatMap(range ->
                         range.disk().equals(diskName) ? subtractRange(range, startOffset, endOffset) : Stream.of(range))
                 .toList();
-        List<LostRange> ranges = mergeRanges(unreadRanges, listLostRanges(backup.layout(), slice.blocks()));
+        List<LostRange> ranges = LostRange.mergeRanges(unreadRanges, listLostRanges(backup.layout(), slice.blocks()));
         if (!ranges.equals(backup.label().lostRanges())) {
             LOG.warn(
                     "backup={}: the lost ranges are now [{}]", backup.label().id(), LostRange.abbreviateRanges(ranges));
@@ -54,15 +52,6 @@ final class BackupLosses {
             new LostRange(disk.name(), offset, Math.min(BLOCK_BYTES, disk.sizeBytes() - offset)).appendTo(ranges);
         }
         return ranges;
-    }
-
-    /** Returns the first ranges of the union of two lists that do not overlap. */
-    static List<LostRange> mergeRanges(List<LostRange> first, List<LostRange> second) {
-        List<LostRange> ranges = new ArrayList<>();
-        Stream.concat(first.stream(), second.stream())
-                .sorted(Comparator.comparing(LostRange::disk).thenComparingLong(LostRange::offsetBytes))
-                .forEach(range -> range.appendTo(ranges));
-        return ranges.stream().limit(MAX_RANGE_COUNT).toList();
     }
 
     /** Returns the end of a restore's message, which is empty if the backup has no known loss. */

@@ -7,6 +7,7 @@ import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.StagingBudget;
+import dev.custody.mirror.TransferScheduler;
 import dev.custody.model.BlockBatch;
 import dev.custody.runtime.Failpoint;
 import java.util.ArrayDeque;
@@ -33,6 +34,7 @@ final class ChunkReceiver {
     private record Arrival(String peerNode, DeltaChunk chunk) {}
 
     private final PrimaryContext context;
+    private final TransferScheduler transfers;
     private final Target target;
     private final ChunkSequencer sequencer;
     private final StagingBudget.Share budget;
@@ -45,11 +47,12 @@ final class ChunkReceiver {
 
     private long lastStagingMillis;
 
-    ChunkReceiver(PrimaryContext context, Target target) {
+    ChunkReceiver(PrimaryContext context, Target target, TransferScheduler transfers) {
         this.context = context;
+        this.transfers = transfers;
         this.target = target;
         this.sequencer = new ChunkSequencer(context.getLoop());
-        this.budget = context.getShard().transfers().getStagingBudget().createShare();
+        this.budget = transfers.getStagingBudget().createShare();
     }
 
     void handleChunk(String peerNode, DeltaChunk chunk) {
@@ -144,6 +147,6 @@ final class ChunkReceiver {
     }
 
     private void sendFeedback(Arrival arrival, ChunkFeedback feedback) {
-        context.getShard().context().linkNetwork().send(arrival.peerNode(), feedback);
+        transfers.getLink().send(arrival.peerNode(), feedback);
     }
 }

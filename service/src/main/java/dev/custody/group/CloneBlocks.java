@@ -22,12 +22,14 @@ final class CloneBlocks {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     private final PrimaryContext context;
+    private final OtherGroups otherGroups;
     private final List<Extent> writeClaims = new ArrayList<>();
     private final List<Extent> copyClaims = new ArrayList<>();
     private List<Runnable> waiters = new ArrayList<>();
 
-    CloneBlocks(PrimaryContext context) {
+    CloneBlocks(PrimaryContext context, OtherGroups otherGroups) {
         this.context = context;
+        this.otherGroups = otherGroups;
     }
 
     /** Returns the first committed gap in the given blocks of a disk, or null. */
@@ -94,24 +96,21 @@ final class CloneBlocks {
     void copyBlocks(CloneOrigin origin, int diskNumber, long startAddress, LongConsumer onCopied) {
         var request = new GroupRequest.ReadAllocated(
                 origin.attachDisk(diskNumber), Blocks.toOffset(diskNumber, startAddress));
-        new OtherGroups(context)
-                .callUntilAnswered(
-                        origin.groupName(),
-                        request,
-                        reply -> context.runWhenAdmitted(() -> {
-                            if (!isCurrent(origin)) {
-                                onCopied.accept(startAddress);
-                            } else if (reply.error() != null
-                                    || !context.getLog()
-                                            .requestSpace(reply.blocks().getBytes().length)) {
-                                retryLater(() -> copyBlocks(origin, diskNumber, startAddress, onCopied));
-                            } else {
-                                long endAddress = Blocks.toEndAddress(diskNumber, reply.endOffset());
-                                runUntilReadable(
-                                        new Copy(origin, diskNumber, reply.blocks(), startAddress, endAddress, onCopied)
-                                                ::proposeGaps);
-                            }
-                        }));
+        otherGroups.callUntilAnswered(
+                origin.groupName(),
+                request,
+                reply -> context.runWhenAdmitted(() -> {
+                    if (!isCurrent(origin)) {
+                        onCopied.accept(startAddress);
+                    } else if (reply.error() != null
+                            || !context.getLog().requestSpace(reply.blocks().getBytes().length)) {
+                        retryLater(() -> copyBlocks(origin, diskNumber, startAddress, onCopied));
+                    } else {
+                        long endAddress = Blocks.toEndAddress(diskNumber, reply.endOffset());
+                        runUntilReadable(new Copy(
+                                origin, diskNumber, reply.blocks(), startAddress, endAddress, onCopied)::proposeGaps);
+                    }
+                }));
     }
 
     /** Returns whether {@code origin} will still be the group's origin when the next entry is applied. */

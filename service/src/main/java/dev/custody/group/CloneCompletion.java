@@ -13,13 +13,15 @@ final class CloneCompletion {
     private static final int DENSE_COPY_COUNT = 16;
 
     private final PrimaryContext context;
+    private final OtherGroups otherGroups;
     private final CloneBlocks blocks;
     private boolean isCopying;
     private boolean isReleasing;
     private boolean isDense;
 
-    CloneCompletion(PrimaryContext context, CloneBlocks blocks) {
+    CloneCompletion(PrimaryContext context, CloneBlocks blocks, OtherGroups otherGroups) {
         this.context = context;
+        this.otherGroups = otherGroups;
         this.blocks = blocks;
     }
 
@@ -88,13 +90,12 @@ final class CloneCompletion {
     }
 
     private void releaseBackup(CloneOrigin origin) {
-        new OtherGroups(context)
-                .callUntilAnswered(origin.groupName(), new GroupRequest.ReleaseOrigin(origin.requestId()), _ -> {
-                    context.propose(new GroupCommand.ForgetOrigin(origin.requestId()));
-                    context.getLog().runAfterCommit(() -> {
-                        isReleasing = false;
-                        advance();
-                    });
-                });
+        otherGroups.callUntilAnswered(origin.groupName(), new GroupRequest.ReleaseOrigin(origin.requestId()), _ -> {
+            context.propose(new GroupCommand.ForgetOrigin(origin.requestId()));
+            context.getLog().runAfterCommit(() -> {
+                isReleasing = false;
+                advance();
+            });
+        });
     }
 }

@@ -22,14 +22,16 @@ final class CloneRequests {
     private record QueuedWrite(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {}
 
     private final PrimaryContext context;
+    private final OtherGroups otherGroups;
     private final CloneBlocks blocks;
     private final Handler handler;
 
     /** In order of arrival, because a session's writes are logged in sequence. Only the first can be waiting. */
     private final Queue<QueuedWrite> writes = new ArrayDeque<>();
 
-    CloneRequests(PrimaryContext context, CloneBlocks blocks, Handler handler) {
+    CloneRequests(PrimaryContext context, CloneBlocks blocks, Handler handler, OtherGroups otherGroups) {
         this.context = context;
+        this.otherGroups = otherGroups;
         this.blocks = blocks;
         this.handler = handler;
     }
@@ -174,7 +176,7 @@ final class CloneRequests {
     private <R extends GroupReply> void askOrigin(
             GroupRequest<R> request, Consumer<GroupReply> respond, Runnable retryLater) {
         CloneOrigin origin = getOrigin();
-        new OtherGroups(context).callUntilAnswered(origin.groupName(), request, reply -> {
+        otherGroups.callUntilAnswered(origin.groupName(), request, reply -> {
             if (reply.error() == null) {
                 respond.accept(reply);
             } else {

@@ -9,6 +9,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.ServerSpec;
+import dev.custody.replication.Catalog;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -26,10 +27,14 @@ final class CloneSource {
     private static final Duration DRY_RUN_TIMEOUT = Duration.ofSeconds(1);
 
     private final PrimaryContext context;
+    private final OtherGroups otherGroups;
+    private final Catalog catalog;
     private final Set<String> sentRequestIds = new HashSet<>();
 
-    CloneSource(PrimaryContext context) {
+    CloneSource(PrimaryContext context, Catalog catalog, OtherGroups otherGroups) {
         this.context = context;
+        this.otherGroups = otherGroups;
+        this.catalog = catalog;
     }
 
     void restoreAsGroup(AttemptRun run, StoredBackup backup, JobTarget target) {
@@ -84,13 +89,12 @@ final class CloneSource {
         if (run.attempt().dryRun()) {
             Consumer<CommandResult> answer =
                     result -> run.finish(describeResult(clone, result), GroupCommand.CloseAttempt::new);
-            new OtherGroups(context)
-                    .callGroup(
-                            clone.groupName(),
-                            createRequest(clone, layout, "", true),
-                            DRY_RUN_TIMEOUT,
-                            reply -> answer.accept(reply.result()),
-                            () -> answer.accept(CommandResults.createDone("", 0)));
+            otherGroups.callGroup(
+                    clone.groupName(),
+                    createRequest(clone, layout, "", true),
+                    DRY_RUN_TIMEOUT,
+                    reply -> answer.accept(reply.result()),
+                    () -> answer.accept(CommandResults.createDone("", 0)));
         } else {
             run.finish(
                     CommandResults.createRunning("creating group " + clone.groupName(), getEpoch()),
@@ -108,17 +112,16 @@ final class CloneSource {
         Layout layout = requireNonNull(state.findBackup(clone.backupId())).layout();
         String operator =
                 requireNonNull(state.getRequests().findEntry(clone.requestId())).operator();
-        context.getShard().context().catalog().requestPlacement(clone.groupName());
-        new OtherGroups(context)
-                .callGroup(
-                        clone.groupName(),
-                        createRequest(clone, layout, operator, false),
-                        CREATION_TIMEOUT,
-                        reply -> {
-                            sentRequestIds.remove(clone.requestId());
-                            recordCreation(clone.requestId(), reply.result());
-                        },
-                        () -> sendCreation(clone));
+        catalog.requestPlacement(clone.groupName());
+        otherGroups.callGroup(
+                clone.groupName(),
+                createRequest(clone, layout, operator, false),
+                CREATION_TIMEOUT,
+                reply -> {
+                    sentRequestIds.remove(clone.requestId());
+                    recordCreation(clone.requestId(), reply.result());
+                },
+                () -> sendCreation(clone));
     }
 
     private void recordCreation(String requestId, CommandResult creation) {

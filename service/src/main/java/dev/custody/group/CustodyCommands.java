@@ -27,6 +27,7 @@ final class CustodyCommands {
     private record WaitingCaller(String requestId, Consumer<GroupReply> respond) {}
 
     private final PrimaryContext context;
+    private final SpaceReservations reservations;
     private final GroupMirror mirror;
     private final ServerControl servers;
     private final ReleaseCompletion releases;
@@ -37,8 +38,9 @@ final class CustodyCommands {
     /** Set from the end of a stand-down's stop phase until its seal. */
     private @Nullable List<String> unstoppedServersAtSeal;
 
-    CustodyCommands(PrimaryContext context, GroupMirror mirror, ServerControl servers) {
+    CustodyCommands(PrimaryContext context, GroupMirror mirror, ServerControl servers, SpaceReservations reservations) {
         this.context = context;
+        this.reservations = reservations;
         this.mirror = mirror;
         this.servers = servers;
         this.releases = new ReleaseCompletion(context, mirror);
@@ -125,7 +127,7 @@ final class CustodyCommands {
         }
         if (hasReservation && getCustody().demotion() == null && !getCustody().atFork()) {
             hasReservation = false;
-            context.getShard().reservations().releaseSpace(context.getGroupId());
+            reservations.releaseSpace(context.getGroupId());
         }
         releases.advance();
         if (!waitingCallers.isEmpty()) {
@@ -199,7 +201,7 @@ final class CustodyCommands {
                 : new CommandResult(Outcome.RUNNING, null, message, epoch, peerTakeoverId, demotion.backupId());
         if (!attempt.dryRun()) {
             hasReservation = true;
-            context.getShard().reservations().reserveSpace(context.getGroupId(), requiredBytes);
+            reservations.reserveSpace(context.getGroupId(), requiredBytes);
         }
         run.finish(result, entry -> new GroupCommand.BeginStandDown(entry, demotion));
     }
@@ -255,10 +257,7 @@ final class CustodyCommands {
     }
 
     private long countUnreservedBytes() {
-        return Math.max(
-                0,
-                context.getLog().getAvailableBytes()
-                        - context.getShard().reservations().getTotalBytes());
+        return Math.max(0, context.getLog().getAvailableBytes() - reservations.getTotalBytes());
     }
 
     AttemptRun createRun(Attempt attempt, JobAction action, Consumer<GroupReply> respond) {

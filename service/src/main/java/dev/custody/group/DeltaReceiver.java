@@ -4,6 +4,7 @@ import dev.custody.custody.RegionCustody;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.PeerChannel;
+import dev.custody.mirror.TransferScheduler;
 import dev.custody.mirror.link.SlidingSum;
 import dev.custody.model.Blocks;
 import dev.custody.runtime.Failpoint;
@@ -11,14 +12,16 @@ import dev.custody.runtime.Failpoint;
 /** Stages a delta's chunks in the standby's log. The disks stay at the previous snapshot until the last one commits. */
 final class DeltaReceiver implements ChunkReceiver.Target {
     private final PrimaryContext context;
+    private final ScanQueue scans;
     private final PeerChannel channel;
     private final ChunkReceiver chunks;
     private final SlidingSum resyncLinkBytes = new SlidingSum(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
 
-    DeltaReceiver(PrimaryContext context, PeerChannel channel) {
+    DeltaReceiver(PrimaryContext context, PeerChannel channel, TransferScheduler transfers, ScanQueue scans) {
         this.context = context;
+        this.scans = scans;
         this.channel = channel;
-        this.chunks = new ChunkReceiver(context, this);
+        this.chunks = new ChunkReceiver(context, this, transfers);
     }
 
     /** One full member does not count: it refuses chunks only until it has left the in-sync set. */
@@ -32,7 +35,7 @@ final class DeltaReceiver implements ChunkReceiver.Target {
 
     void handleChunk(String peerNode, DeltaChunk chunk) {
         if (context.getProposed().getCustody().atFork()) {
-            context.getShard().scans().yieldToResync();
+            scans.yieldToResync();
             resyncLinkBytes.addBytes(
                     context.getLoop().getMonotonicMillis(), chunk.payload().getByteCount());
         }

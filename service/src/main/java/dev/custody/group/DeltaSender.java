@@ -14,6 +14,7 @@ import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.mirror.TransferScheduler;
 import dev.custody.mirror.WriteThrottle;
 import dev.custody.mirror.link.Precedence;
 import dev.custody.model.GroupSpec;
@@ -44,6 +45,7 @@ final class DeltaSender {
     private static final double MIN_SHRINK_RATIO = 0.8;
 
     private final PrimaryContext context;
+    private final TransferScheduler transfers;
     private final PeerChannel channel;
     private final LongSupplier ageMillis;
     private final SourceDamage damage;
@@ -64,8 +66,9 @@ final class DeltaSender {
     private long previousTransferBytes;
     private long completedBytes;
 
-    DeltaSender(PrimaryContext context, PeerChannel channel, LongSupplier ageMillis) {
+    DeltaSender(PrimaryContext context, PeerChannel channel, LongSupplier ageMillis, TransferScheduler transfers) {
         this.context = context;
+        this.transfers = transfers;
         this.channel = channel;
         this.damage = new SourceDamage(context);
         this.ageMillis = ageMillis;
@@ -307,14 +310,12 @@ final class DeltaSender {
                 epoch, target.layerId(), base.snapshot().id(), target.snapshot().id());
         DeltaTransfer.Plan plan = new DeltaTransfer.Plan(
                 context.getGroupId(), delta, base.layerId(), target.layerId(), target.snapshot(), peerNode);
-        transfer = context.getShard()
-                .transfers()
-                .startTransfer(
-                        plan,
-                        startAddress,
-                        computePrecedence(report),
-                        context.getLayers().markLostBlocks(damage::isLostInBackup),
-                        exception -> damage.reportDamage(target.layerId(), exception));
+        transfer = transfers.startTransfer(
+                plan,
+                startAddress,
+                computePrecedence(report),
+                context.getLayers().markLostBlocks(damage::isLostInBackup),
+                exception -> damage.reportDamage(target.layerId(), exception));
         transfer.deductStagedBytes(startAddress == 0 ? 0 : report.stagedBytes());
         transferStartMillis = context.getLoop().getMonotonicMillis();
         transferBytes = getRemainingBytes();
@@ -335,7 +336,7 @@ final class DeltaSender {
     /** A group that only reports its lag is never in enforcement, so its age decides. */
     private boolean isProtected(PeerReport report) {
         if (getSpec().rpoPolicy() != GroupSpec.RpoPolicy.REPORT) {
-            return LagControl.holdsObjective(context.getProposed());
+            return context.getProposed().holdsObjective();
         }
         return ageMillis.getAsLong() <= getSpec().rpoMillis()
                 && !report.record().atFork()

@@ -4,6 +4,7 @@ import dev.custody.custody.RegionCustody;
 import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.mirror.TransferScheduler;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import java.util.ArrayList;
@@ -19,7 +20,9 @@ record GroupDescriber(
         LagControl lag,
         Divergence divergence,
         StallDetector stallDetector,
-        ServerControl servers) {
+        ServerControl servers,
+        TransferScheduler transfers,
+        ServerSupervisor supervisor) {
     /** A label holds a whole spec, of up to 2 MB, and a message between nodes is limited to 40 MiB. */
     private static final int MAX_BACKUP_PAGE_BYTES = 4 << 20;
 
@@ -47,7 +50,7 @@ record GroupDescriber(
                 fork == null ? null : fork.snapshot().id(),
                 mirror.describePeer(),
                 mirror.getSender().getRemainingBytes(),
-                context.getShard().context().servers().listRunningServers(context.getGroupId()),
+                supervisor.listRunningServers(context.getGroupId()),
                 servers.listServersNotRunning(),
                 state.listBackups().size(),
                 state.getRequests().getRecordCount(),
@@ -56,7 +59,7 @@ record GroupDescriber(
                         ? null
                         : fork.snapshot().timeMillis(),
                 state.findLastWriteMillis(),
-                context.getShard().transfers().getCeilingBytesPerSecond());
+                transfers.getCeilingBytesPerSecond());
     }
 
     GroupReply.Detail buildDetail(@Nullable String afterBackupId) {

@@ -11,6 +11,7 @@ import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.SnapshotChain;
+import dev.custody.mirror.TransferScheduler;
 import dev.custody.model.Protection;
 import dev.custody.storage.Layers;
 import dev.custody.transport.Network;
@@ -39,6 +40,7 @@ final class GroupMirror {
             @Nullable Integer resyncPriority) {}
 
     private final PrimaryContext context;
+    private final PrimaryTicker ticker;
     private final ServerControl servers;
     private final WriteTimes writeTimes;
     private final Network link;
@@ -59,11 +61,18 @@ final class GroupMirror {
     /** No write was acknowledged after this monotonic time. An earlier primary's are bounded by this one's start. */
     private long newestWriteMillis;
 
-    GroupMirror(PrimaryContext context, WriteTimes writeTimes, ServerControl servers) {
+    GroupMirror(
+            PrimaryContext context,
+            WriteTimes writeTimes,
+            ServerControl servers,
+            TransferScheduler transfers,
+            ScanQueue scans,
+            PrimaryTicker ticker) {
         this.context = context;
+        this.ticker = ticker;
         this.servers = servers;
         this.writeTimes = writeTimes;
-        this.link = context.getShard().context().linkNetwork();
+        this.link = transfers.getLink();
         this.channel = new PeerChannel(
                 context.getGroupId(),
                 context.getGroupName(),
@@ -71,15 +80,20 @@ final class GroupMirror {
                 link,
                 this::buildReport,
                 this::getPeerLogIndex);
-        this.sender = new DeltaSender(context, channel, this::measureAgeMillis);
-        this.receiver = new DeltaReceiver(context, channel);
-        this.copySender = new BackupCopySender(context, channel);
-        this.copyReceiver = new BackupCopyReceiver(context);
+        this.sender = new DeltaSender(context, channel, this::measureAgeMillis, transfers);
+        this.receiver = new DeltaReceiver(context, channel, transfers, scans);
+        this.copySender = new BackupCopySender(context, channel, transfers);
+        this.copyReceiver = new BackupCopyReceiver(context, transfers);
         this.startMillis = context.getLoop().getMonotonicMillis();
         this.silence = new PeerSilence(startMillis);
         this.rules = new ProtectionRules(context, this);
         this.completeness = new StandbyCompleteness(context);
         this.newestWriteMillis = startMillis;
+    }
+
+    /** See {@link PrimaryTicker#computeResumeMillis}. */
+    long computeResumeMillis(long nowMillis) {
+        return ticker.computeResumeMillis(nowMillis);
     }
 
     void handleMessage(String peerNode, MirrorMessage message) {
@@ -144,7 +158,7 @@ final class GroupMirror {
     }
 
     void advance(long nowMillis) {
-        long resumeMillis = context.getShard().ticker().computeResumeMillis(nowMillis);
+        long resumeMillis = ticker.computeResumeMillis(nowMillis);
         silence.advance(nowMillis, resumeMillis, isPeerReachable(), isPeerReachable() || isLinkUp());
         completeness.advance(isPeerReachable());
         while (!firstContactTasks.isEmpty() && !isAwaitingFirstContact(MAX_FIRST_CONTACT_MILLIS)) {
@@ -198,8 +212,7 @@ final class GroupMirror {
     /** Like {@link #isLinkUp}, but also true while a process that has just started or resumed awaits its first heartbeats. */
     boolean mayLinkBeUp() {
         long nowMillis = context.getLoop().getMonotonicMillis();
-        return nowMillis - context.getShard().ticker().computeResumeMillis(nowMillis) < PEER_CHECK_TIMEOUT.toMillis()
-                || isLinkUp();
+        return nowMillis - ticker.computeResumeMillis(nowMillis) < PEER_CHECK_TIMEOUT.toMillis() || isLinkUp();
     }
 
     /** Runs {@code task} once the peer is reachable, or has failed to answer a query. */
@@ -367,11 +380,11 @@ final class GroupMirror {
                 sender.estimateDataBytes(chain.getOldest().layerId()),
                 sender.estimateDataBytes(Layers.EMPTY),
                 servers.listServersNotRunning(),
-                BackupDeletions.listKeptIds(context));
+                context.listKeptBackupIds());
     }
 
     private @Nullable Integer findResyncPriority() {
         GroupState state = context.getCommitted();
-        return ResyncRequests.isResyncing(state) ? state.getResync().findPriority() : null;
+        return state.getCustody().isResyncing() ? state.getResync().findPriority() : null;
     }
 }

@@ -12,8 +12,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A group's primary for one term: routes requests, peer messages, commits and time to its parts. */
-final class GroupPrimary {
+final class GroupPrimary implements PrimaryTicker.Primary {
     private final PrimaryContext context;
+    private final ShardServices shard;
     private final DiskReader reader;
     private final DiskWriter writer;
     private final GroupMirror mirror;
@@ -40,30 +41,40 @@ final class GroupPrimary {
     private final GroupDescriber describer;
     private final RunningCalls runningCalls = new RunningCalls();
 
-    GroupPrimary(PrimaryContext context, WriteTimes writeTimes, SlidingSum resyncDataBytes) {
+    GroupPrimary(PrimaryContext context, WriteTimes writeTimes, SlidingSum resyncDataBytes, ShardServices shard) {
         this.context = context;
+        this.shard = shard;
+        var otherGroups = new OtherGroups(context, shard.groups());
         this.reader = new DiskReader(context);
-        this.servers = new ServerControl(context);
-        this.mirror = new GroupMirror(context, writeTimes, servers);
-        this.lag = new LagControl(context, mirror);
+        this.servers = new ServerControl(context, shard.context().servers());
+        this.mirror = new GroupMirror(context, writeTimes, servers, shard.transfers(), shard.scans(), shard.ticker());
+        this.lag = new LagControl(context, mirror, shard.transfers());
         this.writer = new DiskWriter(context, lag);
-        this.startWaiter = new ServerStartWaiter(context, mirror, servers);
-        this.commands = new CustodyCommands(context, mirror, servers);
-        this.resyncs = new ResyncRequests(context, mirror, resyncDataBytes);
+        this.startWaiter = new ServerStartWaiter(context, mirror, servers, otherGroups);
+        this.commands = new CustodyCommands(context, mirror, servers, shard.reservations());
+        this.resyncs = new ResyncRequests(context, mirror, resyncDataBytes, shard.transfers());
         this.failoverSource = new FailoverSource(context, mirror, servers);
         this.failoverTarget = new FailoverTarget(context, mirror);
         this.specs = new SpecChanges(context);
         this.divergence = new Divergence(context);
         this.digests = new SnapshotDigests(context);
-        this.audit = new AuditExport(context);
+        this.audit = new AuditExport(context, shard.context().audit());
         this.stallDetector = new StallDetector(context, mirror.getSender());
-        this.describer = new GroupDescriber(context, mirror, lag, divergence, stallDetector, servers);
-        CloneBlocks cloneBlocks = new CloneBlocks(context);
-        this.cloneSource = new CloneSource(context);
-        this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest);
-        this.cloneCompletion = new CloneCompletion(context, cloneBlocks);
+        this.describer = new GroupDescriber(
+                context,
+                mirror,
+                lag,
+                divergence,
+                stallDetector,
+                servers,
+                shard.transfers(),
+                shard.context().servers());
+        CloneBlocks cloneBlocks = new CloneBlocks(context, otherGroups);
+        this.cloneSource = new CloneSource(context, shard.context().catalog(), otherGroups);
+        this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest, otherGroups);
+        this.cloneCompletion = new CloneCompletion(context, cloneBlocks, otherGroups);
         this.backupDeletions = new BackupDeletions(context, mirror);
-        this.clientCheck = new UnmanagedClientCheck(context);
+        this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());
         this.changes = new GroupChanges(context, mirror, servers, cloneSource, clientCheck);
         this.automaticTakeover = new AutomaticTakeover(context, mirror, commands);
         markBusy();
@@ -80,7 +91,7 @@ final class GroupPrimary {
         }
         Consumer<GroupMessage> finish = message -> {
             runningCalls.removeCall(caller, call);
-            context.getShard().context().regionNetwork().send(caller.name(), message);
+            shard.context().regionNetwork().send(caller.name(), message);
         };
         Runnable retryLater = () -> finish.accept(new GroupMessage.RetryLater(call.callId()));
         if (runningCalls.exceedsLimit(call.request())) {
@@ -162,16 +173,18 @@ final class GroupPrimary {
             return;
         }
         mirror.getSender().dropOutdatedTransfer();
-        context.getShard().ticker().requestAdvance(this);
+        shard.ticker().requestAdvance(this);
     }
 
     /** Returns the priority of this group's deferred work. */
-    Priority getPriority() {
+    @Override
+    public Priority getPriority() {
         return runningCalls.isEmpty() ? Priority.LOW : Priority.HIGH;
     }
 
     /** Does whatever the committed state and the time call for. A new primary resumes unfinished work through it. */
-    void advance(long nowMillis) {
+    @Override
+    public void advance(long nowMillis) {
         // A drill exists in one region only.
         if (!Names.isDrillName(context.getGroupName())) {
             mirror.advance(nowMillis);
@@ -193,7 +206,8 @@ final class GroupPrimary {
         digests.releaseIdlePins(nowMillis);
     }
 
-    PrimaryTicker.Activity computeActivity() {
+    @Override
+    public PrimaryTicker.Activity computeActivity() {
         if (!isQuiescent()) {
             return PrimaryTicker.Activity.BUSY;
         }
@@ -214,8 +228,8 @@ final class GroupPrimary {
     }
 
     void stop() {
-        context.getShard().ticker().removePrimary(this);
-        context.getShard().reservations().releaseSpace(context.getGroupId());
+        shard.ticker().removePrimary(this);
+        shard.reservations().releaseSpace(context.getGroupId());
         context.stop();
         mirror.stop();
         servers.stop();
@@ -223,6 +237,6 @@ final class GroupPrimary {
     }
 
     private void markBusy() {
-        context.getShard().ticker().markBusy(this);
+        shard.ticker().markBusy(this);
     }
 }

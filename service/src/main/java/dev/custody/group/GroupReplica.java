@@ -72,8 +72,16 @@ final class GroupReplica implements StateMachine {
     public void startPrimary(ReplicatedLog log) {
         Placement placement =
                 requireNonNull(shard.context().catalog().findPlacement(groupId), "primary without a placement");
-        primary =
-                new GroupPrimary(new PrimaryContext(placement, log, state, layers, shard), writeTimes, resyncDataBytes);
+        var context = new PrimaryContext(
+                placement,
+                log,
+                state,
+                layers,
+                shard.context(),
+                shard.admission(),
+                shard.scans(),
+                shard.store().getStateBudget());
+        primary = new GroupPrimary(context, writeTimes, resyncDataBytes, shard);
         shard.primaries().put(groupId, primary);
     }
 

@@ -289,6 +289,11 @@ final class GroupState {
         }
     }
 
+    /** Returns whether writes are paced and held. The strict policy does so outside enforcement too. */
+    boolean holdsObjective() {
+        return enforcing || isStrictPolicyInEffect();
+    }
+
     private void applyCommand(long index, GroupCommand command, LayerEditor editor) {
         logIndex = index;
         switch (command) {

@@ -1,6 +1,7 @@
 package dev.custody.group;
 
 import dev.custody.mirror.Layout;
+import dev.custody.mirror.TransferScheduler;
 import dev.custody.mirror.WriteThrottle;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
@@ -30,6 +31,7 @@ final class LagControl {
     private static final double QUEUED_LINK_SHARE = 0.02;
 
     private final PrimaryContext context;
+    private final TransferScheduler transfers;
     private final GroupMirror mirror;
     private final WriteThrottle throttle;
     private final Queue<Runnable> heldAcknowledgements = new ArrayDeque<>();
@@ -42,8 +44,9 @@ final class LagControl {
     /** Stays set until enforcement starts, because pacing itself makes the deltas shrink. */
     private boolean isPacingCatchUp;
 
-    LagControl(PrimaryContext context, GroupMirror mirror) {
+    LagControl(PrimaryContext context, GroupMirror mirror, TransferScheduler transfers) {
         this.context = context;
+        this.transfers = transfers;
         this.mirror = mirror;
         this.isDrill = Names.isDrillName(context.getGroupName());
         this.startMillis = context.getLoop().getMonotonicMillis();
@@ -69,10 +72,10 @@ final class LagControl {
     }
 
     void advance(long nowMillis) {
-        startMillis = Math.max(startMillis, context.getShard().ticker().computeResumeMillis(nowMillis));
+        startMillis = Math.max(startMillis, mirror.computeResumeMillis(nowMillis));
         GroupSpec spec = findEnforcedSpec(context.getProposed());
         boolean isEnforcing = context.getProposed().isEnforcing();
-        updateThrottle(nowMillis, spec, holdsObjective(context.getProposed()));
+        updateThrottle(nowMillis, spec, context.getProposed().holdsObjective());
         boolean shouldEnforce = spec != null && (isEnforcing ? mayKeepEnforcing(nowMillis) : mayStartEnforcing(spec));
         if (shouldEnforce != isEnforcing) {
             context.propose(new GroupCommand.SetEnforcement(shouldEnforce));
@@ -98,14 +101,9 @@ final class LagControl {
      * small part of the link, which falls with the age so that any number of such groups still catch up.
      */
     private long computeQueuedBytesPerSecond(long rpoMillis) {
-        long linkBytesPerSecond = context.getShard().transfers().getLinkStatus().deliveredBytesPerSecond();
+        long linkBytesPerSecond = transfers.getLinkStatus().deliveredBytesPerSecond();
         double ageInRpos = Math.max(1, (double) mirror.measureAgeMillis() / rpoMillis);
         return Math.round(linkBytesPerSecond * QUEUED_LINK_SHARE / ageInRpos);
-    }
-
-    /** Returns whether writes are paced and held. The strict policy does so outside enforcement too. */
-    static boolean holdsObjective(GroupState state) {
-        return state.isEnforcing() || state.isStrictPolicyInEffect();
     }
 
     /** Returns the spec if the region is active and the group's policy is enforce or strict. */
@@ -155,7 +153,7 @@ final class LagControl {
     private boolean isWithinObjective() {
         GroupState state = context.getCommitted();
         Layout layout = state.getChain().getLayout();
-        if (isDrill || layout == null || !holdsObjective(state)) {
+        if (isDrill || layout == null || !state.holdsObjective()) {
             return true;
         }
         long rpoMillis = layout.spec().rpoMillis();

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.function.Consumer;
 
 /** A primary's calls to other groups of its region. Callbacks run on the primary's loop, unless it has stopped. */
-record OtherGroups(PrimaryContext context) {
+record OtherGroups(PrimaryContext context, GroupClient client) {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
     <R extends GroupReply> void callUntilAnswered(String groupName, GroupRequest<R> request, Consumer<R> onReply) {
@@ -15,9 +15,7 @@ record OtherGroups(PrimaryContext context) {
     <R extends GroupReply> void callGroup(
             String groupName, GroupRequest<R> request, Duration timeout, Consumer<R> onReply, Runnable onTimeout) {
         // The callback is a task of its own, because a future would swallow its exceptions.
-        context.getShard()
-                .groups()
-                .call(Names.deriveGroupId(groupName), request, timeout)
+        client.call(Names.deriveGroupId(groupName), request, timeout)
                 .whenComplete((reply, failure) -> context.getLoop().execute(() -> {
                     if (context.isStopped()) {
                         return;

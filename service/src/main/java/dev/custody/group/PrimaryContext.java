@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.custody.CustodyRules;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
+import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Placement;
 import dev.custody.model.RegionPair;
@@ -12,6 +13,7 @@ import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
+import dev.custody.storage.StateBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -28,20 +30,32 @@ final class PrimaryContext {
     private final GroupState committed;
     private final GroupState proposed;
     private final Layers layers;
-    private final ShardServices shard;
+    private final ShardContext shard;
+    private final ScanQueue scans;
+    private final StateBudget stateBudget;
     private final AdmissionQueue admission;
     private final List<String> pendingDeletionIds = new ArrayList<>();
     private boolean stopped;
     private boolean isRepairExpected;
 
-    PrimaryContext(Placement placement, ReplicatedLog log, GroupState committed, Layers layers, ShardServices shard) {
+    PrimaryContext(
+            Placement placement,
+            ReplicatedLog log,
+            GroupState committed,
+            Layers layers,
+            ShardContext shard,
+            WriteAdmission writeAdmission,
+            ScanQueue scans,
+            StateBudget stateBudget) {
         this.placement = placement;
         this.log = log;
         this.committed = committed;
         this.proposed = GroupState.decode(committed.encode());
         this.layers = layers;
         this.shard = shard;
-        this.admission = new AdmissionQueue(shard.context().loop(), shard.admission(), placement.groupId());
+        this.scans = scans;
+        this.stateBudget = stateBudget;
+        this.admission = new AdmissionQueue(shard.loop(), writeAdmission, placement.groupId());
     }
 
     UUID getGroupId() {
@@ -54,7 +68,7 @@ final class PrimaryContext {
 
     /** The removal of the home node replaces it without a new term. */
     String getHomeNode() {
-        return requireNonNullElse(shard.context().catalog().findPlacement(getGroupId()), placement)
+        return requireNonNullElse(shard.catalog().findPlacement(getGroupId()), placement)
                 .homeNode();
     }
 
@@ -89,16 +103,16 @@ final class PrimaryContext {
         return pendingDeletionIds;
     }
 
-    ShardServices getShard() {
-        return shard;
+    StateBudget getStateBudget() {
+        return stateBudget;
     }
 
     EventLoop getLoop() {
-        return shard.context().loop();
+        return shard.loop();
     }
 
     RegionPair getRegions() {
-        return requireNonNull(shard.context().regionPair().get(), "a group exists in a region that is not paired");
+        return requireNonNull(shard.regionPair().get(), "a group exists in a region that is not paired");
     }
 
     CustodyRules getRules() {
@@ -123,6 +137,17 @@ final class PrimaryContext {
         recordProposal(command, blocks);
     }
 
+    /** Lists the backups on which a conditional deletion in the peer region may rely. */
+    List<String> listKeptBackupIds() {
+        return getProposed().listBackups().stream()
+                .map(StoredBackup::label)
+                .filter(label -> label.lostRanges().isEmpty()
+                        && getCommitted().findBackup(label.id()) != null
+                        && !getPendingDeletionIds().contains(label.id()))
+                .map(Backup::id)
+                .toList();
+    }
+
     private void recordProposal(GroupCommand command, @Nullable BlockBatch blocks) {
         proposed.apply(log.getLastIndex(), command, DiscardingEditor.INSTANCE);
         admission.recordLoggedBytes(blocks == null ? 0 : blocks.getBytes().length);
@@ -144,7 +169,7 @@ final class PrimaryContext {
 
     /** Calls {@code step} in the background until it returns false or this primary stops. */
     void startScan(BooleanSupplier step) {
-        shard.scans().startScan(() -> !stopped && step.getAsBoolean());
+        scans.startScan(() -> !stopped && step.getAsBoolean());
     }
 
     void reportCorruption(CorruptDataException exception) {

@@ -36,17 +36,26 @@ final class PrimaryTicker {
 
     private record LinkState(String nodeName, boolean isReachable, long connectionGeneration) {}
 
+    /** What the ticker needs of a group's primary. */
+    interface Primary {
+        Priority getPriority();
+
+        void advance(long nowMillis);
+
+        Activity computeActivity();
+    }
+
     private final EventLoop loop;
     private final DeferredTasks deferredTasks;
     private final Network link;
-    private final Collection<GroupPrimary> primaries;
-    private final Set<GroupPrimary> busyPrimaries = new LinkedHashSet<>();
+    private final Collection<? extends Primary> primaries;
+    private final Set<Primary> busyPrimaries = new LinkedHashSet<>();
 
     /** Includes the busy ones. */
-    private final Set<GroupPrimary> nonIdlePrimaries = new LinkedHashSet<>();
+    private final Set<Primary> nonIdlePrimaries = new LinkedHashSet<>();
 
     /** The primaries whose advance is queued, with its highest priority. It is never iterated. */
-    private final Map<GroupPrimary, Priority> queuedPriorities = new HashMap<>();
+    private final Map<Primary, Priority> queuedPriorities = new HashMap<>();
 
     private List<LinkState> linkStates = List.of();
     private long nextWaitingMillis = Long.MIN_VALUE;
@@ -55,7 +64,7 @@ final class PrimaryTicker {
     private long resumeMillis;
 
     /** {@code primaries} is a live view of the shard's primaries. */
-    PrimaryTicker(EventLoop loop, DeferredTasks deferredTasks, Network link, Collection<GroupPrimary> primaries) {
+    PrimaryTicker(EventLoop loop, DeferredTasks deferredTasks, Network link, Collection<? extends Primary> primaries) {
         this.loop = loop;
         this.deferredTasks = deferredTasks;
         this.link = link;
@@ -73,21 +82,21 @@ final class PrimaryTicker {
         return nowMillis - lastTickMillis > PAUSE_MILLIS ? nowMillis : resumeMillis;
     }
 
-    void markBusy(GroupPrimary primary) {
+    void markBusy(Primary primary) {
         if (busyPrimaries.add(primary)) {
             nonIdlePrimaries.add(primary);
         }
     }
 
     /** Advances the primary in a deferred task, once for all the requests that precede that task. */
-    void requestAdvance(GroupPrimary primary) {
+    void requestAdvance(Primary primary) {
         Priority priority = primary.getPriority();
         if (queuedPriorities.get(primary) != Priority.HIGH && queuedPriorities.put(primary, priority) != priority) {
             deferredTasks.addTask(priority, () -> advanceIfQueued(primary));
         }
     }
 
-    void removePrimary(GroupPrimary primary) {
+    void removePrimary(Primary primary) {
         queuedPriorities.remove(primary);
         busyPrimaries.remove(primary);
         nonIdlePrimaries.remove(primary);
@@ -100,7 +109,7 @@ final class PrimaryTicker {
         selectDuePrimaries(nowMillis).forEach(this::requestAdvance);
     }
 
-    private void advanceIfQueued(GroupPrimary primary) {
+    private void advanceIfQueued(Primary primary) {
         if (queuedPriorities.remove(primary) == null) {
             return;
         }
@@ -118,7 +127,7 @@ final class PrimaryTicker {
         }
     }
 
-    private Collection<GroupPrimary> selectDuePrimaries(long nowMillis) {
+    private Collection<? extends Primary> selectDuePrimaries(long nowMillis) {
         if (updateLinkStates() || nowMillis >= nextIdleMillis) {
             nextIdleMillis = nowMillis + IDLE_INTERVAL_MILLIS;
             return primaries;

@@ -72,7 +72,7 @@ final class ReleaseCompletion {
         long nowMillis = context.getLoop().getMonotonicMillis();
         blockedSinceMillis = mirror.canSendDeltas() && !mirror.getSender().isBlockedByDamage()
                 ? nowMillis
-                : Math.max(blockedSinceMillis, context.getShard().ticker().computeResumeMillis(nowMillis));
+                : Math.max(blockedSinceMillis, mirror.computeResumeMillis(nowMillis));
         long timeoutMillis = !mirror.isPeerReachable() && mirror.isLinkUp()
                 ? PeerSilence.MAX_FAILOVER_MILLIS
                 : GroupMirror.PEER_CHECK_TIMEOUT.toMillis();

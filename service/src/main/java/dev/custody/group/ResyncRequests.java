@@ -1,6 +1,6 @@
 package dev.custody.group;
 
-import dev.custody.custody.RegionCustody;
+import dev.custody.mirror.TransferScheduler;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.mirror.link.SlidingSum;
 import dev.custody.model.Reprotection;
@@ -10,14 +10,17 @@ import org.jspecify.annotations.Nullable;
 /** Changes the priority of a resync, and reports its progress, on the losing side. */
 final class ResyncRequests {
     private final PrimaryContext context;
+    private final TransferScheduler transfers;
     private final GroupMirror mirror;
     private final SlidingSum resyncDataBytes;
 
     /** The last resync after which this primary has seen the group protected. The job's log records it durably. */
     private @Nullable String protectedRequestId;
 
-    ResyncRequests(PrimaryContext context, GroupMirror mirror, SlidingSum resyncDataBytes) {
+    ResyncRequests(
+            PrimaryContext context, GroupMirror mirror, SlidingSum resyncDataBytes, TransferScheduler transfers) {
         this.context = context;
+        this.transfers = transfers;
         this.mirror = mirror;
         this.resyncDataBytes = resyncDataBytes;
     }
@@ -36,7 +39,7 @@ final class ResyncRequests {
         RequestTable.Entry entry = state.getRequests().findEntry(request.requestId());
         // The group keeps one priority, which a job that has ended or has yet to begin must not take from a running
         // one.
-        boolean isApplicable = isResyncing(state)
+        boolean isApplicable = state.getCustody().isResyncing()
                 ? state.getResync().isLatest(request.requestId())
                 : entry == null || !entry.hasActed();
         if (isApplicable && !state.getResync().hasPriority(request.requestId(), request.version())) {
@@ -48,9 +51,8 @@ final class ResyncRequests {
 
     GroupReply.ResyncProgress describeProgress(GroupRequest.GetResyncProgress request) {
         GroupState state = context.getCommitted();
-        long ceilingBytesPerSecond = context.getShard().transfers().getCeilingBytesPerSecond();
-        int peerNodeCount =
-                context.getShard().context().linkNetwork().listNodes().size();
+        long ceilingBytesPerSecond = transfers.getCeilingBytesPerSecond();
+        int peerNodeCount = transfers.getLink().listNodes().size();
         if (!state.getResync().isLatest(request.requestId())) {
             return new GroupReply.ResyncProgress(
                     false,
@@ -63,7 +65,7 @@ final class ResyncRequests {
                     peerNodeCount,
                     computeReprotection(request.requestId()));
         }
-        boolean isComplete = !isResyncing(state);
+        boolean isComplete = !state.getCustody().isResyncing();
         long receivedBytes = state.getResync().getReceivedBytes();
         return new GroupReply.ResyncProgress(
                 true,
@@ -97,10 +99,5 @@ final class ResyncRequests {
             case PROTECTED -> isAtFork ? Reprotection.RESYNCING : Reprotection.PROTECTED;
             default -> isAtFork ? Reprotection.RESYNCING : Reprotection.CATCHING_UP;
         };
-    }
-
-    static boolean isResyncing(GroupState state) {
-        RegionCustody custody = state.getCustody();
-        return custody.demotion() != null || custody.atFork();
     }
 }

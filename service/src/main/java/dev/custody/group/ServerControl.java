@@ -31,9 +31,9 @@ final class ServerControl {
 
     private List<ServerSpec> managedServers = List.of();
 
-    ServerControl(PrimaryContext context) {
+    ServerControl(PrimaryContext context, ServerSupervisor supervisor) {
         this.context = context;
-        this.supervisor = context.getShard().context().servers();
+        this.supervisor = supervisor;
         this.initialEpoch = context.getCommitted().getCustody().current().epoch();
         this.peerWaitEndMillis = context.getLoop().getMonotonicMillis() + PEER_WAIT_MILLIS;
     }

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Delays the result of a command that starts managed servers until they run, and makes it a failure if they do not. */
-record ServerStartWaiter(PrimaryContext context, GroupMirror mirror, ServerControl servers) {
+record ServerStartWaiter(PrimaryContext context, GroupMirror mirror, ServerControl servers, OtherGroups otherGroups) {
     /** Exceeds the time for which a silent host delays the later servers. */
     private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
 
@@ -80,13 +80,12 @@ record ServerStartWaiter(PrimaryContext context, GroupMirror mirror, ServerContr
     }
 
     private void queryClone(JobTarget target, Consumer<@Nullable List<ServerCondition>> callback) {
-        new OtherGroups(context)
-                .callGroup(
-                        target.newGroup() == null ? Names.formatDrillName(context.getGroupName()) : target.newGroup(),
-                        new GroupRequest.GetQuickStatus(),
-                        QUERY_TIMEOUT,
-                        status -> callback.accept(status.serversNotRunning()),
-                        () -> callback.accept(null));
+        otherGroups.callGroup(
+                target.newGroup() == null ? Names.formatDrillName(context.getGroupName()) : target.newGroup(),
+                new GroupRequest.GetQuickStatus(),
+                QUERY_TIMEOUT,
+                status -> callback.accept(status.serversNotRunning()),
+                () -> callback.accept(null));
     }
 
     private void pollServers(

@@ -33,7 +33,7 @@ record StateLimits(PrimaryContext context) {
 
     /** Shortens the request table and the history, which no refusal can bound, once the shard's budget is 3/4 used. */
     void trimHistory() {
-        StateBudget budget = context.getShard().store().getStateBudget();
+        StateBudget budget = context.getStateBudget();
         if (context.getProposed().getRequests().isWorthTrimming() && !budget.hasRoom(budget.getLimitBytes() / 4)) {
             context.propose(new GroupCommand.TrimHistory());
         }
@@ -136,7 +136,7 @@ record StateLimits(PrimaryContext context) {
     }
 
     private @Nullable Refusal checkShardBytes(long addedBytes) {
-        StateBudget budget = context.getShard().store().getStateBudget();
+        StateBudget budget = context.getStateBudget();
         return budget.hasRoom(addedBytes)
                 ? null
                 : refuse(

@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class UnmanagedClientCheck {
     private final PrimaryContext context;
+    private final AttachmentQueries queries;
     private int runningCheckCount;
 
-    UnmanagedClientCheck(PrimaryContext context) {
+    UnmanagedClientCheck(PrimaryContext context, AttachmentQueries queries) {
         this.context = context;
+        this.queries = queries;
     }
 
     /**
@@ -33,7 +35,7 @@ final class UnmanagedClientCheck {
     /** {@code callback} receives the refusal or null, unless this primary has stopped. Null holds only during the call. */
     void checkClients(Consumer<@Nullable Refusal> callback) {
         runningCheckCount++;
-        context.getShard().attachments().startQuery(context.getGroupName(), attachments -> {
+        queries.startQuery(context.getGroupName(), attachments -> {
             runningCheckCount--;
             if (!context.isStopped()) {
                 callback.accept(findRefusal(attachments));

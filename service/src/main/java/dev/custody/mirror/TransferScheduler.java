@@ -64,7 +64,7 @@ public final class TransferScheduler {
         return loop;
     }
 
-    Network getLink() {
+    public Network getLink() {
         return link;
     }
 
