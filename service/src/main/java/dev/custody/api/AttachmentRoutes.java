@@ -4,9 +4,9 @@ import dev.custody.api.model.ApiError;
 import dev.custody.api.model.AttachmentList;
 import dev.custody.control.Region;
 import dev.custody.gateway.ExportName;
-import dev.custody.group.AttachedClient;
-import dev.custody.group.AttachmentLister;
-import dev.custody.group.RegionAttachments;
+import dev.custody.group.rpc.AttachedClient;
+import dev.custody.group.rpc.AttachmentLister;
+import dev.custody.group.rpc.RegionAttachments;
 import dev.custody.model.Names;
 import java.util.List;
 

@@ -8,7 +8,7 @@ import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.BackupView;
 import dev.custody.control.Region;
 import dev.custody.control.jobs.JobDefinition;
-import dev.custody.group.GroupReply;
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.model.Backup;
 import java.time.Duration;
 import java.util.Comparator;

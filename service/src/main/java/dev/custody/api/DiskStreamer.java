@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.SparseStreamWriter;
-import dev.custody.group.Attachment;
-import dev.custody.group.DiskError;
-import dev.custody.group.GroupReply;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.Attachment;
+import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.control.jobs.GroupProgress;
 import dev.custody.control.jobs.Job;
-import dev.custody.group.GroupReply;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.custody.api;
 
-import dev.custody.group.GroupReply.ResyncProgress;
-import dev.custody.group.GroupRequest.GetResyncProgress;
+import dev.custody.group.rpc.GroupReply.ResyncProgress;
+import dev.custody.group.rpc.GroupRequest.GetResyncProgress;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -12,7 +12,7 @@ import dev.custody.api.model.RegionView;
 import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
 import dev.custody.control.RegionIdentity;
-import dev.custody.group.GroupReply;
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.model.Addresses;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Names;

@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.custody.api.model.JobProgress;
 import dev.custody.control.jobs.Job;
-import dev.custody.group.GroupReply.ResyncProgress;
-import dev.custody.group.GroupRequest.GetResyncProgress;
+import dev.custody.group.rpc.GroupReply.ResyncProgress;
+import dev.custody.group.rpc.GroupRequest.GetResyncProgress;
 import dev.custody.mirror.link.CompletionForecast;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Outcome;

@@ -1,6 +1,6 @@
 package dev.custody.control;
 
-import dev.custody.group.AuditSink;
+import dev.custody.group.primary.AuditSink;
 import dev.custody.model.AuditEvent;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package dev.custody.gateway;
 
-import dev.custody.group.GroupReply;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;

@@ -1,11 +1,11 @@
 package dev.custody.gateway;
 
-import dev.custody.group.AttachedClient;
-import dev.custody.group.Attachment;
-import dev.custody.group.GroupClient;
-import dev.custody.group.GroupReply;
-import dev.custody.group.GroupRequest;
-import dev.custody.group.LocalClients;
+import dev.custody.group.rpc.AttachedClient;
+import dev.custody.group.rpc.Attachment;
+import dev.custody.group.rpc.GroupClient;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.rpc.LocalClients;
 import dev.custody.replication.Catalog;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package dev.custody.gateway;
 
-import dev.custody.group.GroupClient;
-import dev.custody.group.GroupReply;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupClient;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;
 import java.util.UUID;

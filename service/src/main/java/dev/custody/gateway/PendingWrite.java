@@ -1,6 +1,6 @@
 package dev.custody.gateway;
 
-import dev.custody.group.DiskError;
+import dev.custody.group.rpc.DiskError;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

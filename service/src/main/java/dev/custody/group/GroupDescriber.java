@@ -1,10 +1,20 @@
 package dev.custody.group;
 
 import dev.custody.custody.RegionCustody;
+import dev.custody.group.backup.Divergence;
+import dev.custody.group.delta.StallDetector;
+import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.peer.GroupMirror;
+import dev.custody.group.peer.LagControl;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.ServerControl;
+import dev.custody.group.primary.ServerSupervisor;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain.Retained;
-import dev.custody.mirror.TransferScheduler;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import java.util.ArrayList;

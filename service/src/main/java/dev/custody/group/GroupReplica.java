@@ -2,6 +2,13 @@ package dev.custody.group;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.group.peer.WriteTimes;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.CommandCodec;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.StateSize;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.mirror.link.SlidingSum;
 import dev.custody.model.Placement;

@@ -1,9 +1,21 @@
 package dev.custody.group;
 
 import dev.custody.custody.PeerRecord;
+import dev.custody.group.command.SpaceReservations;
+import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.primary.PrimaryTicker;
+import dev.custody.group.primary.ScanQueue;
+import dev.custody.group.primary.ShardContext;
+import dev.custody.group.primary.WriteAdmission;
+import dev.custody.group.rpc.AttachmentLister;
+import dev.custody.group.rpc.AttachmentQueries;
+import dev.custody.group.rpc.GroupClient;
+import dev.custody.group.rpc.GroupMessage;
+import dev.custody.group.rpc.LocalClients;
+import dev.custody.group.rpc.RoutingGroupClient;
+import dev.custody.group.state.GroupState;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.MirrorMessage.CustodyQuery;
-import dev.custody.mirror.TransferScheduler;
 import dev.custody.mirror.link.LinkMessage;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;

@@ -1,6 +1,13 @@
 package dev.custody.group;
 
-import dev.custody.mirror.TransferScheduler;
+import dev.custody.group.command.SpaceReservations;
+import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.primary.PrimaryTicker;
+import dev.custody.group.primary.ScanQueue;
+import dev.custody.group.primary.ShardContext;
+import dev.custody.group.primary.WriteAdmission;
+import dev.custody.group.rpc.AttachmentQueries;
+import dev.custody.group.rpc.GroupClient;
 import dev.custody.runtime.DeferredTasks;
 import dev.custody.storage.ShardStore;
 import java.util.Map;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A chunk's blocks as they cross the link: either {@code blocks}, or {@code zstdFrame} with their encoded form. */
 public record ChunkPayload(
         @Wire(1) BlockBatch blocks, @Wire(2) byte @Nullable [] zstdFrame) {
-    static final ChunkPayload EMPTY = createUncompressed(BlockBatch.EMPTY);
+    public static final ChunkPayload EMPTY = createUncompressed(BlockBatch.EMPTY);
 
     /** On database pages, level 3 saves 4% more at half the speed. */
     private static final int ZSTD_LEVEL = 1;
@@ -27,19 +27,19 @@ public record ChunkPayload(
         Zstd.decompress(Zstd.compress(new byte[1], ZSTD_LEVEL), 1);
     }
 
-    static ChunkPayload createUncompressed(BlockBatch blocks) {
+    public static ChunkPayload createUncompressed(BlockBatch blocks) {
         return new ChunkPayload(blocks, null);
     }
 
     /** Takes about 3 ms per MiB, so it must not run on an event loop. The result is uncompressed unless it pays. */
-    static ChunkPayload compressBlocks(BlockBatch blocks) {
+    public static ChunkPayload compressBlocks(BlockBatch blocks) {
         byte[] frame = Zstd.compress(blocks.getBytes(), ZSTD_LEVEL);
         return frame.length <= blocks.getBytes().length * MAX_COMPRESSED_FRACTION
                 ? new ChunkPayload(BlockBatch.EMPTY, frame)
                 : createUncompressed(blocks);
     }
 
-    boolean isCompressed() {
+    public boolean isCompressed() {
         return zstdFrame != null;
     }
 
@@ -48,8 +48,7 @@ public record ChunkPayload(
     }
 
     /** Returns the uncompressed payload, or null if the frame is malformed or a block fails its checksum. */
-    @Nullable
-    ChunkPayload decompressBlocks() {
+    public @Nullable ChunkPayload decompressBlocks() {
         if (zstdFrame == null) {
             return this;
         }

@@ -69,7 +69,7 @@ public sealed interface MirrorMessage extends Message {
             return withPayload(ChunkPayload.EMPTY);
         }
 
-        DeltaChunk withPayload(ChunkPayload newPayload) {
+        public DeltaChunk withPayload(ChunkPayload newPayload) {
             return new DeltaChunk(
                     groupId,
                     delta,

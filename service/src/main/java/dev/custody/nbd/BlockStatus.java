@@ -1,6 +1,6 @@
 package dev.custody.nbd;
 
-import dev.custody.group.GroupReply;
+import dev.custody.group.rpc.GroupReply;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package dev.custody.nbd;
 
 import dev.custody.gateway.DiskHandle;
-import dev.custody.group.DiskError;
-import dev.custody.group.GroupReply;
+import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupReply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.charset.StandardCharsets;

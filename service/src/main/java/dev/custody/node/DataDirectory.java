@@ -2,7 +2,7 @@ package dev.custody.node;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.custody.config.YamlFiles;
-import dev.custody.storage.FileVolume;
+import dev.custody.storage.file.FileVolume;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package dev.custody.node;
 
-import dev.custody.storage.FileVolume;
+import dev.custody.storage.file.FileVolume;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.slf4j.Logger;

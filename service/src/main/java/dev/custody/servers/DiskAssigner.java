@@ -1,7 +1,7 @@
 package dev.custody.servers;
 
-import dev.custody.group.DiskOwners.Owner;
-import dev.custody.group.ServerSupervisor.OwnerLog;
+import dev.custody.group.primary.ServerSupervisor.OwnerLog;
+import dev.custody.group.state.DiskOwners.Owner;
 import dev.custody.model.ServerSpec;
 import dev.custody.servers.ServerMessage.ServerReport;
 import dev.custody.servers.ServerMessage.StartRequest;

@@ -1,6 +1,6 @@
 package dev.custody.servers;
 
-import dev.custody.group.ServerSupervisor.OwnerTable;
+import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.model.ServerCondition;
 import dev.custody.runtime.EventLoop;
 import dev.custody.servers.ServerMessage.Assignment;

@@ -1,9 +1,9 @@
 package dev.custody.servers;
 
-import dev.custody.group.ServerSupervisor.Goal;
-import dev.custody.group.ServerSupervisor.OwnerLog;
-import dev.custody.group.ServerSupervisor.OwnerTable;
-import dev.custody.group.ServerSupervisor.Plan;
+import dev.custody.group.primary.ServerSupervisor.Goal;
+import dev.custody.group.primary.ServerSupervisor.OwnerLog;
+import dev.custody.group.primary.ServerSupervisor.OwnerTable;
+import dev.custody.group.primary.ServerSupervisor.Plan;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.runtime.EventLoop;

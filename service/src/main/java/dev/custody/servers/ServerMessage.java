@@ -1,7 +1,7 @@
 package dev.custody.servers;
 
-import dev.custody.group.DiskOwners.Owner;
-import dev.custody.group.ServerSupervisor.OwnerTable;
+import dev.custody.group.primary.ServerSupervisor.OwnerTable;
+import dev.custody.group.state.DiskOwners.Owner;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.Wire;

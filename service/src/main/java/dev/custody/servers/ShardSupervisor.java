@@ -1,6 +1,6 @@
 package dev.custody.servers;
 
-import dev.custody.group.ServerSupervisor;
+import dev.custody.group.primary.ServerSupervisor;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.ServerCondition;

@@ -7,7 +7,7 @@ import java.util.List;
 public final class LostBlockException extends CorruptDataException {
     private static final long serialVersionUID = 1;
 
-    LostBlockException(long address) {
+    public LostBlockException(long address) {
         super("block at address=%d was lost in the backup that it was copied from".formatted(address));
     }
 

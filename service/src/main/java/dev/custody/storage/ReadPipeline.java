@@ -8,23 +8,23 @@ import org.jspecify.annotations.Nullable;
  * Overlaps consecutive reads of one scan. Each read starts where the previous one ends, which is known once that has
  * scanned its indexes, so only the data is read in parallel. Results are delivered in order.
  */
-final class ReadPipeline {
-    interface Read {
+public final class ReadPipeline {
+    public interface Read {
         void start(Slot slot);
     }
 
     /** The place of one started read in the order of delivery. */
-    final class Slot {
+    public final class Slot {
         private @Nullable Runnable delivery;
 
         /** Lets the next read start. The read that reaches the end does not call this. */
-        void finishScan() {
+        public void finishScan() {
             isScanning = false;
             startNextRead();
         }
 
         /** {@code isLast} closes the pipeline just before {@code callback} runs. */
-        void deliver(boolean isLast, Runnable callback) {
+        public void deliver(boolean isLast, Runnable callback) {
             delivery = () -> {
                 closed = isLast;
                 callback.run();
@@ -38,13 +38,13 @@ final class ReadPipeline {
     private boolean isScanning;
     private boolean closed;
 
-    void addRead(Read read) {
+    public void addRead(Read read) {
         waitingReads.add(read);
         startNextRead();
     }
 
     /** Starts and delivers nothing more. */
-    void close() {
+    public void close() {
         closed = true;
     }
 

@@ -11,7 +11,7 @@ public final class StateBudget {
     private final Map<UUID, Long> bytesByGroupId = new HashMap<>();
     private long totalBytes;
 
-    StateBudget(long limitBytes) {
+    public StateBudget(long limitBytes) {
         this.limitBytes = limitBytes;
     }
 
@@ -29,7 +29,7 @@ public final class StateBudget {
         return totalBytes + addedBytes <= limitBytes;
     }
 
-    void removeGroup(UUID groupId) {
+    public void removeGroup(UUID groupId) {
         totalBytes -= Objects.requireNonNullElse(bytesByGroupId.remove(groupId), 0L);
     }
 }

@@ -51,7 +51,7 @@ public record StorageOptions(
     private static final int HEAP_TO_STATE_RATIO = 16;
 
     /** Returns the default options, with checkpoints small enough for the reserve of a volume of {@code capacityBytes}. */
-    static StorageOptions createForVolume(long capacityBytes, Duration scrubInterval) {
+    public static StorageOptions createForVolume(long capacityBytes, Duration scrubInterval) {
         long checkpointBytes = DEFAULT.computeReservedBytes(capacityBytes) / RESERVE_TO_CHECKPOINT_RATIO;
         return new StorageOptions(
                 DEFAULT.segmentBytes,
@@ -79,7 +79,7 @@ public record StorageOptions(
     }
 
     /** Returns the zeroes written ahead of small batches in the log; none if segments are too short to gain. */
-    int computePaddingBytes() {
+    public int computePaddingBytes() {
         return segmentBytes >= 4 * PADDING_BYTES ? PADDING_BYTES : 0;
     }
 

@@ -6,7 +6,7 @@ import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.Json;
 import dev.custody.control.jobs.InMemoryJobStore;
-import dev.custody.group.RegionAttachments;
+import dev.custody.group.rpc.RegionAttachments;
 import dev.custody.security.AccessTokens;
 import dev.custody.security.Role;
 import dev.custody.security.TokenFile;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.AttachmentList;
-import dev.custody.group.AttachedClient;
-import dev.custody.group.RegionAttachments;
+import dev.custody.group.rpc.AttachedClient;
+import dev.custody.group.rpc.RegionAttachments;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

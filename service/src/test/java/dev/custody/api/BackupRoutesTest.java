@@ -9,7 +9,7 @@ import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.SparseStreamTest;
-import dev.custody.group.GroupReply;
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;

@@ -13,7 +13,7 @@ import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.RegionStatus;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
 import java.io.IOException;
 import java.util.List;

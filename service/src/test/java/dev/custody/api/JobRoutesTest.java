@@ -9,7 +9,7 @@ import dev.custody.api.model.JobProgress;
 import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.control.jobs.JobEvent;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;

@@ -2,7 +2,7 @@ package dev.custody.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupReply.ResyncProgress;
+import dev.custody.group.rpc.GroupReply.ResyncProgress;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Reprotection;
 import java.util.List;

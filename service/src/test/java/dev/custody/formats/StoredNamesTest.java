@@ -24,9 +24,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class StoredNamesTest {
     private static final Map<String, String> CLASS_NAMES_BY_FORMAT = Map.ofEntries(
             Map.entry("audit_segment", "control.AuditSegments$Content"),
-            Map.entry("group_command", "group.GroupCommand"),
-            Map.entry("group_image", "storage.GroupImage"),
-            Map.entry("group_state", "group.GroupState"),
+            Map.entry("group_command", "group.state.GroupCommand"),
+            Map.entry("group_image", "storage.engine.GroupImage"),
+            Map.entry("group_state", "group.state.GroupState"),
             Map.entry("job_definition", "control.jobs.JobDefinition"),
             Map.entry("job_event", "control.jobs.JobEvent"),
             Map.entry("job_header", "control.jobs.JobZnodes$DefinitionHeader"),

@@ -5,10 +5,10 @@ import static dev.custody.gateway.InMemoryGroup.EXPORT_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.gateway.ManualGroupClient.QueuedCall;
-import dev.custody.group.DiskError;
-import dev.custody.group.GroupReply;
-import dev.custody.group.GroupRequest;
-import dev.custody.group.LocalClients;
+import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.rpc.LocalClients;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package dev.custody.gateway;
 
-import dev.custody.group.Attachment;
-import dev.custody.group.DiskError;
-import dev.custody.group.GroupReply;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.Attachment;
+import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
 import dev.custody.model.CustodyState;

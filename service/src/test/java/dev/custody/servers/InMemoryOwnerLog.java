@@ -1,8 +1,8 @@
 package dev.custody.servers;
 
-import dev.custody.group.DiskOwners.Owner;
-import dev.custody.group.ServerSupervisor.OwnerLog;
-import dev.custody.group.ServerSupervisor.OwnerTable;
+import dev.custody.group.primary.ServerSupervisor.OwnerLog;
+import dev.custody.group.primary.ServerSupervisor.OwnerTable;
+import dev.custody.group.state.DiskOwners.Owner;
 import java.util.HashMap;
 import java.util.List;
 

@@ -2,8 +2,8 @@ package dev.custody.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.ServerSupervisor.Goal;
-import dev.custody.group.ServerSupervisor.Plan;
+import dev.custody.group.primary.ServerSupervisor.Goal;
+import dev.custody.group.primary.ServerSupervisor.Plan;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;

@@ -1,6 +1,6 @@
 package dev.custody.simulation;
 
-import dev.custody.storage.Volume;
+import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

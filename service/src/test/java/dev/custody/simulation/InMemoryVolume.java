@@ -1,7 +1,7 @@
 package dev.custody.simulation;
 
 import dev.custody.storage.CorruptDataException;
-import dev.custody.storage.Volume;
+import dev.custody.storage.file.Volume;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

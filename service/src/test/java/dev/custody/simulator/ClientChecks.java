@@ -1,7 +1,7 @@
 package dev.custody.simulator;
 
-import dev.custody.group.GroupReply.Detail;
-import dev.custody.group.GroupReply.Status;
+import dev.custody.group.rpc.GroupReply.Detail;
+import dev.custody.group.rpc.GroupReply.Status;
 import java.util.List;
 import java.util.function.Consumer;
 

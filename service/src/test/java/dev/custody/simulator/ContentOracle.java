@@ -3,7 +3,7 @@ package dev.custody.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.jobs.Job;
-import dev.custody.group.GroupReply.HistoryEvent;
+import dev.custody.group.rpc.GroupReply.HistoryEvent;
 import dev.custody.model.Backup;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;

@@ -2,8 +2,8 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupReply.Detail;
-import dev.custody.group.GroupReply.Status;
+import dev.custody.group.rpc.GroupReply.Detail;
+import dev.custody.group.rpc.GroupReply.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

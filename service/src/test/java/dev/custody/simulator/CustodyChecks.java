@@ -2,8 +2,8 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupReply.Detail;
-import dev.custody.group.GroupReply.HistoryEvent;
+import dev.custody.group.rpc.GroupReply.Detail;
+import dev.custody.group.rpc.GroupReply.HistoryEvent;
 import dev.custody.model.Backup;
 import java.util.Iterator;
 import java.util.List;

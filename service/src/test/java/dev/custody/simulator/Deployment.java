@@ -2,8 +2,8 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupReply.Status;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;

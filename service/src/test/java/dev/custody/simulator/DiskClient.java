@@ -5,9 +5,9 @@ import static dev.custody.simulator.GroupOracle.CHECKED_BYTES;
 import static dev.custody.simulator.GroupOracle.DISK_NAMES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupReply.Detail;
-import dev.custody.group.GroupReply.Status;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupReply.Detail;
+import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Names;
 import dev.custody.model.Protection;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.gateway.AttachResult;
 import dev.custody.gateway.DiskHandle;
 import dev.custody.gateway.ExportName;
-import dev.custody.group.DiskError;
+import dev.custody.group.rpc.DiskError;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -4,9 +4,9 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupReply.Diff;
-import dev.custody.group.GroupReply.Status;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupReply.Diff;
+import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.JobAction;
 import dev.custody.model.Protection;

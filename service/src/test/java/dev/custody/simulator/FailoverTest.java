@@ -3,7 +3,7 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupReply.Status;
+import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;

@@ -8,10 +8,10 @@ import static dev.custody.simulator.BackupFixture.findLabel;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.Attachment;
-import dev.custody.group.DiskError;
-import dev.custody.group.GroupReply;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.Attachment;
+import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;

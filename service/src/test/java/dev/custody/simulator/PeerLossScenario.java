@@ -2,7 +2,7 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupReply.Status;
+import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.CommandResult;

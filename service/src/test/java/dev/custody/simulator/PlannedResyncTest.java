@@ -4,8 +4,8 @@ import static dev.custody.model.CustodyState.ACTIVE;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupReply.Status;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;

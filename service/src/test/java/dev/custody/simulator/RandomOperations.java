@@ -1,9 +1,9 @@
 package dev.custody.simulator;
 
 import dev.custody.control.jobs.JobParameters;
-import dev.custody.group.GroupReply.Detail;
-import dev.custody.group.GroupReply.Status;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupReply.Detail;
+import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;

@@ -1,6 +1,6 @@
 package dev.custody.simulator;
 
-import dev.custody.group.GroupReply.Status;
+import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;

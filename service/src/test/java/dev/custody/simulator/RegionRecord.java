@@ -1,8 +1,8 @@
 package dev.custody.simulator;
 
 import dev.custody.control.jobs.Job;
-import dev.custody.group.GroupReply.Detail;
-import dev.custody.group.GroupReply.HistoryEvent;
+import dev.custody.group.rpc.GroupReply.Detail;
+import dev.custody.group.rpc.GroupReply.HistoryEvent;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;

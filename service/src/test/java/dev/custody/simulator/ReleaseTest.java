@@ -3,8 +3,8 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupReply.HistoryEvent;
-import dev.custody.group.GroupReply.Status;
+import dev.custody.group.rpc.GroupReply.HistoryEvent;
+import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;

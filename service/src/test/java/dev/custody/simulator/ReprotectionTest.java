@@ -4,7 +4,7 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.jobs.Job;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Blocks;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;

@@ -6,7 +6,7 @@ import static dev.custody.simulator.RegionRecord.getTarget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.jobs.Job;
-import dev.custody.group.GroupReply.HistoryEvent;
+import dev.custody.group.rpc.GroupReply.HistoryEvent;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;

@@ -3,7 +3,7 @@ package dev.custody.simulator;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupReply.Status;
+import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.model.JobAction;
 import dev.custody.model.Protection;
 import java.time.Duration;

@@ -3,9 +3,9 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupReply.Detail;
-import dev.custody.group.GroupReply.Status;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupReply.Detail;
+import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;

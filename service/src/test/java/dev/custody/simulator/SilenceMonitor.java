@@ -2,8 +2,8 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupReply.HistoryEvent;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupReply.HistoryEvent;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.AuditEvent;
 import java.time.Duration;
 import java.util.ArrayList;

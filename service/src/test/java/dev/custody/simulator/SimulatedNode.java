@@ -2,19 +2,19 @@ package dev.custody.simulator;
 
 import dev.custody.control.jobs.JobController;
 import dev.custody.gateway.Gateway;
-import dev.custody.group.GroupClient;
 import dev.custody.group.Shard;
-import dev.custody.group.ShardContext;
-import dev.custody.mirror.TransferOptions;
-import dev.custody.mirror.TransferScheduler;
+import dev.custody.group.delta.TransferOptions;
+import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.primary.ShardContext;
+import dev.custody.group.rpc.GroupClient;
 import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.mirror.link.LinkCoordinator;
 import dev.custody.model.NodeId;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
-import dev.custody.storage.DiskShardStore;
 import dev.custody.storage.StorageOptions;
+import dev.custody.storage.engine.DiskShardStore;
 import java.time.Duration;
 
 /** One node with one shard: the production storage, replication, group, gateway and job code on simulated devices. */

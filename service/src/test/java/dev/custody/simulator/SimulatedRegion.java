@@ -2,10 +2,10 @@ package dev.custody.simulator;
 
 import dev.custody.control.jobs.InMemoryJobStore;
 import dev.custody.control.jobs.JobStore;
-import dev.custody.group.GroupReply;
-import dev.custody.group.GroupRequest;
-import dev.custody.group.ServerSupervisor;
-import dev.custody.group.ShardContext;
+import dev.custody.group.primary.ServerSupervisor;
+import dev.custody.group.primary.ShardContext;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;

@@ -1,6 +1,6 @@
 package dev.custody.simulator;
 
-import dev.custody.group.ServerSupervisor;
+import dev.custody.group.primary.ServerSupervisor;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.runtime.EventLoop;

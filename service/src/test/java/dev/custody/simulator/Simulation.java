@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobParameters;
-import dev.custody.group.GroupReply.Status;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobParameters;
-import dev.custody.group.GroupReply;
-import dev.custody.group.GroupReply.Detail;
-import dev.custody.group.GroupReply.Status;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupReply.Detail;
+import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;

@@ -2,7 +2,7 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.DiskError;
+import dev.custody.group.rpc.DiskError;
 import dev.custody.model.Protection;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

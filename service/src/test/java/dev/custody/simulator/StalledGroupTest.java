@@ -4,7 +4,7 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Names;
 import dev.custody.simulation.NetworkFabric;
 import java.time.Duration;

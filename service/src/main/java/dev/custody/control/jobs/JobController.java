@@ -2,7 +2,7 @@ package dev.custody.control.jobs;
 
 import dev.custody.control.ControllerListener;
 import dev.custody.control.RegionException;
-import dev.custody.group.GroupClient;
+import dev.custody.group.rpc.GroupClient;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Map;

@@ -2,9 +2,9 @@ package dev.custody.control.jobs;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.custody.group.GroupClient;
-import dev.custody.group.GroupReply;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupClient;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;

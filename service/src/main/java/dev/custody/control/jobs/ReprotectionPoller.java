@@ -1,7 +1,7 @@
 package dev.custody.control.jobs;
 
-import dev.custody.group.GroupClient;
-import dev.custody.group.GroupRequest;
+import dev.custody.group.rpc.GroupClient;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Names;
 import dev.custody.model.Reprotection;
 import dev.custody.runtime.EventLoop;

@@ -2,7 +2,7 @@ package dev.custody.node.monitoring;
 
 import dev.custody.control.ZooKeeperRegion;
 import dev.custody.control.ensemble.EnsembleAccess;
-import dev.custody.group.GroupClient;
+import dev.custody.group.rpc.GroupClient;
 import dev.custody.model.NodeId;
 import dev.custody.security.NodeTls;
 import java.util.function.LongSupplier;

@@ -1,6 +1,6 @@
 package dev.custody.node.monitoring;
 
-import dev.custody.group.GroupReply;
+import dev.custody.group.rpc.GroupReply;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.NodeState;
-import dev.custody.group.GroupReply.Status;
+import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
 import dev.custody.model.ServerCondition;

@@ -1,6 +1,6 @@
 package dev.custody.node.monitoring;
 
-import dev.custody.group.GroupClient;
+import dev.custody.group.rpc.GroupClient;
 import dev.custody.runtime.EventLoop;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

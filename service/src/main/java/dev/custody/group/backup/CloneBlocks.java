@@ -1,0 +1,231 @@
+package dev.custody.group.backup;
+
+import dev.custody.group.primary.OtherGroups;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.CloneOrigin;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Blocks;
+import dev.custody.model.Extent;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers.ExtentSlice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies blocks from a clone's origin into its gaps: the ranges that have not been written since it was created. A
+ * range is claimed from before a client's write or a copy is proposed until it commits, so a copy never replaces a write.
+ */
+public final class CloneBlocks {
+    private static final int STEP_EXTENT_COUNT = 256;
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final PrimaryContext context;
+    private final OtherGroups otherGroups;
+    private final List<Extent> writeClaims = new ArrayList<>();
+    private final List<Extent> copyClaims = new ArrayList<>();
+    private List<Runnable> waiters = new ArrayList<>();
+
+    public CloneBlocks(PrimaryContext context, OtherGroups otherGroups) {
+        this.context = context;
+        this.otherGroups = otherGroups;
+    }
+
+    /** Returns the first committed gap in the given blocks of a disk, or null. */
+    @Nullable
+    Extent findGap(int diskNumber, long startAddress, long endAddress) {
+        CloneOrigin origin = context.getCommitted().getOrigin();
+        if (origin == null) {
+            return null;
+        }
+        long limit = Math.min(
+                endAddress,
+                Blocks.toEndAddress(diskNumber, origin.attachDisk(diskNumber).sizeBytes()));
+        long headLayerId = context.getCommitted().getChain().getHeadLayerId();
+        long gapStart = Math.max(startAddress, origin.copiedAddress());
+        while (gapStart < limit) {
+            ExtentSlice written = context.getLayers()
+                    .listChanges(origin.baseLayerId(), headLayerId, gapStart, limit, STEP_EXTENT_COUNT);
+            long gapEnd = written.endAddress();
+            for (Extent extent : written.extents()) {
+                if (extent.startAddress() > gapStart) {
+                    gapEnd = extent.startAddress();
+                    break;
+                }
+                gapStart = extent.endAddress();
+            }
+            if (gapStart < gapEnd) {
+                return new Extent(gapStart, gapEnd, false);
+            }
+        }
+        return null;
+    }
+
+    /** Claims {@code range} for a client's write, unless a copy into it is uncommitted. */
+    boolean tryClaimForWrite(Extent range) {
+        if (findFirstClaimedAddress(copyClaims, range) < range.endAddress()) {
+            return false;
+        }
+        writeClaims.add(range);
+        return true;
+    }
+
+    void releaseWriteClaim(Extent range) {
+        releaseClaim(writeClaims, range);
+    }
+
+    void runAfterNextRelease(Runnable task) {
+        waiters.add(() -> runUntilReadable(task));
+    }
+
+    /** Runs {@code task}, and again later if it finds the index damaged. */
+    void runUntilReadable(Runnable task) {
+        try {
+            task.run();
+        } catch (CorruptDataException exception) {
+            context.reportCorruption(exception);
+            retryLater(() -> runUntilReadable(task));
+        }
+    }
+
+    /**
+     * Fills the gaps in about 1 MiB of the origin's data from {@code startAddress} on. Once that has committed, {@code
+     * onCopied} gets the address where it ended. If the group has ceased to be this clone, nothing is copied.
+     */
+    void copyBlocks(CloneOrigin origin, int diskNumber, long startAddress, LongConsumer onCopied) {
+        var request = new GroupRequest.ReadAllocated(
+                origin.attachDisk(diskNumber), Blocks.toOffset(diskNumber, startAddress));
+        otherGroups.callUntilAnswered(
+                origin.groupName(),
+                request,
+                reply -> context.runWhenAdmitted(() -> {
+                    if (!isCurrent(origin)) {
+                        onCopied.accept(startAddress);
+                    } else if (reply.error() != null
+                            || !context.getLog().requestSpace(reply.blocks().getBytes().length)) {
+                        retryLater(() -> copyBlocks(origin, diskNumber, startAddress, onCopied));
+                    } else {
+                        long endAddress = Blocks.toEndAddress(diskNumber, reply.endOffset());
+                        runUntilReadable(new Copy(
+                                origin, diskNumber, reply.blocks(), startAddress, endAddress, onCopied)::proposeGaps);
+                    }
+                }));
+    }
+
+    /** Returns whether {@code origin} will still be the group's origin when the next entry is applied. */
+    boolean isCurrent(CloneOrigin origin) {
+        CloneOrigin proposed = context.getProposed().getOrigin();
+        return proposed != null && proposed.requestId().equals(origin.requestId());
+    }
+
+    private void retryLater(Runnable task) {
+        context.getLoop().schedule(RETRY_DELAY, () -> {
+            if (!context.isStopped()) {
+                task.run();
+            }
+        });
+    }
+
+    private void releaseClaim(List<Extent> claims, Extent range) {
+        claims.remove(range);
+        List<Runnable> tasks = waiters;
+        waiters = new ArrayList<>();
+        if (!tasks.isEmpty()) {
+            context.getLoop().execute(() -> {
+                if (!context.isStopped()) {
+                    tasks.forEach(Runnable::run);
+                }
+            });
+        }
+    }
+
+    /** Returns the end of {@code range} if no claim overlaps it. */
+    private static long findFirstClaimedAddress(List<Extent> claims, Extent range) {
+        return claims.stream()
+                .filter(claim -> claim.endAddress() > range.startAddress())
+                .mapToLong(claim -> Math.max(claim.startAddress(), range.startAddress()))
+                .reduce(range.endAddress(), Math::min);
+    }
+
+    private final class Copy {
+        private final CloneOrigin origin;
+        private final int diskNumber;
+        private final BlockBatch blocks;
+        private final long endAddress;
+        private final LongConsumer onCopied;
+        private long address;
+
+        Copy(
+                CloneOrigin origin,
+                int diskNumber,
+                BlockBatch blocks,
+                long startAddress,
+                long endAddress,
+                LongConsumer onCopied) {
+            this.origin = origin;
+            this.diskNumber = diskNumber;
+            this.blocks = blocks;
+            this.address = startAddress;
+            this.endAddress = endAddress;
+            this.onCopied = onCopied;
+        }
+
+        void proposeGaps() {
+            for (Extent gap = findNextGap(); gap != null; gap = findNextGap()) {
+                long unclaimedEnd =
+                        Math.min(findFirstClaimedAddress(writeClaims, gap), findFirstClaimedAddress(copyClaims, gap));
+                if (unclaimedEnd == gap.startAddress()) {
+                    runAfterNextRelease(this::proposeGaps);
+                    return;
+                }
+                Extent range = new Extent(gap.startAddress(), unclaimedEnd, false);
+                copyClaims.add(range);
+                context.propose(new GroupCommand.FillGap(context.getLoop().getWallClockMillis()), selectRange(range));
+                context.getLog().runAfterCommit(() -> releaseClaim(copyClaims, range));
+                address = unclaimedEnd;
+            }
+            context.getLog().runAfterCommit(() -> onCopied.accept(endAddress));
+        }
+
+        private @Nullable Extent findNextGap() {
+            return isCurrent(origin) ? findGap(diskNumber, address, endAddress) : null;
+        }
+
+        /** Holes become zero extents, so that the whole range ceases to be a gap. Checksums are carried over. */
+        private BlockBatch selectRange(Extent range) {
+            List<Extent> extents = new ArrayList<>();
+            int skippedBlockCount = 0;
+            int blockCount = 0;
+            long position = range.startAddress();
+            for (Extent extent : blocks.listExtents()) {
+                long start = Math.clamp(range.startAddress(), extent.startAddress(), extent.endAddress());
+                long end = Math.clamp(range.endAddress(), extent.startAddress(), extent.endAddress());
+                skippedBlockCount += (int) (start - extent.startAddress());
+                if (start < end) {
+                    if (position < start) {
+                        extents.add(new Extent(position, start, true));
+                    }
+                    extents.add(new Extent(start, end, false));
+                    blockCount += (int) (end - start);
+                    position = end;
+                }
+            }
+            if (position < range.endAddress()) {
+                extents.add(new Extent(position, range.endAddress(), true));
+            }
+            int firstIndex = skippedBlockCount;
+            int[] checksums = IntStream.range(0, blockCount)
+                    .map(index -> blocks.getChecksum(firstIndex + index))
+                    .toArray();
+            byte[] data = Arrays.copyOfRange(
+                    blocks.getBytes(), blocks.getDataOffset(firstIndex), blocks.getDataOffset(firstIndex + blockCount));
+            return BlockBatch.create(extents, checksums, data);
+        }
+    }
+}

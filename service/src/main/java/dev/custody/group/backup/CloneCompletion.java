@@ -1,0 +1,107 @@
+package dev.custody.group.backup;
+
+import dev.custody.group.io.DiskReader;
+import dev.custody.group.primary.OtherGroups;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.CloneOrigin;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.model.Blocks;
+import dev.custody.model.Names;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Makes a restored group independent: copies the rest of its origin in the background, then releases the backup. */
+public final class CloneCompletion {
+    /** The copies that run at once while the origin has no holes, so that the position of each is known in advance. */
+    private static final int DENSE_COPY_COUNT = 16;
+
+    private final PrimaryContext context;
+    private final OtherGroups otherGroups;
+    private final CloneBlocks blocks;
+    private boolean isCopying;
+    private boolean isReleasing;
+    private boolean isDense;
+
+    public CloneCompletion(PrimaryContext context, CloneBlocks blocks, OtherGroups otherGroups) {
+        this.context = context;
+        this.otherGroups = otherGroups;
+        this.blocks = blocks;
+    }
+
+    public void advance() {
+        CloneOrigin origin = context.getCommitted().getOrigin();
+        if (origin != null && !isCopying && blocks.isCurrent(origin) && !Names.isDrillName(context.getGroupName())) {
+            isCopying = true;
+            copyNextBlocks(origin);
+        }
+        List<CloneOrigin> formerOrigins = context.getCommitted().listFormerOrigins();
+        if (!formerOrigins.isEmpty() && !isReleasing) {
+            isReleasing = true;
+            releaseBackup(formerOrigins.getFirst());
+        }
+    }
+
+    private void copyNextBlocks(CloneOrigin origin) {
+        long address = origin.copiedAddress();
+        for (int diskNumber = 0; diskNumber < origin.layout().diskNames().size(); diskNumber++) {
+            long diskEndAddress = Blocks.toEndAddress(
+                    diskNumber, origin.attachDisk(diskNumber).sizeBytes());
+            if (address < diskEndAddress) {
+                copyRanges(origin, diskNumber, Math.max(address, Blocks.toAddress(diskNumber, 0)), diskEndAddress);
+                return;
+            }
+        }
+        finishStep(origin, new GroupCommand.DetachOrigin());
+    }
+
+    private void copyRanges(CloneOrigin origin, int diskNumber, long startAddress, long diskEndAddress) {
+        int copyCount = (int) Math.min(
+                isDense ? DENSE_COPY_COUNT : 1,
+                Math.ceilDiv(diskEndAddress - startAddress, DiskReader.EXPORT_BLOCK_COUNT));
+        SortedMap<Long, Long> endAddressByStart = new TreeMap<>();
+        for (int index = 0; index < copyCount; index++) {
+            long copyStart = startAddress + (long) index * DiskReader.EXPORT_BLOCK_COUNT;
+            blocks.copyBlocks(origin, diskNumber, copyStart, endAddress -> {
+                endAddressByStart.put(copyStart, endAddress);
+                if (endAddressByStart.size() == copyCount) {
+                    long copiedAddress = findContiguousEnd(endAddressByStart);
+                    isDense = copiedAddress - startAddress == (long) copyCount * DiskReader.EXPORT_BLOCK_COUNT;
+                    finishStep(origin, new GroupCommand.RecordCopiedAddress(copiedAddress));
+                }
+            });
+        }
+    }
+
+    private static long findContiguousEnd(SortedMap<Long, Long> endAddressByStart) {
+        long endAddress = endAddressByStart.firstKey();
+        for (Map.Entry<Long, Long> range : endAddressByStart.entrySet()) {
+            if (range.getKey() <= endAddress) {
+                endAddress = Math.max(endAddress, range.getValue());
+            }
+        }
+        return endAddress;
+    }
+
+    private void finishStep(CloneOrigin origin, GroupCommand command) {
+        if (blocks.isCurrent(origin)) {
+            context.propose(command);
+        }
+        context.getLog().runAfterCommit(() -> {
+            isCopying = false;
+            advance();
+        });
+    }
+
+    private void releaseBackup(CloneOrigin origin) {
+        otherGroups.callUntilAnswered(origin.groupName(), new GroupRequest.ReleaseOrigin(origin.requestId()), _ -> {
+            context.propose(new GroupCommand.ForgetOrigin(origin.requestId()));
+            context.getLog().runAfterCommit(() -> {
+                isReleasing = false;
+                advance();
+            });
+        });
+    }
+}

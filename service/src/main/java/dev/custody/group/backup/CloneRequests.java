@@ -1,0 +1,213 @@
+package dev.custody.group.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.group.io.DiskReader;
+import dev.custody.group.primary.OtherGroups;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.rpc.Attachment;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.CloneOrigin;
+import dev.custody.model.Blocks;
+import dev.custody.model.Extent;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between disk requests and the disks of a clone that has gaps. A request inside a gap is answered by the origin.
+ * For any other, the gaps that it depends on are filled first, so the ordinary code never sees one.
+ */
+public final class CloneRequests {
+    /** The ordinary handling of a request, which calls one of the two callbacks. */
+    public interface Handler {
+        void handleRequest(GroupRequest<?> request, Consumer<GroupReply> respond, Runnable retryLater);
+    }
+
+    private record QueuedWrite(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {}
+
+    private final PrimaryContext context;
+    private final OtherGroups otherGroups;
+    private final CloneBlocks blocks;
+    private final Handler handler;
+
+    /** In order of arrival, because a session's writes are logged in sequence. Only the first can be waiting. */
+    private final Queue<QueuedWrite> writes = new ArrayDeque<>();
+
+    public CloneRequests(PrimaryContext context, CloneBlocks blocks, Handler handler, OtherGroups otherGroups) {
+        this.context = context;
+        this.otherGroups = otherGroups;
+        this.blocks = blocks;
+        this.handler = handler;
+    }
+
+    public void handleRequest(GroupRequest<?> request, Consumer<GroupReply> respond, Runnable retryLater) {
+        if (context.getCommitted().getOrigin() == null && writes.isEmpty()) {
+            handler.handleRequest(request, respond, retryLater);
+            return;
+        }
+        switch (request) {
+            case GroupRequest.Write write -> {
+                writes.add(new QueuedWrite(write, respond, retryLater));
+                if (writes.size() == 1) {
+                    blocks.runUntilReadable(this::startWrites);
+                }
+            }
+            case GroupRequest.Read read -> runUnderLease(() -> read(read, respond, retryLater));
+            case GroupRequest.ListAllocation list -> runUnderLease(() -> listAllocation(list, respond, retryLater));
+            default -> handler.handleRequest(request, respond, retryLater);
+        }
+    }
+
+    private void read(GroupRequest.Read request, Consumer<GroupReply> respond, Runnable retryLater) {
+        int diskNumber = request.attachment().diskNumber();
+        long endOffset = request.offset() + request.length();
+        Extent gap = findGap(request.attachment(), request.offset(), request.length());
+        if (gap == null) {
+            handler.handleRequest(request, respond, retryLater);
+            return;
+        }
+        CloneOrigin origin = getOrigin();
+        Attachment originDisk = origin.attachDisk(diskNumber);
+        if (gap.equals(toRange(diskNumber, request.offset(), endOffset)) && endOffset <= originDisk.sizeBytes()) {
+            askOrigin(new GroupRequest.Read(originDisk, request.offset(), request.length()), respond, retryLater);
+        } else {
+            blocks.copyBlocks(
+                    origin,
+                    diskNumber,
+                    gap.startAddress(),
+                    _ -> runUnderLease(() -> read(request, respond, retryLater)));
+        }
+    }
+
+    /** Answers for the prefix that is all gap, or has none. */
+    private void listAllocation(
+            GroupRequest.ListAllocation request, Consumer<GroupReply> respond, Runnable retryLater) {
+        int diskNumber = request.attachment().diskNumber();
+        Extent gap = findGap(request.attachment(), request.offset(), request.length());
+        if (gap == null) {
+            handler.handleRequest(request, respond, retryLater);
+            return;
+        }
+        Attachment originDisk = getOrigin().attachDisk(diskNumber);
+        long gapOffset = Blocks.toOffset(diskNumber, gap.startAddress());
+        if (request.offset() < gapOffset) {
+            handler.handleRequest(
+                    new GroupRequest.ListAllocation(
+                            request.attachment(), request.offset(), gapOffset - request.offset()),
+                    respond,
+                    retryLater);
+        } else if (request.offset() >= originDisk.sizeBytes()) {
+            handler.handleRequest(
+                    new GroupRequest.ListAllocation(
+                            request.attachment(),
+                            request.offset(),
+                            Math.min(
+                                    request.length(),
+                                    Blocks.toOffset(diskNumber, gap.endAddress()) - request.offset())),
+                    respond,
+                    retryLater);
+        } else {
+            long endOffset = Math.min(Blocks.toOffset(diskNumber, gap.endAddress()), originDisk.sizeBytes());
+            askOrigin(
+                    new GroupRequest.ListAllocation(
+                            originDisk, request.offset(), Math.min(request.length(), endOffset - request.offset())),
+                    respond,
+                    retryLater);
+        }
+    }
+
+    private void startWrites() {
+        while (!writes.isEmpty()) {
+            QueuedWrite write = writes.element();
+            GroupRequest.Write request = write.request();
+            if (!isValidLiveRange(request.attachment(), request.offset(), request.length())) {
+                writes.remove();
+                handler.handleRequest(request, write.respond(), write.retryLater());
+                continue;
+            }
+            int diskNumber = request.attachment().diskNumber();
+            Extent range = toRange(diskNumber, request.offset(), request.offset() + request.length());
+            Extent gap = findPartlyWrittenGap(request);
+            if (gap != null) {
+                blocks.copyBlocks(
+                        getOrigin(), diskNumber, gap.startAddress(), _ -> blocks.runUntilReadable(this::startWrites));
+                return;
+            }
+            if (!blocks.tryClaimForWrite(range)) {
+                blocks.runAfterNextRelease(this::startWrites);
+                return;
+            }
+            writes.remove();
+            handler.handleRequest(
+                    request,
+                    reply -> {
+                        blocks.releaseWriteClaim(range);
+                        write.respond().accept(reply);
+                    },
+                    () -> {
+                        blocks.releaseWriteClaim(range);
+                        write.retryLater().run();
+                    });
+        }
+    }
+
+    /** An unaligned write keeps the rest of its first and last block. */
+    private @Nullable Extent findPartlyWrittenGap(GroupRequest.Write request) {
+        long endOffset = request.offset() + request.length();
+        Extent gap =
+                request.offset() % Blocks.BLOCK_BYTES == 0 ? null : findGap(request.attachment(), request.offset(), 1);
+        return gap != null || endOffset % Blocks.BLOCK_BYTES == 0
+                ? gap
+                : findGap(request.attachment(), endOffset - 1, 1);
+    }
+
+    /** An invalid request has no gap, so that the ordinary code rejects it. */
+    private @Nullable Extent findGap(Attachment attachment, long offset, long length) {
+        if (!isValidLiveRange(attachment, offset, length)) {
+            return null;
+        }
+        Extent range = toRange(attachment.diskNumber(), offset, offset + length);
+        return blocks.findGap(attachment.diskNumber(), range.startAddress(), range.endAddress());
+    }
+
+    private boolean isValidLiveRange(Attachment attachment, long offset, long length) {
+        return attachment.backupId() == null
+                && length > 0
+                && DiskReader.checkAccess(context.getCommitted(), attachment, offset, length) == null;
+    }
+
+    /** The origin forgets its backup only after the clone has stopped depending on it, so a resent request succeeds. */
+    private <R extends GroupReply> void askOrigin(
+            GroupRequest<R> request, Consumer<GroupReply> respond, Runnable retryLater) {
+        CloneOrigin origin = getOrigin();
+        otherGroups.callUntilAnswered(origin.groupName(), request, reply -> {
+            if (reply.error() == null) {
+                respond.accept(reply);
+            } else {
+                // Without the lease, a successor may have finished the copy and released the backup.
+                context.getLog().runUnderLease(() -> {
+                    if (blocks.isCurrent(origin)) {
+                        respond.accept(reply);
+                    } else {
+                        retryLater.run();
+                    }
+                });
+            }
+        });
+    }
+
+    private void runUnderLease(Runnable task) {
+        context.getLog().runUnderLease(() -> blocks.runUntilReadable(task));
+    }
+
+    private CloneOrigin getOrigin() {
+        return requireNonNull(context.getCommitted().getOrigin(), "a gap exists only in a clone");
+    }
+
+    private static Extent toRange(int diskNumber, long offset, long endOffset) {
+        return new Extent(Blocks.toAddress(diskNumber, offset), Blocks.toEndAddress(diskNumber, endOffset), false);
+    }
+}

@@ -1,0 +1,192 @@
+package dev.custody.group.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.group.primary.AttemptRun;
+import dev.custody.group.primary.BackupLosses;
+import dev.custody.group.primary.ChangeRules;
+import dev.custody.group.primary.CommandResults;
+import dev.custody.group.primary.OtherGroups;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.BackupTable;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.Layout;
+import dev.custody.model.CommandResult;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import dev.custody.model.ServerSpec;
+import dev.custody.replication.Catalog;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Creates another group from one of this group's backups or, for a drill, from a standby's snapshot. The source is
+ * pinned by a log entry first; from there the primary of any term finishes the request.
+ */
+public final class CloneSource {
+    /** A group without a placement never answers, so the placement is requested again after this time. */
+    private static final Duration CREATION_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration DRY_RUN_TIMEOUT = Duration.ofSeconds(1);
+
+    private final PrimaryContext context;
+    private final OtherGroups otherGroups;
+    private final Catalog catalog;
+    private final Set<String> sentRequestIds = new HashSet<>();
+
+    public CloneSource(PrimaryContext context, Catalog catalog, OtherGroups otherGroups) {
+        this.context = context;
+        this.otherGroups = otherGroups;
+        this.catalog = catalog;
+    }
+
+    public void restoreAsGroup(AttemptRun run, StoredBackup backup, JobTarget target) {
+        var clone = new BackupTable.Clone(
+                run.attempt().requestId(),
+                backup.label().id(),
+                requireNonNull(target.newGroup()),
+                target.startServers(),
+                false);
+        beginClone(run, clone, backup.layout());
+    }
+
+    public void startDrill(AttemptRun run, JobTarget target) {
+        GroupState state = context.getProposed();
+        Layout layout = state.getChain().getNewest().snapshot().layout();
+        if (!run.refuseIfPresent(new ChangeRules(context).checkDrill(), null)) {
+            String snapshotName = Names.formatBackupId(
+                    context.getGroupName(),
+                    getEpoch(),
+                    context.getLoop().getRandom().nextInt());
+            beginClone(
+                    run,
+                    new BackupTable.Clone(
+                            run.attempt().requestId(),
+                            snapshotName,
+                            Names.formatDrillName(context.getGroupName()),
+                            target.startServers(),
+                            false),
+                    requireNonNull(layout));
+        }
+    }
+
+    /** The clone no longer reads from this group. */
+    public void releaseOrigin(GroupRequest.ReleaseOrigin request, Consumer<GroupReply> respond) {
+        CommandResult released = CommandResults.createDone("released", getEpoch());
+        recordCreation(request.requestId(), released);
+        if (context.getProposed().getBackups().findClone(request.requestId()) != null) {
+            context.propose(new GroupCommand.EndClone(request.requestId()));
+        }
+        context.publish(() -> respond.accept(new GroupReply.Command(released)));
+    }
+
+    public void advance() {
+        for (BackupTable.Clone clone : context.getCommitted().getBackups().listClones()) {
+            if (!clone.created() && isUndecided(clone.requestId()) && sentRequestIds.add(clone.requestId())) {
+                sendCreation(clone);
+            }
+        }
+    }
+
+    private void beginClone(AttemptRun run, BackupTable.Clone clone, Layout layout) {
+        if (run.attempt().dryRun()) {
+            Consumer<CommandResult> answer =
+                    result -> run.finish(describeResult(clone, result), GroupCommand.CloseAttempt::new);
+            otherGroups.callGroup(
+                    clone.groupName(),
+                    createRequest(clone, layout, "", true),
+                    DRY_RUN_TIMEOUT,
+                    reply -> answer.accept(reply.result()),
+                    () -> answer.accept(CommandResults.createDone("", 0)));
+        } else {
+            run.finish(
+                    CommandResults.createRunning("creating group " + clone.groupName(), getEpoch()),
+                    entry -> new GroupCommand.BeginClone(
+                            entry, clone, context.getRegions().localRegion()));
+        }
+    }
+
+    private void sendCreation(BackupTable.Clone clone) {
+        if (!isUndecided(clone.requestId())) {
+            sentRequestIds.remove(clone.requestId());
+            return;
+        }
+        GroupState state = context.getCommitted();
+        Layout layout = requireNonNull(state.findBackup(clone.backupId())).layout();
+        String operator =
+                requireNonNull(state.getRequests().findEntry(clone.requestId())).operator();
+        catalog.requestPlacement(clone.groupName());
+        otherGroups.callGroup(
+                clone.groupName(),
+                createRequest(clone, layout, operator, false),
+                CREATION_TIMEOUT,
+                reply -> {
+                    sentRequestIds.remove(clone.requestId());
+                    recordCreation(clone.requestId(), reply.result());
+                },
+                () -> sendCreation(clone));
+    }
+
+    private void recordCreation(String requestId, CommandResult creation) {
+        if (isUndecided(requestId)) {
+            GroupState state = context.getProposed();
+            CommandResult result =
+                    describeResult(requireNonNull(state.getBackups().findClone(requestId)), creation);
+            context.propose(new GroupCommand.RecordCloneCreation(
+                    requireNonNull(state.getRequests().findEntry(requestId))
+                            .withResult(result, context.getLoop().getWallClockMillis())));
+        }
+    }
+
+    private CommandResult describeResult(BackupTable.Clone clone, CommandResult creation) {
+        StoredBackup backup = context.getProposed().findBackup(clone.backupId());
+        String message = creation.outcome() == Outcome.DONE
+                ? "group %s is writable in %s"
+                                .formatted(
+                                        clone.groupName(), context.getRegions().localRegion())
+                        + (backup == null ? "" : BackupLosses.describeLosses(backup))
+                : creation.message();
+        return new CommandResult(creation.outcome(), creation.reason(), message, getEpoch(), null, null);
+    }
+
+    private boolean isUndecided(String requestId) {
+        BackupTable.Clone clone = context.getProposed().getBackups().findClone(requestId);
+        return clone != null && !clone.created();
+    }
+
+    private GroupRequest.CreateClone createRequest(
+            BackupTable.Clone clone, Layout layout, String operator, boolean dryRun) {
+        GroupSpec source = layout.spec();
+        List<ServerSpec> servers = source.servers().stream()
+                .map(server -> clone.startServers()
+                        ? server
+                        : new ServerSpec(
+                                server.name(),
+                                server.bootOrder(),
+                                null,
+                                server.parameters(),
+                                server.hosts(),
+                                server.disks()))
+                .toList();
+        return new GroupRequest.CreateClone(
+                clone.requestId(),
+                operator,
+                context.getGroupName(),
+                clone.backupId(),
+                new Layout(source.withServers(clone.groupName(), servers), layout.diskNames()),
+                dryRun);
+    }
+
+    private long getEpoch() {
+        return context.getProposed().getCustody().current().epoch();
+    }
+}

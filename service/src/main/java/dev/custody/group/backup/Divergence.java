@@ -1,0 +1,172 @@
+package dev.custody.group.backup;
+
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.ChangeSize;
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.SnapshotChain;
+import dev.custody.model.Backup;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Measures how the live disks and the backups differ from their fork, reading only the ranges written since. */
+public final class Divergence {
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+
+    /** Lets the other stand-downs of a storm, and its small deltas, go first. */
+    private static final long COMPARISON_DELAY_MILLIS = 2_000;
+
+    private static final long NOT_SCHEDULED = Long.MIN_VALUE;
+
+    private record LayerPair(long forkLayerId, long headLayerId) {}
+
+    private final PrimaryContext context;
+    private boolean isComparingBackup;
+    private long comparisonStartMillis = NOT_SCHEDULED;
+
+    /** The layers between which {@link #countedSize} was counted; null after a write. */
+    private @Nullable LayerPair countedLayers;
+
+    private ChangeSize countedSize = new ChangeSize(0, 0);
+
+    public Divergence(PrimaryContext context) {
+        this.context = context;
+    }
+
+    public void handleWriteCommit() {
+        countedLayers = null;
+    }
+
+    public ChangeSize countDivergence() {
+        LayerPair layers = getDivergedLayers();
+        if (!layers.equals(countedLayers)) {
+            countedLayers = layers;
+            countedSize = countChanges(layers.forkLayerId(), layers.headLayerId());
+        }
+        return countedSize;
+    }
+
+    /** Returns upper bounds, in time independent of the divergence. */
+    public ChangeSize estimateDivergence() {
+        LayerPair layers = getDivergedLayers();
+        return ChangeSize.estimateChanges(context.getLayers(), layers.forkLayerId(), layers.headLayerId());
+    }
+
+    public Backup describeBackup(StoredBackup backup) {
+        return backup.label().differingBytes() != null
+                ? backup.label()
+                : backup.withSizes(
+                                countChanges(backup.forkLayerId(), backup.layerId())
+                                        .changedBytes(),
+                                null)
+                        .label();
+    }
+
+    /** Starts comparing a backup whose {@code differingBytes} is not known yet, and logs the result. */
+    public void compareNewBackups(long nowMillis) {
+        if (isComparingBackup) {
+            return;
+        }
+        for (StoredBackup backup : context.getCommitted().listBackups()) {
+            if (backup.needsNewComparison()) {
+                isComparingBackup = true;
+                context.propose(new GroupCommand.ResetComparison(backup.label().id()));
+                context.getLog().runAfterCommit(() -> isComparingBackup = false);
+                return;
+            }
+            if (backup.label().differingBytes() == null) {
+                if (comparisonStartMillis == NOT_SCHEDULED) {
+                    comparisonStartMillis = nowMillis + COMPARISON_DELAY_MILLIS;
+                } else if (nowMillis >= comparisonStartMillis) {
+                    comparisonStartMillis = NOT_SCHEDULED;
+                    compareBackup(backup);
+                }
+                return;
+            }
+        }
+    }
+
+    public boolean hasScheduledComparison() {
+        return comparisonStartMillis != NOT_SCHEDULED;
+    }
+
+    /** Compares the live disks with the fork. Writes made meanwhile may or may not be counted. */
+    public void diffWithFork(Consumer<GroupReply> respond) {
+        context.getLog().runUnderLease(() -> {
+            GroupState state = context.getCommitted();
+            SnapshotChain.Retained fork = state.findLikelyFork();
+            Layout layout = state.getChain().getLayout();
+            if (fork == null || layout == null) {
+                respond.accept(new GroupReply.Diff(null, null, List.of()));
+                return;
+            }
+            LayerComparison comparison = new LayerComparison(context.getLayers(), layout, fork.layerId());
+            context.startScan(() -> {
+                if (!fork.equals(state.findLikelyFork())) {
+                    diffWithFork(respond);
+                    return false;
+                }
+                return runStep(
+                        comparison,
+                        state.getChain().getHeadLayerId(),
+                        () -> respond.accept(
+                                new GroupReply.Diff(null, fork.snapshot().id(), comparison.listResults())),
+                        () -> respond.accept(new GroupReply.Diff(DiskError.CORRUPT_DATA, null, List.of())));
+            });
+        });
+    }
+
+    private LayerPair getDivergedLayers() {
+        GroupState state = context.getCommitted();
+        SnapshotChain.Retained fork = state.findLikelyFork();
+        return new LayerPair(
+                fork == null ? Layers.EMPTY : fork.layerId(), state.getChain().getHeadLayerId());
+    }
+
+    private void compareBackup(StoredBackup backup) {
+        isComparingBackup = true;
+        LayerComparison comparison =
+                new LayerComparison(context.getLayersWithLostBlocks(), backup.layout(), backup.forkLayerId());
+        Runnable logResult = () -> {
+            List<GroupReply.DiskDiff> disks = comparison.listResults();
+            context.propose(new GroupCommand.RecordComparison(
+                    backup.label().id(),
+                    disks.stream().mapToLong(GroupReply.DiskDiff::divergedBytes).sum(),
+                    disks.stream()
+                            .mapToLong(GroupReply.DiskDiff::differingBytes)
+                            .sum()));
+            context.getLog().runAfterCommit(() -> isComparingBackup = false);
+        };
+        Runnable retryAfterRepair = () -> context.getLoop().schedule(RETRY_DELAY, () -> isComparingBackup = false);
+        context.startScan(() -> {
+            isComparingBackup = context.getCommitted().findBackup(backup.label().id()) != null;
+            return isComparingBackup && runStep(comparison, backup.layerId(), logResult, retryAfterRepair);
+        });
+    }
+
+    private boolean runStep(LayerComparison comparison, long layerId, Runnable onFinished, Runnable onCorruption) {
+        try {
+            if (comparison.compareNextRanges(layerId)) {
+                return true;
+            }
+        } catch (CorruptDataException exception) {
+            context.reportCorruption(exception);
+            onCorruption.run();
+            return false;
+        }
+        onFinished.run();
+        return false;
+    }
+
+    private ChangeSize countChanges(long baseLayerId, long layerId) {
+        return ChangeSize.countChanges(context.getLayers(), baseLayerId, layerId, context::reportCorruption);
+    }
+}

@@ -1,0 +1,133 @@
+package dev.custody.group.backup;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import dev.custody.group.rpc.GroupReply.DiskDiff;
+import dev.custody.mirror.Layout;
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Blocks;
+import dev.custody.model.Extent;
+import dev.custody.storage.Layers;
+import dev.custody.storage.Layers.BlockSlice;
+import dev.custody.storage.Layers.ExtentSlice;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Compares, in bounded steps, the blocks written since a fork with the fork's content, disk by disk. */
+final class LayerComparison {
+    private static final int STEP_EXTENT_COUNT = 2_048;
+    private static final int STEP_READ_COUNT = 32;
+    private static final int STEP_BLOCK_COUNT = 128;
+    private static final ByteBuffer ZERO_BLOCK =
+            ByteBuffer.allocate(BLOCK_BYTES).asReadOnlyBuffer();
+
+    private final Layers layers;
+    private final List<String> diskNames;
+    private final long forkLayerId;
+    private final List<DiskDiff> results = new ArrayList<>();
+    private long address;
+
+    /** The fork holds no data from {@link #address} up to here, as far as is known. */
+    private long forkHoleEndAddress;
+
+    private long divergedBlockCount;
+    private long differingBlockCount;
+
+    LayerComparison(Layers layers, Layout layout, long forkLayerId) {
+        this.layers = layers;
+        this.diskNames = layout.diskNames();
+        this.forkLayerId = forkLayerId;
+    }
+
+    List<DiskDiff> listResults() {
+        return List.copyOf(results);
+    }
+
+    /** Compares the next ranges as they are in {@code layerId}, and returns whether any remain. */
+    boolean compareNextRanges(long layerId) {
+        if (results.size() == diskNames.size()) {
+            return false;
+        }
+        long diskEndAddress = Blocks.toAddress(results.size() + 1, 0);
+        ExtentSlice changes = layers.listChanges(forkLayerId, layerId, address, diskEndAddress, STEP_EXTENT_COUNT);
+        int readCount = 0;
+        long readBlockCount = 0;
+        for (Extent extent : changes.extents()) {
+            if (forkLayerId == Layers.EMPTY) {
+                // A block of zeroes is never stored as data, so every listed block differs.
+                divergedBlockCount += extent.countBlocks();
+                differingBlockCount += extent.countBlocks();
+                continue;
+            }
+            if (extent.zero() && extent.endAddress() <= forkHoleEndAddress) {
+                divergedBlockCount += extent.countBlocks();
+                continue;
+            }
+            address = comparePrefix(layerId, extent);
+            readBlockCount += address - extent.startAddress();
+            if (extent.zero()) {
+                findForkHole(diskEndAddress);
+            }
+            if (address < extent.endAddress()
+                    || ((++readCount == STEP_READ_COUNT || readBlockCount >= STEP_BLOCK_COUNT)
+                            && address < diskEndAddress)) {
+                return true;
+            }
+        }
+        address = changes.endAddress();
+        if (address == diskEndAddress) {
+            results.add(new DiskDiff(
+                    diskNames.get(results.size()),
+                    divergedBlockCount * BLOCK_BYTES,
+                    differingBlockCount * BLOCK_BYTES));
+            divergedBlockCount = 0;
+            differingBlockCount = 0;
+        }
+        return true;
+    }
+
+    /** Zeroes in a hole of the fork cannot differ from it, so a thin disk's trims are counted without any read. */
+    private void findForkHole(long diskEndAddress) {
+        if (address == diskEndAddress) {
+            forkHoleEndAddress = diskEndAddress;
+            return;
+        }
+        ExtentSlice data = layers.listChanges(Layers.EMPTY, forkLayerId, address, diskEndAddress, 1);
+        forkHoleEndAddress = data.extents().isEmpty()
+                ? data.endAddress()
+                : data.extents().getFirst().startAddress();
+    }
+
+    /** Compares as much of the extent as one read of each side covers, and returns where that ends. */
+    private long comparePrefix(long layerId, Extent extent) {
+        long startAddress = extent.startAddress();
+        BlockSlice current =
+                layers.readChanges(Layers.EMPTY, layerId, startAddress, extent.endAddress(), STEP_BLOCK_COUNT);
+        BlockSlice fork =
+                layers.readChanges(Layers.EMPTY, forkLayerId, startAddress, current.endAddress(), STEP_BLOCK_COUNT);
+        Map<Long, ByteBuffer> currentBlocks = indexBlocks(current.blocks(), fork.endAddress());
+        Map<Long, ByteBuffer> forkBlocks = indexBlocks(fork.blocks(), fork.endAddress());
+        differingBlockCount += Stream.concat(currentBlocks.keySet().stream(), forkBlocks.keySet().stream())
+                .distinct()
+                .filter(key ->
+                        !currentBlocks.getOrDefault(key, ZERO_BLOCK).equals(forkBlocks.getOrDefault(key, ZERO_BLOCK)))
+                .count();
+        divergedBlockCount += fork.endAddress() - startAddress;
+        return fork.endAddress();
+    }
+
+    /** Maps each address below {@code endAddress} to its block. The batch has no zero extents. */
+    private static Map<Long, ByteBuffer> indexBlocks(BlockBatch batch, long endAddress) {
+        Map<Long, ByteBuffer> blocks = new HashMap<>();
+        for (Extent extent : batch.listExtents()) {
+            for (long key = extent.startAddress(); key < Math.min(extent.endAddress(), endAddress); key++) {
+                blocks.put(key, ByteBuffer.wrap(batch.getBytes(), batch.getDataOffset(blocks.size()), BLOCK_BYTES));
+            }
+        }
+        return blocks;
+    }
+}

@@ -1,0 +1,93 @@
+package dev.custody.group.command;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.peer.GroupMirror;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.mirror.Layout;
+import dev.custody.model.AuditEvent;
+import dev.custody.model.Protection;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a standby take over after its peer has been silent for the spec's period. It acts only if the peer's last word
+ * was that the group is protected, so a flapping link that never lets the mirror catch up causes no takeover.
+ */
+public final class AutomaticTakeover {
+    /** Each automatic takeover within this time doubles the period, up to {@link #MAX_DOUBLING_COUNT} times. */
+    private static final Duration DAMPING_WINDOW = Duration.ofDays(1);
+
+    private static final int MAX_DOUBLING_COUNT = 5;
+
+    private final PrimaryContext context;
+    private final GroupMirror mirror;
+    private final CustodyCommands commands;
+
+    public AutomaticTakeover(PrimaryContext context, GroupMirror mirror, CustodyCommands commands) {
+        this.context = context;
+        this.mirror = mirror;
+        this.commands = commands;
+    }
+
+    public void advance(long nowMillis) {
+        boolean hasContact = mirror.isPeerReachable();
+        GroupState state = context.getProposed();
+        Long periodMillis = findPeriodMillis(state);
+        boolean shouldBeArmed = periodMillis != null && (hasContact ? isPeerProtected() : state.isTakeoverArmed());
+        if (shouldBeArmed != state.isTakeoverArmed()) {
+            context.propose(new GroupCommand.ArmTakeover(shouldBeArmed));
+        } else if (shouldBeArmed && hasSilenceLasted(nowMillis, requireNonNull(periodMillis))) {
+            takeOver(state);
+        }
+    }
+
+    /** Returns null unless the region is a complete standby of an active peer, and the spec allows the takeover. */
+    private static @Nullable Long findPeriodMillis(GroupState state) {
+        RegionCustody custody = state.getCustody();
+        Layout layout = state.getChain().getLayout();
+        boolean isEligible = custody.current().isStandby()
+                && !custody.atFork()
+                && custody.demotion() == null
+                && custody.peer() != null
+                && custody.peer().custody().isActive();
+        return isEligible && layout != null ? layout.spec().autoTakeoverMillis() : null;
+    }
+
+    private boolean isPeerProtected() {
+        GroupReply.PeerStatus peer = mirror.describePeer();
+        return peer != null && peer.protection() == Protection.PROTECTED;
+    }
+
+    private boolean hasSilenceLasted(long nowMillis, long periodMillis) {
+        long silentMillis = mirror.measureSilenceMillis(nowMillis);
+        return silentMillis >= periodMillis
+                && silentMillis >= periodMillis << Math.min(MAX_DOUBLING_COUNT, countRecentTakeovers());
+    }
+
+    private long countRecentTakeovers() {
+        long sinceMillis = context.getLoop().getWallClockMillis() - DAMPING_WINDOW.toMillis();
+        return context.getProposed().getRequests().listCustodyChanges().stream()
+                .filter(event ->
+                        event.operator().equals(AuditEvent.AUTOMATIC_ACTOR) && event.timeMillis() > sinceMillis)
+                .count();
+    }
+
+    /** A forced takeover decides at once. The job API refuses a request ID of this form, so none can collide. */
+    private void takeOver(GroupState state) {
+        var attempt = new GroupRequest.Attempt(
+                "automatic/" + context.generateId(),
+                1,
+                context.getLog().getTerm(),
+                state.getCustody().current().epoch(),
+                state.getRequests().getRecordCount(),
+                AuditEvent.AUTOMATIC_ACTOR,
+                false);
+        commands.takeOver(new GroupRequest.TakeOver(attempt, true), _ -> {});
+    }
+}

@@ -1,0 +1,264 @@
+package dev.custody.group.command;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.custody.Refusal;
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.backup.BackupDeletions;
+import dev.custody.group.backup.CloneSource;
+import dev.custody.group.peer.GroupMirror;
+import dev.custody.group.primary.AttemptRun;
+import dev.custody.group.primary.BackupLosses;
+import dev.custody.group.primary.ChangeRules;
+import dev.custody.group.primary.CommandResults;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.ServerControl;
+import dev.custody.group.primary.StateLimits;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.SnapshotChain;
+import dev.custody.model.Backup;
+import dev.custody.model.CommandResult;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the operator's changes other than takeovers, releases and stand-downs. {@link ChangeRules} allows them. */
+public final class GroupChanges {
+    private final PrimaryContext context;
+    private final ChangeRules rules;
+    private final GroupMirror mirror;
+    private final ServerControl servers;
+    private final CloneSource clones;
+    private final UnmanagedClientCheck clientCheck;
+
+    public GroupChanges(
+            PrimaryContext context,
+            GroupMirror mirror,
+            ServerControl servers,
+            CloneSource clones,
+            UnmanagedClientCheck clientCheck) {
+        this.context = context;
+        this.rules = new ChangeRules(context);
+        this.mirror = mirror;
+        this.servers = servers;
+        this.clones = clones;
+        this.clientCheck = clientCheck;
+    }
+
+    public void runChange(AttemptRun run, JobTarget target, boolean force) {
+        String backupId = target.backupId();
+        if (!isAllowed(run, () -> backupId == null ? null : rules.checkBackupExists(backupId))
+                || !isAllowed(run, () -> new StateLimits(context).checkChange(run.action()))) {
+            return;
+        }
+        switch (run.action()) {
+            case PAUSE_MIRROR -> setPaused(run, true);
+            case RESUME_MIRROR -> setPaused(run, false);
+            case DELETE_GROUP, STOP_DRILL ->
+                deleteGroup(run, target.purge() || Names.isDrillName(context.getGroupName()));
+            case START_DRILL -> clones.startDrill(run, target);
+            case HOLD_BACKUP -> setHold(run, getBackup(target), true);
+            case UNHOLD_BACKUP -> setHold(run, getBackup(target), false);
+            case DELETE_BACKUP ->
+                new BackupDeletions(context, mirror)
+                        .deleteBackup(run, requireNonNull(backupId), target.requirePeerCopy());
+            case COPY_BACKUP -> copyBackup(run, requireNonNull(backupId));
+            case RESTORE_IN_PLACE -> {
+                StoredBackup backup = getBackup(target);
+                // The first check avoids stopping the managed servers for a restore that will be refused.
+                runUnlessSplit(
+                        run,
+                        () -> runWithoutUnmanagedClients(
+                                run, force, createRestoreCheck(run, backup), () -> restoreInPlace(run, backup, force)));
+            }
+            case RESTORE_AS_GROUP -> {
+                if (isAllowed(run, () -> rules.checkBackupHasDisks(getBackup(target)))) {
+                    clones.restoreAsGroup(run, getBackup(target), target);
+                }
+            }
+            case TAKEOVER, RELEASE, RESYNC, RESEED, FAILOVER ->
+                throw new IllegalArgumentException("action=%s has its own request type".formatted(run.action()));
+        }
+    }
+
+    private void setPaused(AttemptRun run, boolean paused) {
+        if (isAllowed(
+                run,
+                () -> context.getRules()
+                        .checkRelease(
+                                context.getProposed().getCustody(),
+                                run.attempt().expectedEpoch()))) {
+            run.finish(
+                    createDone(paused ? "mirroring is paused" : "mirroring is resumed"),
+                    entry -> new GroupCommand.SetPaused(entry, paused));
+        }
+    }
+
+    private void copyBackup(AttemptRun run, String backupId) {
+        mirror.runAfterContactAttempt(() -> {
+            if (isAllowed(run, () -> rules.checkBackupExists(backupId))) {
+                mirror.getCopySender().copyBackup(run, backupId);
+            }
+        });
+    }
+
+    private void setHold(AttemptRun run, StoredBackup backup, boolean held) {
+        String backupId = backup.label().id();
+        run.finish(
+                createDone("backup %s is %s".formatted(backupId, held ? "held" : "not held")),
+                entry -> new GroupCommand.SetHold(entry, backupId, held));
+    }
+
+    /** A drill exists in one region only, so its peer is not asked. */
+    private void deleteGroup(AttemptRun run, boolean purges) {
+        Supplier<@Nullable Refusal> check = () -> {
+            Refusal refusal = rules.checkDeletion(run.attempt().expectedEpoch());
+            return refusal != null || purges ? refusal : rules.checkFinalBackup();
+        };
+        Consumer<List<String>> logDeletion = unstoppedServers -> run.finish(
+                describeDeletion(purges ? null : generateBackupId(run), unstoppedServers),
+                entry -> new GroupCommand.DeleteGroup(
+                        entry, context.generateId(), context.getRegions().localRegion()),
+                SnapshotChain.ERASURE);
+        if (Names.isDrillName(context.getGroupName())) {
+            runWithStoppedServers(run, check, logDeletion);
+        } else if (isAllowed(run, check)) {
+            mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
+                if (isAllowed(run, () -> rules.checkDeletionAgainstPeer(report))) {
+                    runWithStoppedServers(run, check, logDeletion);
+                }
+            });
+        }
+    }
+
+    private Supplier<@Nullable Refusal> createRestoreCheck(AttemptRun run, StoredBackup backup) {
+        String backupId = backup.label().id();
+        return () -> Stream.of(
+                        rules.checkBackupExists(backupId),
+                        rules.checkBackupHasDisks(backup),
+                        rules.checkOwnership(run.attempt().expectedEpoch()),
+                        new StateLimits(context).checkNewBackup())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void restoreInPlace(AttemptRun run, StoredBackup backup, boolean force) {
+        Supplier<@Nullable Refusal> check = createRestoreCheck(run, backup);
+        runWithStoppedServers(
+                run,
+                check,
+                unstoppedServers ->
+                        runWithoutUnmanagedClients(run, force, check, () -> logRestore(run, backup, unstoppedServers)));
+    }
+
+    private void logRestore(AttemptRun run, StoredBackup backup, List<String> unstoppedServers) {
+        String backupId = backup.label().id();
+        RegionCustody custody = context.getProposed().getCustody();
+        long epoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
+        String newBackupId = generateBackupId(run);
+        String message = "restored from backup %s at epoch %d".formatted(backupId, epoch)
+                + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
+                + BackupLosses.describeLosses(backup)
+                + CommandResults.describeUnstopped(unstoppedServers);
+        run.finish(
+                new CommandResult(Outcome.DONE, null, message, epoch, null, newBackupId),
+                entry -> new GroupCommand.RestoreInPlace(
+                        entry,
+                        backupId,
+                        context.generateId(),
+                        context.getRegions().localRegion(),
+                        true));
+    }
+
+    private void runWithoutUnmanagedClients(
+            AttemptRun run, boolean force, Supplier<@Nullable Refusal> check, Runnable change) {
+        if (force) {
+            change.run();
+        } else if (isAllowed(run, check)) {
+            clientCheck.checkClients(refusal -> {
+                if (isAllowed(run, check) && isAllowed(run, () -> refusal)) {
+                    change.run();
+                }
+            });
+        }
+    }
+
+    /** Checks before and after the servers stop. If the second check refuses, they start again. {@code change} receives the servers that could not be stopped. */
+    private void runWithStoppedServers(
+            AttemptRun run, Supplier<@Nullable Refusal> check, Consumer<List<String>> change) {
+        if (!isAllowed(run, check)) {
+            return;
+        }
+        if (run.attempt().dryRun()) {
+            change.accept(List.of());
+            return;
+        }
+        context.publish(() -> servers.stopServers(unstoppedServers -> {
+            if (isAllowed(run, check)) {
+                change.accept(unstoppedServers);
+            }
+        }));
+    }
+
+    /** The flag alone is no obstacle, because it never clears while the peer is lost. A split that can be resynced is. */
+    private void runUnlessSplit(AttemptRun run, Runnable change) {
+        if (!context.getProposed().getCustody().splitBrainRisk() || !mirror.mayLinkBeUp()) {
+            change.run();
+            return;
+        }
+        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
+            boolean isSplit = report != null && !report.record().custody().isStandby();
+            if (isAllowed(
+                    run,
+                    () -> isSplit ? rules.checkUnflaggedOwnership(run.attempt().expectedEpoch()) : null)) {
+                change.run();
+            }
+        });
+    }
+
+    private static boolean isAllowed(AttemptRun run, Supplier<@Nullable Refusal> check) {
+        return !run.answerIfClosed() && !run.refuseIfPresent(check.get(), null);
+    }
+
+    private StoredBackup getBackup(JobTarget target) {
+        return requireNonNull(context.getProposed().findBackup(requireNonNull(target.backupId())));
+    }
+
+    /** {@link ReleaseCompletion} ends the deletion of a group that is mirrored. */
+    private CommandResult describeDeletion(@Nullable String backupId, List<String> unstoppedServers) {
+        String message = "deleted"
+                + (backupId == null
+                        ? ""
+                        : "; backup %s keeps the final state for %d hours"
+                                .formatted(backupId, Backup.DELETED_GROUP_RETENTION.toHours()))
+                + CommandResults.describeUnstopped(unstoppedServers);
+        Outcome outcome = Names.isDrillName(context.getGroupName()) ? Outcome.DONE : Outcome.RUNNING;
+        return new CommandResult(outcome, null, message, getEpoch(), null, backupId);
+    }
+
+    /** Returns null in a dry run. */
+    private @Nullable String generateBackupId(AttemptRun run) {
+        return run.attempt().dryRun()
+                ? null
+                : Names.formatBackupId(
+                        context.getGroupName(),
+                        getEpoch(),
+                        context.getLoop().getRandom().nextInt());
+    }
+
+    private long getEpoch() {
+        return context.getProposed().getCustody().current().epoch();
+    }
+
+    private CommandResult createDone(String message) {
+        return CommandResults.createDone(message, getEpoch());
+    }
+}

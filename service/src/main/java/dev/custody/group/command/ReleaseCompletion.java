@@ -1,0 +1,127 @@
+package dev.custody.group.command;
+
+import dev.custody.custody.PeerRecord;
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.peer.GroupMirror;
+import dev.custody.group.peer.PeerSilence;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.RequestTable;
+import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs the result of a release or a deletion, which has acted in this region and is still running. It is done once the
+ * peer holds the final snapshot, and fails if the mirror cannot deliver that. The mirror keeps trying after a failure.
+ */
+final class ReleaseCompletion {
+    private final PrimaryContext context;
+    private final GroupMirror mirror;
+    private List<RequestTable.Entry> runningEntries = List.of();
+    private long listedRecordCount = -1;
+    private long blockedSinceMillis;
+
+    ReleaseCompletion(PrimaryContext context, GroupMirror mirror) {
+        this.context = context;
+        this.mirror = mirror;
+    }
+
+    void advance() {
+        RequestTable requests = context.getProposed().getRequests();
+        if (requests.getRecordCount() != listedRecordCount) {
+            listedRecordCount = requests.getRecordCount();
+            runningEntries = requests.listRunningReleases();
+            blockedSinceMillis = context.getLoop().getMonotonicMillis();
+        }
+        for (RequestTable.Entry entry : runningEntries) {
+            CommandResult result = findResult(entry);
+            if (result != null) {
+                context.propose(new GroupCommand.CloseAttempt(
+                        entry.withResult(result, context.getLoop().getWallClockMillis())));
+            }
+        }
+    }
+
+    /** Returns null while the final snapshot may still arrive. */
+    private @Nullable CommandResult findResult(RequestTable.Entry entry) {
+        GroupState state = context.getProposed();
+        RegionCustody custody = state.getCustody();
+        PeerRecord peer = custody.peer();
+        boolean isCurrentRelease =
+                custody.current().isReleased() && custody.current().requestId().equals(entry.requestId());
+        boolean isDelivered = isCurrentRelease
+                ? peer != null
+                        && peer.snapshotIds()
+                                .contains(
+                                        state.getChain().getNewest().snapshot().id())
+                : custody.current().isStandby() && !custody.atFork();
+        if (isDelivered) {
+            return createResult(entry.result(), Outcome.DONE, null, "");
+        }
+        if (!isCurrentRelease) {
+            return createFailure(
+                    entry,
+                    "{peer} had not confirmed the final snapshot when custody changed again in {local}. Next: custody group show {group}");
+        }
+        return isDeliveryBlocked() ? describeBlockedDelivery(entry) : null;
+    }
+
+    /** A new primary in either region has no contact yet, which says nothing about the peer until a timeout has passed. */
+    private boolean isDeliveryBlocked() {
+        long nowMillis = context.getLoop().getMonotonicMillis();
+        blockedSinceMillis = mirror.canSendDeltas() && !mirror.getSender().isBlockedByDamage()
+                ? nowMillis
+                : Math.max(blockedSinceMillis, mirror.computeResumeMillis(nowMillis));
+        long timeoutMillis = !mirror.isPeerReachable() && mirror.isLinkUp()
+                ? PeerSilence.MAX_FAILOVER_MILLIS
+                : GroupMirror.PEER_CHECK_TIMEOUT.toMillis();
+        return nowMillis - blockedSinceMillis >= timeoutMillis;
+    }
+
+    private CommandResult describeBlockedDelivery(RequestTable.Entry entry) {
+        Protection cause = mirror.computeDeliveryState();
+        boolean needsResync = cause == Protection.SPLIT || cause == Protection.NO_COMMON_SNAPSHOT;
+        String causeName = cause.name().toLowerCase(Locale.ROOT);
+        String template = entry.action() == JobAction.DELETE_GROUP
+                ? "{peer} has not received the deletion (%s), and still holds the disks. ".formatted(causeName)
+                : "{peer} lacks the final snapshot (%s), and %s. ".formatted(causeName, describeMissingWrites());
+        if (needsResync) {
+            return createFailure(entry, template + "Next: custody group show {group}, then resync it");
+        }
+        return createFailure(
+                entry,
+                template
+                        + (entry.action() == JobAction.DELETE_GROUP
+                                ? "It erases them once the mirror works again"
+                                : "Next, before a takeover in {peer}: custody group wait {group} --for mirrored"));
+    }
+
+    private String describeMissingWrites() {
+        Double ageSeconds = mirror.computeAgeSeconds();
+        if (ageSeconds == null) {
+            return "may lack any write";
+        }
+        return ageSeconds == 0 ? "no write" : String.format(Locale.ROOT, "the writes of the last %.1f s", ageSeconds);
+    }
+
+    private CommandResult createFailure(RequestTable.Entry entry, String template) {
+        return createResult(
+                entry.result(),
+                Outcome.FAILED,
+                RefusalReason.FINAL_SNAPSHOT_MISSING,
+                "; " + context.getRules().formatMessage(template));
+    }
+
+    private static CommandResult createResult(
+            CommandResult running, Outcome outcome, @Nullable RefusalReason reason, String messageSuffix) {
+        return new CommandResult(
+                outcome, reason, running.message() + messageSuffix, running.epoch(), null, running.backupId());
+    }
+}

@@ -1,0 +1,110 @@
+package dev.custody.group.command;
+
+import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.peer.GroupMirror;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.RequestTable;
+import dev.custody.mirror.link.RateHistory;
+import dev.custody.mirror.link.SlidingSum;
+import dev.custody.model.Reprotection;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Changes the priority of a resync, and reports its progress, on the losing side. */
+public final class ResyncRequests {
+    private final PrimaryContext context;
+    private final TransferScheduler transfers;
+    private final GroupMirror mirror;
+    private final SlidingSum resyncDataBytes;
+
+    /** The last resync after which this primary has seen the group protected. The job's log records it durably. */
+    private @Nullable String protectedRequestId;
+
+    public ResyncRequests(
+            PrimaryContext context, GroupMirror mirror, SlidingSum resyncDataBytes, TransferScheduler transfers) {
+        this.context = context;
+        this.transfers = transfers;
+        this.mirror = mirror;
+        this.resyncDataBytes = resyncDataBytes;
+    }
+
+    /** Notices protection that ends again before the job's next poll. */
+    public void advance() {
+        String requestId = context.getCommitted().getResync().findRequestId();
+        if (requestId != null && computeReprotection(requestId) == Reprotection.PROTECTED) {
+            protectedRequestId = requestId;
+        }
+    }
+
+    /** The survivor learns of the change from the next report, which its commit triggers. */
+    public void setPriority(GroupRequest.PrioritizeResync request, Consumer<GroupReply> respond) {
+        GroupState state = context.getProposed();
+        RequestTable.Entry entry = state.getRequests().findEntry(request.requestId());
+        // The group keeps one priority, which a job that has ended or has yet to begin must not take from a running
+        // one.
+        boolean isApplicable = state.getCustody().isResyncing()
+                ? state.getResync().isLatest(request.requestId())
+                : entry == null || !entry.hasActed();
+        if (isApplicable && !state.getResync().hasPriority(request.requestId(), request.version())) {
+            context.propose(
+                    new GroupCommand.SetResyncPriority(request.requestId(), request.priority(), request.version()));
+        }
+        context.publish(() -> respond.accept(new GroupReply.Acknowledged()));
+    }
+
+    public GroupReply.ResyncProgress describeProgress(GroupRequest.GetResyncProgress request) {
+        GroupState state = context.getCommitted();
+        long ceilingBytesPerSecond = transfers.getCeilingBytesPerSecond();
+        int peerNodeCount = transfers.getLink().listNodes().size();
+        if (!state.getResync().isLatest(request.requestId())) {
+            return new GroupReply.ResyncProgress(
+                    false,
+                    false,
+                    mirror.getPeerUnmirroredBytes(),
+                    0,
+                    RateHistory.EMPTY,
+                    0,
+                    ceilingBytesPerSecond,
+                    peerNodeCount,
+                    computeReprotection(request.requestId()));
+        }
+        boolean isComplete = !state.getCustody().isResyncing();
+        long receivedBytes = state.getResync().getReceivedBytes();
+        return new GroupReply.ResyncProgress(
+                true,
+                isComplete,
+                isComplete ? receivedBytes : Math.max(receivedBytes, mirror.getPeerUnmirroredBytes()),
+                receivedBytes,
+                resyncDataBytes.computeHistory(context.getLoop().getMonotonicMillis()),
+                mirror.getReceiver().countResyncLinkBytes(request.intervalMillis()),
+                ceilingBytesPerSecond,
+                peerNodeCount,
+                computeReprotection(request.requestId()));
+    }
+
+    /** Only the survivor can judge protection, so this follows its last report. */
+    private Reprotection computeReprotection(String requestId) {
+        if (requestId.equals(protectedRequestId)) {
+            return Reprotection.PROTECTED;
+        }
+        GroupState state = context.getCommitted();
+        if (!state.getResync().isLatest(requestId)
+                || !state.getCustody().current().isStandby()) {
+            return Reprotection.SUPERSEDED;
+        }
+        GroupReply.PeerStatus peer = mirror.describePeer();
+        if (peer == null || !peer.reachable()) {
+            return Reprotection.PEER_UNREACHABLE;
+        }
+        boolean isAtFork = state.getCustody().atFork();
+        return switch (peer.protection()) {
+            case PAUSED, STANDBY_FULL, SOURCE_DAMAGED, NO_COMMON_SNAPSHOT -> Reprotection.BLOCKED;
+            case PROTECTED -> isAtFork ? Reprotection.RESYNCING : Reprotection.PROTECTED;
+            default -> isAtFork ? Reprotection.RESYNCING : Reprotection.CATCHING_UP;
+        };
+    }
+}

@@ -1,0 +1,141 @@
+package dev.custody.group.command;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.custody.Refusal;
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.primary.ChangeRules;
+import dev.custody.group.primary.CommandResults;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.StateLimits;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.CloneOrigin;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.RequestTable;
+import dev.custody.mirror.Layout;
+import dev.custody.model.CommandResult;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.Names;
+import dev.custody.model.RefusalReason;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Creates a group, or changes the spec of an active one. No change may remove or shrink a disk. */
+public final class SpecChanges {
+    private final PrimaryContext context;
+
+    public SpecChanges(PrimaryContext context) {
+        this.context = context;
+    }
+
+    public void applySpec(GroupRequest.ApplySpec request, Consumer<GroupReply> respond) {
+        GroupReply reply = new GroupReply.Command(decideSpec(request.spec(), request.dryRun()));
+        context.publish(() -> respond.accept(reply));
+    }
+
+    /** A refusal is logged too, so that a delayed copy of the request cannot act later. */
+    public void createClone(GroupRequest.CreateClone request, Consumer<GroupReply> respond) {
+        GroupState state = context.getProposed();
+        JobAction action =
+                Names.isDrillName(context.getGroupName()) ? JobAction.START_DRILL : JobAction.RESTORE_AS_GROUP;
+        String entryId = chooseEntryId(request, action);
+        RequestTable.Entry known = state.getRequests().findEntry(entryId);
+        CommandResult result =
+                known != null ? known.result() : decideClone(request.layout().spec());
+        if (known == null && !request.dryRun()) {
+            var entry = new RequestTable.Entry(
+                    entryId, action, 1, request.operator(), context.getLoop().getWallClockMillis(), result);
+            var origin = new CloneOrigin(
+                    request.originGroup(),
+                    request.backupId(),
+                    request.requestId(),
+                    request.layout(),
+                    state.getChain().getNewest().layerId(),
+                    0);
+            context.propose(
+                    entry.hasActed()
+                            ? new GroupCommand.CreateClone(entry, origin, context.generateId())
+                            : new GroupCommand.CloseAttempt(entry));
+        }
+        context.publish(() -> respond.accept(new GroupReply.Command(result)));
+    }
+
+    /**
+     * The request's own ID is taken if a deleted group is restored from its own backup, and may be taken by a failover
+     * from the peer region, whose IDs are independent. No job's ID has a slash.
+     */
+    private String chooseEntryId(GroupRequest.CreateClone request, JobAction action) {
+        RequestTable.Entry entry = context.getProposed().getRequests().findEntry(request.requestId());
+        boolean isTaken =
+                request.originGroup().equals(context.getGroupName()) || (entry != null && entry.action() != action);
+        return request.requestId() + (isTaken ? "/clone" : "");
+    }
+
+    private CommandResult decideClone(GroupSpec spec) {
+        RegionCustody custody = context.getProposed().getCustody();
+        Refusal refusal = new ChangeRules(context).checkCreation();
+        refusal = refusal != null ? refusal : new StateLimits(context).checkNewSpec(spec);
+        return refusal != null
+                ? CommandResults.createRefused(refusal, custody.current().epoch(), null)
+                : CommandResults.createDone(
+                        "created", custody.computeNextEpoch(context.getRegions().issuesOddEpochs()));
+    }
+
+    private CommandResult decideSpec(GroupSpec spec, boolean dryRun) {
+        RegionCustody custody = context.getProposed().getCustody();
+        long epoch = custody.current().epoch();
+        long timeMillis = context.getLoop().getWallClockMillis();
+        Refusal creationRefusal = new ChangeRules(context).checkCreation();
+        if (creationRefusal != null && context.getProposed().isDeleted()) {
+            return CommandResults.createRefused(creationRefusal, epoch, null);
+        }
+        if (creationRefusal == null) {
+            Refusal limit = new StateLimits(context).checkNewSpec(spec);
+            if (limit != null) {
+                return CommandResults.createRefused(limit, epoch, null);
+            }
+            long firstEpoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
+            if (!dryRun) {
+                context.propose(new GroupCommand.Create(spec, firstEpoch, context.generateId(), timeMillis));
+            }
+            return CommandResults.createDone("created", firstEpoch);
+        }
+        Refusal refusal = context.getRules().checkActive(custody);
+        if (refusal != null) {
+            return CommandResults.createRefused(refusal, epoch, null);
+        }
+        Layout layout = requireNonNull(context.getProposed().getChain().getLayout(), "an active group has a spec");
+        if (layout.spec().equals(spec)) {
+            return CommandResults.createDone("unchanged", epoch);
+        }
+        refusal = checkDisksKept(layout.spec(), spec);
+        refusal = refusal != null ? refusal : new StateLimits(context).checkNewSpec(spec);
+        if (refusal != null) {
+            return CommandResults.createRefused(refusal, epoch, null);
+        }
+        if (!dryRun) {
+            context.propose(new GroupCommand.ChangeSpec(spec, timeMillis));
+        }
+        return CommandResults.createDone("changed", epoch);
+    }
+
+    private static @Nullable Refusal checkDisksKept(GroupSpec currentSpec, GroupSpec newSpec) {
+        Map<String, Long> newSizes =
+                newSpec.listDisks().stream().collect(Collectors.toMap(DiskSpec::name, DiskSpec::sizeBytes));
+        for (DiskSpec disk : currentSpec.listDisks()) {
+            if (newSizes.getOrDefault(disk.name(), 0L) < disk.sizeBytes()) {
+                return new Refusal(
+                        RefusalReason.INVALID_SPEC_CHANGE,
+                        "disk %s of group %s cannot be removed or shrunk. Next: list it with a size of at least %d bytes"
+                                .formatted(disk.name(), currentSpec.name(), disk.sizeBytes()));
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,135 @@
+package dev.custody.group.command;
+
+import dev.custody.custody.CustodyRules;
+import dev.custody.custody.PeerRecord;
+import dev.custody.custody.PlanRules;
+import dev.custody.custody.RecoverySource;
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.peer.GroupMirror;
+import dev.custody.group.primary.AttemptRun;
+import dev.custody.group.primary.ChangeRules;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.Snapshot;
+import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out takeovers, and says what each recovered from. {@link CustodyRules} decides whether they are allowed. */
+record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyCommands commands) {
+    /** A takeover only needs to know whether a peer that seemed reachable still is. */
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+    void takeOver(GroupRequest.TakeOver request, Consumer<GroupReply> respond) {
+        AttemptRun run = commands.createRun(request.attempt(), JobAction.TAKEOVER, respond);
+        if (run.answerIfClosed() || run.refuseIfPresent(new ChangeRules(context).checkNotDrill(), null)) {
+            return;
+        }
+        if (request.planned() != null) {
+            takeOverAsPlanned(run, new PlanRules(context.getRules(), request.planned()));
+        } else if (dependsOnPeer(request.force()) && mirror.mayLinkBeUp()) {
+            mirror.readFreshReport(PROBE_TIMEOUT, report -> {
+                if (!run.answerIfClosed()) {
+                    decideTakeover(run, report == null ? null : report.record(), request.force());
+                }
+            });
+        } else {
+            decideTakeover(run, null, request.force());
+        }
+    }
+
+    /** Even {@code force} does not end a reseed whose sender answers. */
+    private boolean dependsOnPeer(boolean force) {
+        return commands.isSealAwaitingPeer()
+                || (getCustody().current().isStandby()
+                        && (!force || context.getProposed().findRecoveryBackup() != null));
+    }
+
+    private void takeOverAsPlanned(AttemptRun run, PlanRules plan) {
+        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
+            if (!run.answerIfClosed()
+                    && !run.refuseIfPresent(plan.checkLocal(getCustody().current()), null)
+                    && !run.refuseIfPresent(plan.checkPeer(report == null ? null : report.record()), null)) {
+                decideTakeover(run, null, false);
+            }
+        });
+    }
+
+    private void decideTakeover(AttemptRun run, @Nullable PeerRecord reachablePeer, boolean force) {
+        CustodyRules rules = context.getRules();
+        long expectedEpoch = run.attempt().expectedEpoch();
+        boolean sealsReseed = force && reachablePeer == null && commands.isSealAwaitingPeer();
+        if (run.refuseIfPresent(
+                sealsReseed
+                        ? rules.checkEpoch(getCustody(), expectedEpoch)
+                        : rules.checkTakeover(getCustody(), expectedEpoch, getSource(), reachablePeer, force),
+                null)) {
+            return;
+        }
+        if (sealsReseed && !run.attempt().dryRun()) {
+            commands.sealStandDown();
+        }
+        long epoch = getCustody().computeNextEpoch(context.getRegions().issuesOddEpochs());
+        run.finish(describeResult(epoch), entry -> new GroupCommand.TakeOver(entry, context.generateId()));
+    }
+
+    private RecoverySource getSource() {
+        Snapshot newest = context.getProposed().getChain().getNewest().snapshot();
+        if (newest.isInitial()) {
+            return context.getProposed().findRecoveryBackup() == null ? RecoverySource.NONE : RecoverySource.BACKUP;
+        }
+        return getCustody().holdsFinalSnapshot(newest.id()) ? RecoverySource.FINAL_SNAPSHOT : RecoverySource.SNAPSHOT;
+    }
+
+    /** The result's {@code backupId} is set only if that backup holds writes of this region which the disks lack. */
+    private CommandResult describeResult(long epoch) {
+        String template = "active at epoch " + epoch + (getCustody().current().isStandby() ? describeSource() : "");
+        String backupId = findNewerBackupId();
+        if (backupId != null) {
+            template +=
+                    ". The later writes of {local} are in backup %1$s. To continue from them: custody backup restore %1$s --in-place"
+                            .formatted(backupId);
+        }
+        return new CommandResult(Outcome.DONE, null, context.getRules().formatMessage(template), epoch, null, backupId);
+    }
+
+    private String describeSource() {
+        StoredBackup backup = context.getProposed().findRecoveryBackup();
+        if (backup != null) {
+            return ", recovered from backup %s, because the full copy from {peer} had not arrived"
+                    .formatted(backup.label().id());
+        }
+        if (getSource() == RecoverySource.FINAL_SNAPSHOT) {
+            return ", recovered from the final snapshot of the release, which holds every write";
+        }
+        if (getCustody().atFork()) {
+            return ", recovered from the fork of an incomplete resync, without the later writes of {peer}";
+        }
+        long ageMillis = Math.max(0, context.getLoop().getWallClockMillis() - mirror.getCompleteUntilMillis());
+        return String.format(
+                Locale.ROOT,
+                ", recovered from a snapshot last known to be complete %.1f s earlier; later writes of {peer} may be missing",
+                ageMillis / 1000.0);
+    }
+
+    private @Nullable String findNewerBackupId() {
+        GroupState state = context.getProposed();
+        StoredBackup backup = getCustody().atFork() ? state.getResync().findFirstBackup(state.getBackups()) : null;
+        boolean isNewer = backup != null
+                && !backup.equals(state.findRecoveryBackup())
+                && !backup.layout().spec().describesDeletedGroup();
+        return backup != null && isNewer ? backup.label().id() : null;
+    }
+
+    private RegionCustody getCustody() {
+        return context.getProposed().getCustody();
+    }
+}

@@ -1,0 +1,85 @@
+package dev.custody.group.command;
+
+import dev.custody.custody.Refusal;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.rpc.AttachedClient;
+import dev.custody.group.rpc.AttachmentQueries;
+import dev.custody.group.rpc.RegionAttachments;
+import dev.custody.mirror.Layout;
+import dev.custody.model.NameLists;
+import dev.custody.model.RefusalReason;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that no unmanaged client is attached to the group's live disks. After a restore in place, such a client could
+ * reconnect and write its cached state onto the restored content.
+ */
+public final class UnmanagedClientCheck {
+    private final PrimaryContext context;
+    private final AttachmentQueries queries;
+    private int runningCheckCount;
+
+    public UnmanagedClientCheck(PrimaryContext context, AttachmentQueries queries) {
+        this.context = context;
+        this.queries = queries;
+    }
+
+    /**
+     * Returns whether an attach to a live disk must wait. From the start of a check until its restore has committed, a
+     * new client would be missing from its gateway's answer, and still read the content that is about to be replaced.
+     */
+    public boolean defersAttaches() {
+        return runningCheckCount > 0
+                || context.getProposed().getCustody().activeSinceEpoch()
+                        > context.getCommitted().getCustody().activeSinceEpoch();
+    }
+
+    /** {@code callback} receives the refusal or null, unless this primary has stopped. Null holds only during the call. */
+    void checkClients(Consumer<@Nullable Refusal> callback) {
+        runningCheckCount++;
+        queries.startQuery(context.getGroupName(), attachments -> {
+            runningCheckCount--;
+            if (!context.isStopped()) {
+                callback.accept(findRefusal(attachments));
+            }
+        });
+    }
+
+    private @Nullable Refusal findRefusal(RegionAttachments attachments) {
+        List<String> clients = attachments.entries().stream()
+                .filter(entry -> entry.client().backupId() == null && !isManaged(entry.client()))
+                .map(entry -> "%s (disk %s, through %s)"
+                        .formatted(entry.client().address(), entry.client().diskName(), entry.node()))
+                .toList();
+        if (!clients.isEmpty()) {
+            return createRefusal("clients that Custody does not manage are attached to {group}: %s. Next: stop them"
+                    .formatted(NameLists.abbreviateNames(clients)));
+        }
+        return attachments.unreachableNodes().isEmpty()
+                ? null
+                : createRefusal("%s did not answer, and may have clients of {group}. Next: start or remove that node"
+                        .formatted(NameLists.abbreviateNames(attachments.unreachableNodes())));
+    }
+
+    /** A managed server that release 0.1.0 started has an epoch in its export name, but no instance ID. */
+    private boolean isManaged(AttachedClient client) {
+        Layout layout = context.getCommitted().getChain().getLayout();
+        return client.managed()
+                || (client.epoch() != null
+                        && layout != null
+                        && layout.spec().servers().stream()
+                                .filter(server -> server.driver() != null)
+                                .flatMap(server -> server.disks().stream())
+                                .anyMatch(disk -> disk.name().equals(client.diskName())));
+    }
+
+    private Refusal createRefusal(String template) {
+        return context.getRules()
+                .refuse(
+                        RefusalReason.CLIENTS_ATTACHED,
+                        template
+                                + ", check custody attachment list {group}, and repeat this command; --force overrides");
+    }
+}

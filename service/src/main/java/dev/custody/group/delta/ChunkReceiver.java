@@ -1,0 +1,151 @@
+package dev.custody.group.delta;
+
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.mirror.Delta;
+import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
+import dev.custody.mirror.MirrorMessage.ChunkFeedback;
+import dev.custody.mirror.MirrorMessage.ChunkReceipt;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.BlockBatch;
+import dev.custody.runtime.Failpoint;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Logs the chunks of one transfer in address order, and acknowledges what has committed. */
+final class ChunkReceiver {
+    /** A sender gives up a transfer before this time without a commit, and later starts it again. */
+    private static final long COMMIT_TIMEOUT_MILLIS = 10_000;
+
+    /** What the chunks are staged into. All its answers follow the proposed state. */
+    interface Target {
+        boolean isAcceptable(Delta delta);
+
+        long getStagedAddress(Delta delta);
+
+        GroupCommand createCommand(DeltaChunk chunk);
+
+        /** Tells the sender the committed state, after a chunk that was refused or that completed the transfer. */
+        void sendState(String peerNode, Delta delta);
+    }
+
+    private record Arrival(String peerNode, DeltaChunk chunk) {}
+
+    private final PrimaryContext context;
+    private final TransferScheduler transfers;
+    private final Target target;
+    private final ChunkSequencer sequencer;
+    private final StagingBudget.Share budget;
+
+    /** Their receipts wait too, so that a store that is behind slows the senders as a slow link would. */
+    private final Queue<Arrival> waitingArrivals = new ArrayDeque<>();
+
+    /** The last chunk given to the sequencer, without its blocks. The sequencer holds chunks of that delta only. */
+    private @Nullable Arrival lastOffer;
+
+    private long lastStagingMillis;
+
+    ChunkReceiver(PrimaryContext context, Target target, TransferScheduler transfers) {
+        this.context = context;
+        this.transfers = transfers;
+        this.target = target;
+        this.sequencer = new ChunkSequencer(context.getLoop());
+        this.budget = transfers.getStagingBudget().createShare();
+    }
+
+    void handleChunk(String peerNode, DeltaChunk chunk) {
+        sequencer.decompressChunk(
+                chunk,
+                decompressed -> context.runWhenAdmitted(() -> {
+                    waitingArrivals.add(new Arrival(peerNode, decompressed));
+                    stageChunks();
+                }));
+    }
+
+    void advance(long nowMillis) {
+        sequencer.advanceTime(nowMillis);
+        if (nowMillis - lastStagingMillis > COMMIT_TIMEOUT_MILLIS) {
+            // They count as lost. Otherwise each new start would add a window of chunks while the group cannot commit.
+            waitingArrivals.clear();
+        }
+    }
+
+    /** Called when the primary stops, after which no commit is reported. */
+    void stop() {
+        budget.releaseBytes();
+    }
+
+    /** Offers a chunk only when no held one can be staged, so that the sequencer judges it by the current address. */
+    private void stageChunks() {
+        while (budget.hasRoom()) {
+            if (lastOffer == null || !stageNextChunk(lastOffer)) {
+                if (waitingArrivals.isEmpty()) {
+                    return;
+                }
+                offerChunk(waitingArrivals.remove());
+            }
+        }
+    }
+
+    private void offerChunk(Arrival arrival) {
+        Failpoint.BEFORE_STAGING.notifyHandler(context.getGroupId());
+        DeltaChunk chunk = arrival.chunk();
+        Delta delta = chunk.delta();
+        if (!target.isAcceptable(delta)) {
+            context.publish(() -> target.sendState(arrival.peerNode(), delta));
+            return;
+        }
+        sendFeedback(arrival, new ChunkReceipt(chunk.groupId(), delta.targetId(), chunk.round(), chunk.endAddress()));
+        lastOffer = new Arrival(arrival.peerNode(), chunk.withoutPayload());
+        long stagedAddress = target.getStagedAddress(delta);
+        boolean gap = !sequencer.offerChunk(chunk, stagedAddress);
+        if (gap || chunk.endAddress() <= stagedAddress) {
+            acknowledgeAfterCommit(lastOffer, stagedAddress, gap);
+        }
+    }
+
+    /** Logs the held chunk that continues the staged address, and returns whether there was one. */
+    private boolean stageNextChunk(Arrival offer) {
+        Delta delta = offer.chunk().delta();
+        // Custody can change while a chunk is held.
+        DeltaChunk chunk = target.isAcceptable(delta) ? sequencer.pollChunk(target.getStagedAddress(delta)) : null;
+        if (chunk == null) {
+            return false;
+        }
+        BlockBatch blocks = chunk.payload().blocks();
+        if (chunk.bypassesLog()) {
+            context.proposeBulk(target.createCommand(chunk), blocks);
+        } else {
+            context.propose(target.createCommand(chunk), blocks);
+        }
+        if (chunk.completed() == null) {
+            acknowledgeAfterCommit(offer, chunk.endAddress(), false);
+        } else {
+            lastOffer = null;
+            context.getLog().runAfterCommit(() -> target.sendState(offer.peerNode(), delta));
+        }
+        chargeUntilCommit(blocks.getBytes().length);
+        return true;
+    }
+
+    private void chargeUntilCommit(int byteCount) {
+        lastStagingMillis = context.getLoop().getMonotonicMillis();
+        budget.addBytes(byteCount);
+        context.getLog().runAfterCommit(() -> {
+            budget.addBytes(-byteCount);
+            stageChunks();
+        });
+    }
+
+    private void acknowledgeAfterCommit(Arrival offer, long stagedAddress, boolean gap) {
+        DeltaChunk chunk = offer.chunk();
+        var acknowledgement =
+                new ChunkAcknowledgement(chunk.groupId(), chunk.delta().targetId(), chunk.round(), stagedAddress, gap);
+        context.getLog().runAfterCommit(() -> sendFeedback(offer, acknowledgement));
+    }
+
+    private void sendFeedback(Arrival arrival, ChunkFeedback feedback) {
+        transfers.getLink().send(arrival.peerNode(), feedback);
+    }
+}

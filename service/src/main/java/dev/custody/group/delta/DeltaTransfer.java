@@ -1,0 +1,267 @@
+package dev.custody.group.delta;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.model.Blocks.END_ADDRESS;
+
+import dev.custody.group.delta.SendWindow.SentChunk;
+import dev.custody.mirror.ChangeSize;
+import dev.custody.mirror.ChunkPayload;
+import dev.custody.mirror.Delta;
+import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
+import dev.custody.mirror.MirrorMessage.ChunkFeedback;
+import dev.custody.mirror.MirrorMessage.ChunkReceipt;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.mirror.Snapshot;
+import dev.custody.mirror.link.Flow;
+import dev.custody.mirror.link.FlowScheduler;
+import dev.custody.mirror.link.Precedence;
+import dev.custody.mirror.link.TrafficClass;
+import dev.custody.model.BlockBatch;
+import dev.custody.runtime.EventLoop;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
+import dev.custody.storage.Layers.ChangeEstimate;
+import dev.custody.transport.Network;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+
+/** Sends one delta to one node in address order, rewinding to the standby's checkpoint when a chunk was lost. */
+public final class DeltaTransfer implements Flow {
+    private static final long PROBE_INTERVAL_MILLIS = 2_000;
+
+    /** What to send: the changes between two retained layers, of which the second holds {@code target}. */
+    public record Plan(
+            UUID groupId, Delta delta, long baseLayerId, long targetLayerId, Snapshot target, String peerNode) {}
+
+    private final Plan plan;
+    private final Layers layers;
+    private final Predicate<CorruptDataException> onCorruption;
+    private final TransferScheduler shard;
+    private final EventLoop loop;
+    private final Network link;
+    private final FlowScheduler scheduler;
+    private final PeerPath path;
+    private final SendWindow window;
+    private final boolean bypassesLog;
+    private final Map<Integer, Long> endAddressByStripe = new HashMap<>();
+
+    private ChunkSource source;
+    private Precedence precedence;
+    private long round;
+    private long roundStartAddress;
+    private long remainingBlockCount;
+    private long unsentBytes;
+    private long lastProbeMillis;
+    private long connectionGeneration;
+    private boolean awaitsRepair;
+    private boolean isBlockedByDamage;
+
+    DeltaTransfer(
+            Plan plan,
+            long startAddress,
+            Precedence precedence,
+            Layers layers,
+            Predicate<CorruptDataException> onCorruption,
+            TransferScheduler shard) {
+        this.plan = plan;
+        this.precedence = precedence;
+        this.layers = layers;
+        this.onCorruption = onCorruption;
+        this.shard = shard;
+        this.loop = shard.getLoop();
+        this.link = shard.getLink();
+        this.scheduler = shard.getFlowScheduler();
+        this.path = shard.getPath(plan.peerNode());
+        this.window = new SendWindow(loop, scheduler, path);
+        this.round = loop.getRandom().nextLong();
+        this.roundStartAddress = startAddress;
+        this.source = openSource(startAddress);
+        ChangeEstimate changes = layers.estimateChanges(plan.baseLayerId(), plan.targetLayerId());
+        // The size decides the order of an unprotected group only.
+        this.remainingBlockCount = precedence.trafficClass() == TrafficClass.PROTECTED
+                ? changes.dataBlockCount()
+                : ChangeSize.computeDataBytes(layers, plan.baseLayerId(), plan.targetLayerId()) / BLOCK_BYTES;
+        this.unsentBytes = BlockBatch.computeByteCount(changes.extentCount(), remainingBlockCount);
+        // A protected group's deltas follow each other closely, and often overwrite blocks that are still in the log.
+        this.bypassesLog =
+                precedence.trafficClass() != TrafficClass.PROTECTED && unsentBytes >= shard.getMinBypassBytes();
+        this.lastProbeMillis = loop.getMonotonicMillis();
+        this.connectionGeneration = link.getConnectionGeneration(plan.peerNode());
+    }
+
+    public Plan getPlan() {
+        return plan;
+    }
+
+    /** Returns an upper bound on the data that the standby has not confirmed. */
+    public long getRemainingBytes() {
+        return remainingBlockCount * BLOCK_BYTES;
+    }
+
+    public boolean isBlockedByDamage() {
+        return isBlockedByDamage;
+    }
+
+    /** Corrects the estimates of a resumed transfer by the data below its start address. */
+    public void deductStagedBytes(long dataBytes) {
+        remainingBlockCount = Math.max(0, remainingBlockCount - dataBytes / BLOCK_BYTES);
+        unsentBytes = Math.max(0, unsentBytes - dataBytes);
+    }
+
+    /** Takes effect with the shard's next report. */
+    public void setPrecedence(Precedence newPrecedence) {
+        precedence = newPrecedence;
+    }
+
+    public void handleFeedback(ChunkFeedback feedback) {
+        if (feedback.targetId().equals(plan.delta().targetId()) && feedback.round() == round) {
+            switch (feedback) {
+                case ChunkReceipt receipt -> window.recordReceipt(receipt.endAddress());
+                case ChunkAcknowledgement acknowledgement -> handleAcknowledgement(acknowledgement);
+            }
+        }
+    }
+
+    /** Rereads a damaged chunk, or probes a standby whose acknowledgements have stopped. Returns whether it probed. */
+    public boolean probeIfStalled(long nowMillis) {
+        if (awaitsRepair && nowMillis - lastProbeMillis >= PROBE_INTERVAL_MILLIS) {
+            awaitsRepair = false;
+            scheduler.handleFlowChange();
+        }
+        path.updateStripes();
+        long generation = link.getConnectionGeneration(plan.peerNode());
+        boolean reconnected = generation != connectionGeneration;
+        connectionGeneration = generation;
+        SentChunk oldest = window.findOldestChunk();
+        long silentMillis = nowMillis - Math.max(window.getProgressMillis(), lastProbeMillis);
+        if (oldest == null || (silentMillis < PROBE_INTERVAL_MILLIS && !reconnected)) {
+            return false;
+        }
+        lastProbeMillis = nowMillis;
+        long address = oldest.endAddress();
+        link.send(
+                plan.peerNode(),
+                new DeltaChunk(
+                        plan.groupId(),
+                        plan.delta(),
+                        round,
+                        oldest.stripeIndex(),
+                        address,
+                        address,
+                        address,
+                        ChunkPayload.EMPTY,
+                        bypassesLog,
+                        null));
+        return true;
+    }
+
+    /** Ends a transfer whose last chunk the standby has confirmed. */
+    public void complete() {
+        window.acknowledgeChunks(END_ADDRESS);
+        close();
+    }
+
+    /** Ends the transfer. The standby keeps what it has staged. */
+    public void close() {
+        abandonChunks();
+        scheduler.removeFlow(this);
+    }
+
+    @Override
+    public Precedence getPrecedence() {
+        return precedence;
+    }
+
+    @Override
+    public long getUnsentBytes() {
+        return source.getNextAddress() == END_ADDRESS
+                ? 0
+                : Math.max(0, unsentBytes + ChunkSource.CHUNK_OVERHEAD_BYTES - source.getReservedBytes());
+    }
+
+    @Override
+    public long getSendableBytes() {
+        return awaitsRepair
+                ? 0
+                : Math.clamp(
+                        window.getAvailableBytes(getUnsentBytes()) - source.getReservedBytes(), 0, getUnsentBytes());
+    }
+
+    @Override
+    public long getInFlightBytes() {
+        return window.getInFlightBytes() + source.getReservedBytes();
+    }
+
+    @Override
+    public boolean isReady() {
+        return shard.canStartChunk();
+    }
+
+    @Override
+    public int startChunk(TrafficClass trafficClass, int maxBytes) {
+        int estimatedBytes = (int) Math.min(maxBytes, getUnsentBytes());
+        source.requestChunk(trafficClass, maxBytes, estimatedBytes);
+        return estimatedBytes;
+    }
+
+    private void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
+        long stagedAddress = acknowledgement.stagedAddress();
+        remainingBlockCount = Math.max(0, remainingBlockCount - window.acknowledgeChunks(stagedAddress));
+        if (acknowledgement.gap() || stagedAddress > source.getNextAddress()) {
+            abandonChunks();
+            round++;
+            roundStartAddress = stagedAddress;
+            source = openSource(stagedAddress);
+            unsentBytes = Math.max(unsentBytes, getRemainingBytes());
+        }
+    }
+
+    private ChunkSource openSource(long startAddress) {
+        return new ChunkSource(shard, plan, layers, startAddress, this::sendChunk, this::handleDamage);
+    }
+
+    private void sendChunk(ChunkSource.Chunk chunk) {
+        isBlockedByDamage = false;
+        unsentBytes = Math.max(0, unsentBytes - chunk.byteCount());
+        int stripeIndex = path.chooseStripe();
+        long endAddress = chunk.endAddress();
+        window.addChunk(new SentChunk(
+                endAddress,
+                stripeIndex,
+                chunk.byteCount(),
+                chunk.chargedBytes(),
+                chunk.dataBlockCount(),
+                loop.getMonotonicMillis()));
+        long precedingAddress = endAddressByStripe.getOrDefault(stripeIndex, roundStartAddress);
+        endAddressByStripe.put(stripeIndex, endAddress);
+        Snapshot completed = endAddress == END_ADDRESS ? plan.target() : null;
+        link.send(
+                plan.peerNode(),
+                new DeltaChunk(
+                        plan.groupId(),
+                        plan.delta(),
+                        round,
+                        stripeIndex,
+                        precedingAddress,
+                        chunk.startAddress(),
+                        endAddress,
+                        chunk.payload(),
+                        bypassesLog,
+                        completed));
+    }
+
+    private void handleDamage(CorruptDataException damage) {
+        isBlockedByDamage = !onCorruption.test(damage);
+        awaitsRepair = true;
+        lastProbeMillis = loop.getMonotonicMillis();
+        source = openSource(source.getNextAddress());
+    }
+
+    private void abandonChunks() {
+        source.close();
+        endAddressByStripe.clear();
+        window.abandonChunks();
+    }
+}

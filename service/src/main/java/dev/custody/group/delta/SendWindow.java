@@ -1,0 +1,143 @@
+package dev.custody.group.delta;
+
+import dev.custody.mirror.link.FlowScheduler;
+import dev.custody.mirror.link.SlidingSum;
+import dev.custody.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transfer's unacknowledged chunks, and how much more it may send. A chunk occupies this window until the standby has
+ * committed it, but the region's only until its receipt, so that slow commits are not taken for a slow link.
+ */
+final class SendWindow {
+    /** What a transfer may have in flight beyond its bandwidth-delay product. It bounds what a crash makes it resend. */
+    private static final long MAX_QUEUED_BYTES = 56 << 20;
+
+    private static final long RATE_INTERVAL_MILLIS = 250;
+
+    /**
+     * Half the time that the region's window holds. A transfer that its own nodes limit then leaves room for the next
+     * in order. If it could fill that window, the region would take its rate for the link's (journal/real-machines.md).
+     */
+    private static final long RECEIPT_INTERVAL_MILLIS = 200;
+
+    /**
+     * A full link delays each receipt by about twice that interval, so a transfer's rate is then its initial window per
+     * interval. With this one, a transfer that decides when the last group is protected still reaches 40 MB/s.
+     */
+    private static final long MIN_CRITICAL_WINDOW_BYTES = 8 << 20;
+
+    /** {@code chargedBytes} is what the chunk costs on the link; {@code byteCount} is its uncompressed size. */
+    record SentChunk(
+            long endAddress, int stripeIndex, int byteCount, int chargedBytes, int dataBlockCount, long sendMillis) {}
+
+    private final EventLoop loop;
+    private final FlowScheduler scheduler;
+    private final PeerPath path;
+    private final Deque<SentChunk> chunks = new ArrayDeque<>();
+    private final Map<Long, SentChunk> unreceivedChunksByEndAddress = new HashMap<>();
+    private final SlidingSum acknowledgements = new SlidingSum(RATE_INTERVAL_MILLIS);
+    private final SlidingSum receipts = new SlidingSum(RECEIPT_INTERVAL_MILLIS);
+    private long unacknowledgedBytes;
+    private long unreceivedBytes;
+    private long progressMillis;
+    private long minLatencyMillis = Long.MAX_VALUE;
+    private long windowBytes = MAX_QUEUED_BYTES;
+
+    SendWindow(EventLoop loop, FlowScheduler scheduler, PeerPath path) {
+        this.loop = loop;
+        this.scheduler = scheduler;
+        this.path = path;
+    }
+
+    @Nullable
+    SentChunk findOldestChunk() {
+        return chunks.peekFirst();
+    }
+
+    /** Returns the time of the last acknowledgement, or of the first send after all had been acknowledged. */
+    long getProgressMillis() {
+        return progressMillis;
+    }
+
+    long getAvailableBytes(long unsentBytes) {
+        if (isStalled()) {
+            return 0;
+        }
+        long initialBytes = Math.max(
+                path.getInitialWindowBytes(), scheduler.isCritical(unsentBytes) ? MIN_CRITICAL_WINDOW_BYTES : 0);
+        long maxUnreceivedBytes = initialBytes + receipts.getBytes(loop.getMonotonicMillis());
+        return Math.min(
+                Math.min(windowBytes - unacknowledgedBytes, maxUnreceivedBytes - unreceivedBytes),
+                path.getAvailableBytes());
+    }
+
+    /** A stalled transfer's chunks are lost or wait for admission, and must not keep other transfers off the link. */
+    long getInFlightBytes() {
+        return isStalled() ? 0 : unreceivedBytes;
+    }
+
+    void addChunk(SentChunk chunk) {
+        if (chunks.isEmpty()) {
+            progressMillis = chunk.sendMillis();
+        }
+        chunks.addLast(chunk);
+        addUnacknowledgedBytes(chunk.byteCount());
+        unreceivedChunksByEndAddress.put(chunk.endAddress(), chunk);
+        addUnreceivedBytes(chunk, chunk.chargedBytes());
+    }
+
+    void recordReceipt(long endAddress) {
+        SentChunk chunk = unreceivedChunksByEndAddress.remove(endAddress);
+        if (chunk != null) {
+            addUnreceivedBytes(chunk, -chunk.chargedBytes());
+            receipts.addBytes(loop.getMonotonicMillis(), chunk.chargedBytes());
+            scheduler.recordDelivery(chunk.chargedBytes());
+        }
+    }
+
+    /** Removes the chunks below {@code stagedAddress}, and returns their number of data blocks. */
+    long acknowledgeChunks(long stagedAddress) {
+        long nowMillis = loop.getMonotonicMillis();
+        long dataBlockCount = 0;
+        while (!chunks.isEmpty() && chunks.getFirst().endAddress() <= stagedAddress) {
+            SentChunk chunk = chunks.removeFirst();
+            addUnacknowledgedBytes(-chunk.byteCount());
+            recordReceipt(chunk.endAddress());
+            dataBlockCount += chunk.dataBlockCount();
+            progressMillis = nowMillis;
+            minLatencyMillis = Math.min(minLatencyMillis, nowMillis - chunk.sendMillis());
+            acknowledgements.addBytes(nowMillis, chunk.byteCount());
+            windowBytes = MAX_QUEUED_BYTES + acknowledgements.getBytesPerSecond(nowMillis) * minLatencyMillis / 1000;
+            path.recordLatency(nowMillis - chunk.sendMillis());
+            scheduler.handleFlowChange();
+        }
+        return dataBlockCount;
+    }
+
+    void abandonChunks() {
+        addUnacknowledgedBytes(-unacknowledgedBytes);
+        unreceivedChunksByEndAddress.values().forEach(chunk -> addUnreceivedBytes(chunk, -chunk.chargedBytes()));
+        unreceivedChunksByEndAddress.clear();
+        chunks.clear();
+        scheduler.handleFlowChange();
+    }
+
+    private boolean isStalled() {
+        return !chunks.isEmpty() && loop.getMonotonicMillis() - progressMillis > path.getStallTimeoutMillis();
+    }
+
+    private void addUnreceivedBytes(SentChunk chunk, long byteCount) {
+        unreceivedBytes += byteCount;
+        path.addUnreceivedBytes(chunk.stripeIndex(), byteCount);
+    }
+
+    private void addUnacknowledgedBytes(long byteCount) {
+        unacknowledgedBytes += byteCount;
+        path.addUnacknowledgedBytes(byteCount);
+    }
+}

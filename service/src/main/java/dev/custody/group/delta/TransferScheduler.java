@@ -1,0 +1,107 @@
+package dev.custody.group.delta;
+
+import dev.custody.mirror.link.FlowScheduler;
+import dev.custody.mirror.link.LinkStatus;
+import dev.custody.mirror.link.Precedence;
+import dev.custody.runtime.EventLoop;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
+import dev.custody.transport.Network;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Starts one shard's transfers under the region's link schedule, and holds what they share. */
+public final class TransferScheduler {
+    /** Enough parallel reads for a cold disk, and few enough that a slow one does not hold up the region's window. */
+    private static final int MAX_PENDING_CHUNK_COUNT = 16;
+
+    private final EventLoop loop;
+    private final Network link;
+    private final FlowScheduler flowScheduler;
+    private final TransferOptions options;
+    private final ChunkCompressor compressor;
+    private final StagingBudget stagingBudget;
+    private final Map<String, PeerPath> paths = new HashMap<>();
+
+    /** The chunks that are being read or compressed. */
+    private int pendingChunkCount;
+
+    public TransferScheduler(EventLoop loop, Network link, FlowScheduler flowScheduler, TransferOptions options) {
+        this.loop = loop;
+        this.link = link;
+        this.flowScheduler = flowScheduler;
+        this.options = options;
+        this.compressor = new ChunkCompressor(loop, flowScheduler);
+        this.stagingBudget = new StagingBudget(options.maxUncommittedBytes());
+    }
+
+    /**
+     * Queues a transfer that resumes at {@code startAddress}. It passes corrupt data to {@code onCorruption}, which
+     * returns whether a repair is expected, and reads it again later.
+     */
+    public DeltaTransfer startTransfer(
+            DeltaTransfer.Plan plan,
+            long startAddress,
+            Precedence precedence,
+            Layers layers,
+            Predicate<CorruptDataException> onCorruption) {
+        DeltaTransfer transfer = new DeltaTransfer(plan, startAddress, precedence, layers, onCorruption, this);
+        flowScheduler.addFlow(transfer);
+        return transfer;
+    }
+
+    /** The status is current while this shard has transfers. */
+    public LinkStatus getLinkStatus() {
+        return flowScheduler.getLinkStatus();
+    }
+
+    public long getCeilingBytesPerSecond() {
+        return flowScheduler.getCeilingBytesPerSecond();
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    public Network getLink() {
+        return link;
+    }
+
+    FlowScheduler getFlowScheduler() {
+        return flowScheduler;
+    }
+
+    boolean skipsUnchangedBlocks() {
+        return options.skipsUnchangedBlocks();
+    }
+
+    int getMaxChunkBlockCount() {
+        return options.maxChunkBlockCount();
+    }
+
+    /** Returns what the shard's incoming transfers share. */
+    public StagingBudget getStagingBudget() {
+        return stagingBudget;
+    }
+
+    long getMinBypassBytes() {
+        return options.minBypassBytes();
+    }
+
+    PeerPath getPath(String peerNode) {
+        return paths.computeIfAbsent(peerNode, name -> new PeerPath(link, name, options.bytesPerStripe()));
+    }
+
+    ChunkCompressor getCompressor() {
+        return compressor;
+    }
+
+    boolean canStartChunk() {
+        return pendingChunkCount < MAX_PENDING_CHUNK_COUNT;
+    }
+
+    void addPendingChunks(int chunkCount) {
+        pendingChunkCount += chunkCount;
+    }
+}

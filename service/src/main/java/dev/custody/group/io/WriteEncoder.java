@@ -1,0 +1,88 @@
+package dev.custody.group.io;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Blocks;
+import dev.custody.model.Extent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a write at any alignment into whole blocks. Partly written blocks are completed here, on the primary, so that
+ * storage and mirroring never depend on a block's earlier content. Blocks of zeroes become zero extents.
+ */
+final class WriteEncoder {
+    private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
+
+    private record DataBlock(byte[] source, int offset) {}
+
+    private final List<Extent> extents = new ArrayList<>();
+    private final List<DataBlock> dataBlocks = new ArrayList<>();
+
+    private WriteEncoder() {}
+
+    /**
+     * @param data the bytes to write, or null for zeroes
+     * @param readBlock returns a copy of the current block at an aligned offset
+     */
+    static BlockBatch encodeWrite(
+            int diskNumber, long offset, long length, byte @Nullable [] data, LongFunction<byte[]> readBlock) {
+        WriteEncoder encoder = new WriteEncoder();
+        long endOffset = offset + length;
+        for (long position = offset; position < endOffset; ) {
+            long address = Blocks.toAddress(diskNumber, position);
+            int skippedBytes = (int) (position % BLOCK_BYTES);
+            long byteCount = Math.min(BLOCK_BYTES - skippedBytes, endOffset - position);
+            if (byteCount < BLOCK_BYTES) {
+                byte[] block = readBlock.apply(position - skippedBytes);
+                System.arraycopy(
+                        data == null ? ZERO_BLOCK : data,
+                        data == null ? 0 : (int) (position - offset),
+                        block,
+                        skippedBytes,
+                        (int) byteCount);
+                encoder.addBlock(address, block, 0);
+            } else if (data != null) {
+                encoder.addBlock(address, data, (int) (position - offset));
+            } else {
+                long blockCount = (endOffset - position) / BLOCK_BYTES;
+                encoder.addExtent(address, address + blockCount, true);
+                byteCount = blockCount * BLOCK_BYTES;
+            }
+            position += byteCount;
+        }
+        return encoder.buildBatch();
+    }
+
+    private BlockBatch buildBatch() {
+        int[] checksums = new int[dataBlocks.size()];
+        for (int index = 0; index < checksums.length; index++) {
+            DataBlock block = dataBlocks.get(index);
+            checksums[index] = BlockBatch.computeChecksum(block.source(), block.offset());
+        }
+        BlockBatch batch = BlockBatch.allocate(extents, checksums);
+        for (int index = 0; index < checksums.length; index++) {
+            DataBlock block = dataBlocks.get(index);
+            System.arraycopy(block.source(), block.offset(), batch.getBytes(), batch.getDataOffset(index), BLOCK_BYTES);
+        }
+        return batch;
+    }
+
+    private void addBlock(long address, byte[] source, int sourceOffset) {
+        boolean zero = Arrays.equals(source, sourceOffset, sourceOffset + BLOCK_BYTES, ZERO_BLOCK, 0, BLOCK_BYTES);
+        if (!zero) {
+            dataBlocks.add(new DataBlock(source, sourceOffset));
+        }
+        addExtent(address, address + 1, zero);
+    }
+
+    /** Adds the blocks that directly follow the last extent. */
+    private void addExtent(long startAddress, long endAddress, boolean zero) {
+        boolean extendsLast = !extents.isEmpty() && extents.getLast().zero() == zero;
+        extents.add(new Extent(extendsLast ? extents.removeLast().startAddress() : startAddress, endAddress, zero));
+    }
+}

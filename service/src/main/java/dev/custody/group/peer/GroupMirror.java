@@ -1,0 +1,399 @@
+package dev.custody.group.peer;
+
+import dev.custody.custody.CustodyRecord;
+import dev.custody.custody.PeerRecord;
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.delta.BackupCopyReceiver;
+import dev.custody.group.delta.BackupCopySender;
+import dev.custody.group.delta.DeltaReceiver;
+import dev.custody.group.delta.DeltaSender;
+import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.PrimaryTicker;
+import dev.custody.group.primary.ScanQueue;
+import dev.custody.group.primary.ServerControl;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.mirror.MirrorMessage;
+import dev.custody.mirror.MirrorMessage.ChunkFeedback;
+import dev.custody.mirror.MirrorMessage.CustodyAnswer;
+import dev.custody.mirror.MirrorMessage.CustodyQuery;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.mirror.PeerChannel;
+import dev.custody.mirror.PeerReport;
+import dev.custody.mirror.SnapshotChain;
+import dev.custody.model.Protection;
+import dev.custody.storage.Layers;
+import dev.custody.transport.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A primary's dealings with the peer region: exchanges custody records, routes deltas, and judges protection. */
+public final class GroupMirror {
+    /** Long enough for connections to be established just after the link heals or this process starts. */
+    public static final Duration PEER_CHECK_TIMEOUT = Duration.ofSeconds(4);
+
+    /** A group that cannot commit answers nothing. The peer resends a query that is dropped above this limit. */
+    private static final int MAX_UNANSWERED_QUERY_COUNT = 16;
+
+    /** Covers a resent query, and is shorter than the API's timeout for a status. */
+    private static final long MAX_FIRST_CONTACT_MILLIS = 1_500;
+
+    /** The part of the local report whose change the peer is told of at once. */
+    private record Announcement(
+            CustodyRecord custody,
+            boolean isProtected,
+            boolean hasSpace,
+            @Nullable Integer resyncPriority) {}
+
+    private final PrimaryContext context;
+    private final PrimaryTicker ticker;
+    private final ServerControl servers;
+    private final WriteTimes writeTimes;
+    private final Network link;
+    private final PeerChannel channel;
+    private final DeltaSender sender;
+    private final DeltaReceiver receiver;
+    private final BackupCopySender copySender;
+    private final BackupCopyReceiver copyReceiver;
+    private final PeerSilence silence;
+    private final ProtectionRules rules;
+    private final StandbyCompleteness completeness;
+    private final long startMillis;
+    private final List<Runnable> firstContactTasks = new ArrayList<>();
+    private @Nullable PeerReport peerReport;
+    private @Nullable Announcement announcement;
+    private int unansweredQueryCount;
+
+    /** No write was acknowledged after this monotonic time. An earlier primary's are bounded by this one's start. */
+    private long newestWriteMillis;
+
+    public GroupMirror(
+            PrimaryContext context,
+            WriteTimes writeTimes,
+            ServerControl servers,
+            TransferScheduler transfers,
+            ScanQueue scans,
+            PrimaryTicker ticker) {
+        this.context = context;
+        this.ticker = ticker;
+        this.servers = servers;
+        this.writeTimes = writeTimes;
+        this.link = transfers.getLink();
+        this.channel = new PeerChannel(
+                context.getGroupId(),
+                context.getGroupName(),
+                context.getLoop(),
+                link,
+                this::buildReport,
+                this::getPeerLogIndex);
+        this.sender = new DeltaSender(context, channel, this::measureAgeMillis, transfers);
+        this.receiver = new DeltaReceiver(context, channel, transfers, scans);
+        this.copySender = new BackupCopySender(context, channel, transfers);
+        this.copyReceiver = new BackupCopyReceiver(context, transfers);
+        this.startMillis = context.getLoop().getMonotonicMillis();
+        this.silence = new PeerSilence(startMillis);
+        this.rules = new ProtectionRules(context, this);
+        this.completeness = new StandbyCompleteness(context);
+        this.newestWriteMillis = startMillis;
+    }
+
+    /** See {@link PrimaryTicker#computeResumeMillis}. */
+    public long computeResumeMillis(long nowMillis) {
+        return ticker.computeResumeMillis(nowMillis);
+    }
+
+    public void handleMessage(String peerNode, MirrorMessage message) {
+        switch (message) {
+            case CustodyQuery query -> {
+                observeReport(peerNode, query.report(), false);
+                answerQuery(peerNode, query);
+            }
+            case CustodyAnswer answer -> {
+                observeReport(peerNode, answer.report(), channel.provesRollback(answer));
+                channel.measureQueryAgeMillis(answer)
+                        .ifPresent(ageMillis -> completeness.recordAnswer(answer.report(), ageMillis));
+                channel.handleAnswer(answer);
+            }
+            case DeltaChunk chunk when chunk.delta().isBackupCopy() -> copyReceiver.handleChunk(peerNode, chunk);
+            case DeltaChunk chunk -> receiver.handleChunk(peerNode, chunk);
+            case ChunkFeedback feedback -> {
+                sender.handleFeedback(feedback);
+                copySender.handleFeedback(feedback);
+            }
+            case MirrorMessage.CopyOffer offer -> copyReceiver.handleOffer(peerNode, offer);
+            case MirrorMessage.CopyAnswer answer -> copySender.handleAnswer(peerNode, answer);
+        }
+    }
+
+    public BackupCopySender getCopySender() {
+        return copySender;
+    }
+
+    public DeltaSender getSender() {
+        return sender;
+    }
+
+    public DeltaReceiver getReceiver() {
+        return receiver;
+    }
+
+    /** Returns an upper bound on what the peer would have to send to this region, by its last report. */
+    public long getPeerUnmirroredBytes() {
+        return peerReport == null ? 0 : peerReport.unmirroredBytes();
+    }
+
+    public boolean canSendDeltas() {
+        return sender.canMirror(peerReport);
+    }
+
+    void recordAcknowledgement() {
+        newestWriteMillis = context.getLoop().getMonotonicMillis();
+    }
+
+    public long measureSilenceMillis(long nowMillis) {
+        return silence.measureMillis(nowMillis);
+    }
+
+    /** Delays {@code task} while a new primary's first query is under way, so that a failover does not look like a cut. */
+    public void runAfterFirstContact(Runnable task) {
+        if (isAwaitingFirstContact(MAX_FIRST_CONTACT_MILLIS)) {
+            firstContactTasks.add(task);
+        } else {
+            task.run();
+        }
+    }
+
+    public void advance(long nowMillis) {
+        long resumeMillis = ticker.computeResumeMillis(nowMillis);
+        silence.advance(nowMillis, resumeMillis, isPeerReachable(), isPeerReachable() || isLinkUp());
+        completeness.advance(isPeerReachable());
+        while (!firstContactTasks.isEmpty() && !isAwaitingFirstContact(MAX_FIRST_CONTACT_MILLIS)) {
+            firstContactTasks.removeFirst().run();
+        }
+        Announcement current = new Announcement(
+                context.getCommitted().getCustody().current(),
+                computeProtection() == Protection.PROTECTED,
+                receiver.hasSpace(),
+                findResyncPriority());
+        if (!current.equals(announcement)) {
+            announcement = current;
+            channel.exchangeReports();
+        }
+        channel.advanceTime(nowMillis);
+        sender.advance(nowMillis, peerReport);
+        receiver.advance(nowMillis);
+        copySender.advance(nowMillis);
+        copyReceiver.advance(nowMillis);
+    }
+
+    /** Returns whether the peer is reachable, and waits for no answer, space or backup from this side. */
+    public boolean isSettled() {
+        return isPeerReachable()
+                && !channel.hasPendingQueries()
+                && announcement != null
+                && announcement.hasSpace()
+                && context.getProposed().getCopies().listOutgoing().isEmpty();
+    }
+
+    public void stop() {
+        sender.closeTransfer();
+        copySender.closeTransfer();
+        receiver.stop();
+        copyReceiver.stop();
+    }
+
+    public void readFreshReport(Duration timeout, Consumer<@Nullable PeerReport> callback) {
+        channel.readFreshReport(timeout, callback);
+    }
+
+    public boolean isPeerReachable() {
+        return channel.findReachablePeer() != null;
+    }
+
+    /** Returns whether any node of the peer region is reachable, whatever the state of this group there. */
+    public boolean isLinkUp() {
+        return link.listNodes().stream().anyMatch(link::isReachable);
+    }
+
+    /** Like {@link #isLinkUp}, but also true while a process that has just started or resumed awaits its first heartbeats. */
+    public boolean mayLinkBeUp() {
+        long nowMillis = context.getLoop().getMonotonicMillis();
+        return nowMillis - ticker.computeResumeMillis(nowMillis) < PEER_CHECK_TIMEOUT.toMillis() || isLinkUp();
+    }
+
+    /** Runs {@code task} once the peer is reachable, or has failed to answer a query. */
+    public void runAfterContactAttempt(Runnable task) {
+        if (isPeerReachable()) {
+            task.run();
+        } else {
+            readFreshReport(PEER_CHECK_TIMEOUT, _ -> task.run());
+        }
+    }
+
+    public long getCompleteUntilMillis() {
+        return completeness.getCompleteUntilMillis();
+    }
+
+    /** From the oldest acknowledged write that the standby lacks to the newest one; 0 only if it lacks none. */
+    public @Nullable Double computeLagSeconds() {
+        return measureSecondsUntil(newestWriteMillis);
+    }
+
+    /** From the oldest acknowledged write that the standby lacks to now; 0 only if it lacks none. */
+    public @Nullable Double computeAgeSeconds() {
+        return measureSecondsUntil(context.getLoop().getMonotonicMillis());
+    }
+
+    /** Like {@link #computeProtection}, but a new primary does not call its peer unreachable before it could have answered. */
+    public Protection describeProtection() {
+        Protection protection = computeProtection();
+        return protection == Protection.PEER_UNREACHABLE
+                        && isAwaitingFirstContact(PEER_CHECK_TIMEOUT.toMillis())
+                        && isLinkUp()
+                ? Protection.UNKNOWN
+                : protection;
+    }
+
+    /** A mirror that is blocked stays within its objective for a while, but could not deliver a final snapshot. */
+    public Protection computeDeliveryState() {
+        if (sender.isBlockedByDamage()) {
+            return Protection.SOURCE_DAMAGED;
+        }
+        Protection protection = computeMirrorState();
+        return protection == Protection.PROTECTED && !canSendDeltas() ? Protection.STANDBY_FULL : protection;
+    }
+
+    /** Under the enforce policy, protection is claimed only once enforcement is committed and so survives a failover. */
+    public Protection computeProtection() {
+        GroupState state = context.getCommitted();
+        Protection protection = rules.computeMirrorState(isPeerReachable() || isPeerFailingOver(), peerReport);
+        if (protection == Protection.PROTECTED
+                && !state.isEnforcing()
+                && LagControl.findEnforcedSpec(state) != null
+                && canSendDeltas()) {
+            protection = Protection.CATCHING_UP;
+        }
+        return protection != Protection.PROTECTED && sender.isBlockedByDamage()
+                ? Protection.SOURCE_DAMAGED
+                : protection;
+    }
+
+    /** Judges protection from the two regions' records and the age alone. */
+    Protection computeMirrorState() {
+        return rules.computeMirrorState(isPeerReachable(), peerReport);
+    }
+
+    public GroupReply.@Nullable PeerStatus describePeer() {
+        PeerRecord peer = context.getCommitted().getCustody().peer();
+        if (peer == null) {
+            return null;
+        }
+        CustodyRecord custody = peer.custody();
+        Protection protection = peerReport != null && isPeerReachable() ? peerReport.protection() : Protection.UNKNOWN;
+        return new GroupReply.PeerStatus(
+                isPeerReachable(), custody.state(), custody.epoch(), custody.takeoverId(), protection);
+    }
+
+    /**
+     * Returns null if the time is unknown. A standby does not know it, and write times are not kept from before the oldest
+     * retained snapshot. Until the peer follows this region's custody, there is no standby of which 0 could be true.
+     */
+    private @Nullable Double measureSecondsUntil(long endMillis) {
+        GroupState state = context.getCommitted();
+        RegionCustody custody = state.getCustody();
+        long millis = writeTimes.measureFromOldestWrite(endMillis);
+        boolean isKnown = !custody.current().isStandby()
+                && state.findLikelyFork() != null
+                && (millis > 0 || !custody.splitBrainRisk());
+        return isKnown ? millis / 1000.0 : null;
+    }
+
+    public long measureAgeMillis() {
+        return writeTimes.measureFromOldestWrite(context.getLoop().getMonotonicMillis());
+    }
+
+    private boolean isAwaitingFirstContact(long timeoutMillis) {
+        return peerReport == null
+                && context.getCommitted().getCustody().peer() != null
+                && context.getLoop().getMonotonicMillis() - startMillis < timeoutMillis
+                && mayLinkBeUp();
+    }
+
+    /** The standby's replicas keep its snapshot while it changes its primary, so a protected group stays protected. */
+    private boolean isPeerFailingOver() {
+        return silence.mayBePeerFailover(context.getLoop().getMonotonicMillis())
+                && isLinkUp()
+                && rules.staysProtectedWithoutContact(peerReport);
+    }
+
+    private void answerQuery(String peerNode, CustodyQuery query) {
+        if (unansweredQueryCount == MAX_UNANSWERED_QUERY_COUNT) {
+            return;
+        }
+        unansweredQueryCount++;
+        Runnable answer = () -> {
+            unansweredQueryCount--;
+            channel.sendAnswer(peerNode, query.queryId());
+        };
+        if (query.confirmTerm()) {
+            context.getLog().runAfterCommit(() -> context.getLog().confirmTerm(answer));
+        } else {
+            context.publish(answer);
+        }
+    }
+
+    /** Returns the highest position in the peer's log that a report has shown. */
+    private long getPeerLogIndex() {
+        PeerRecord logged = context.getProposed().getCustody().peer();
+        return Math.max(
+                logged == null ? 0 : logged.logIndex(),
+                peerReport == null ? 0 : peerReport.record().logIndex());
+    }
+
+    /** An older report is a delayed one, unless the peer was restored from old media or replaced. */
+    private void observeReport(String peerNode, PeerReport report, boolean isRolledBack) {
+        PeerRecord record = report.record();
+        if (record.logIndex() < getPeerLogIndex() && !isRolledBack) {
+            channel.verifyContact();
+            return;
+        }
+        peerReport = report;
+        channel.recordContact(peerNode);
+        if (isRolledBack || record.supersedes(context.getProposed().getCustody().peer())) {
+            context.propose(
+                    new GroupCommand.ObservePeer(record, context.getLoop().getWallClockMillis()));
+        }
+    }
+
+    private PeerReport buildReport() {
+        GroupState state = context.getCommitted();
+        SnapshotChain chain = state.getChain();
+        SnapshotChain.Staging staging = chain.getStaging();
+
+        return new PeerReport(
+                state.toPeerRecord(),
+                computeProtection(),
+                staging == null ? null : staging.delta().targetId(),
+                staging == null ? 0 : staging.endAddress(),
+                staging != null && state.getCustody().atFork()
+                        ? state.getResync().getReceivedBytes()
+                        : 0,
+                findResyncPriority(),
+                receiver.hasSpace(),
+                measureAgeMillis(),
+                sender.estimateDataBytes(chain.getOldest().layerId()),
+                sender.estimateDataBytes(Layers.EMPTY),
+                servers.listServersNotRunning(),
+                context.listKeptBackupIds());
+    }
+
+    private @Nullable Integer findResyncPriority() {
+        GroupState state = context.getCommitted();
+        return state.getCustody().isResyncing() ? state.getResync().findPriority() : null;
+    }
+}

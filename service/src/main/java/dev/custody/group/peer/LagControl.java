@@ -1,0 +1,166 @@
+package dev.custody.group.peer;
+
+import dev.custody.group.delta.DeltaSender;
+import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.WriteThrottle;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.Names;
+import dev.custody.model.Protection;
+import dev.custody.model.WriteRestriction;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a group's recovery point objective. While the group is in enforcement, a logged mode, the throttle slows heavy
+ * writers well before the objective is at risk, and no write is acknowledged that would take the lag past it.
+ */
+public final class LagControl {
+    /** A node that has just started or resumed has not heard the peer's heartbeats yet. */
+    private static final long START_GRACE_MILLIS = 3_000;
+
+    /** Covers the time from the decision until the client has the reply. */
+    private static final int ACKNOWLEDGEMENT_MARGINS_PER_RPO = 30;
+
+    /** Enforcement begins with this much to spare, which covers the next delta's round trips and a failover. */
+    private static final int START_MARGINS_PER_RPO = 6;
+
+    /** After a cut, all groups' backlogs compete, and the link's rate for this one is unknown until its first delta. */
+    private static final int UNMEASURED_START_MARGINS_PER_RPO = 2;
+
+    private static final double QUEUED_LINK_SHARE = 0.02;
+
+    private final PrimaryContext context;
+    private final TransferScheduler transfers;
+    private final GroupMirror mirror;
+    private final WriteThrottle throttle;
+    private final Queue<Runnable> heldAcknowledgements = new ArrayDeque<>();
+
+    /** A drill inherits its policy, and has no standby. */
+    private final boolean isDrill;
+
+    private long startMillis;
+
+    /** Stays set until enforcement starts, because pacing itself makes the deltas shrink. */
+    private boolean isPacingCatchUp;
+
+    public LagControl(PrimaryContext context, GroupMirror mirror, TransferScheduler transfers) {
+        this.context = context;
+        this.transfers = transfers;
+        this.mirror = mirror;
+        this.isDrill = Names.isDrillName(context.getGroupName());
+        this.startMillis = context.getLoop().getMonotonicMillis();
+        this.throttle = new WriteThrottle(startMillis);
+    }
+
+    /** Runs {@code write}, which adds {@code byteCount} to the mirror's backlog, when the link can afford it. */
+    public void runWhenAllowed(long byteCount, Runnable write) {
+        throttle.runWhenAllowed(byteCount, write);
+    }
+
+    /** Acknowledges a committed write, once doing so keeps the lag within the objective. */
+    public void acknowledgeWrite(Runnable acknowledgement) {
+        heldAcknowledgements.add(acknowledgement);
+        releaseAcknowledgements();
+    }
+
+    public WriteRestriction computeRestriction() {
+        if (!isWithinObjective()) {
+            return WriteRestriction.HELD;
+        }
+        return throttle.isPacing() ? WriteRestriction.PACED : WriteRestriction.NONE;
+    }
+
+    public void advance(long nowMillis) {
+        startMillis = Math.max(startMillis, mirror.computeResumeMillis(nowMillis));
+        GroupSpec spec = findEnforcedSpec(context.getProposed());
+        boolean isEnforcing = context.getProposed().isEnforcing();
+        updateThrottle(nowMillis, spec, context.getProposed().holdsObjective());
+        boolean shouldEnforce = spec != null && (isEnforcing ? mayKeepEnforcing(nowMillis) : mayStartEnforcing(spec));
+        if (shouldEnforce != isEnforcing) {
+            context.propose(new GroupCommand.SetEnforcement(shouldEnforce));
+        }
+        releaseAcknowledgements();
+    }
+
+    /** A group that is still catching up is slowed only if it would otherwise never get there. */
+    private void updateThrottle(long nowMillis, @Nullable GroupSpec spec, boolean isEnforcing) {
+        DeltaSender sender = mirror.getSender();
+        WriteThrottle.Sample sample = spec == null ? null : sender.sampleProgress(nowMillis, spec.rpoMillis());
+        boolean isCatchingUp = !isEnforcing && sample != null && sample.transferMillis() > 0;
+        isPacingCatchUp = isCatchingUp && (isPacingCatchUp || sender.isFallingBehind());
+        long minBytesPerSecond = isEnforcing ? 0 : WriteThrottle.UNLIMITED;
+        if (isPacingCatchUp && sample != null) {
+            minBytesPerSecond = computeQueuedBytesPerSecond(sample.rpoMillis());
+        }
+        throttle.advance(nowMillis, sample, minBytesPerSecond);
+    }
+
+    /**
+     * Unprotected groups are served one after another, so a queued one has almost no delivery rate. Its writers keep a
+     * small part of the link, which falls with the age so that any number of such groups still catch up.
+     */
+    private long computeQueuedBytesPerSecond(long rpoMillis) {
+        long linkBytesPerSecond = transfers.getLinkStatus().deliveredBytesPerSecond();
+        double ageInRpos = Math.max(1, (double) mirror.measureAgeMillis() / rpoMillis);
+        return Math.round(linkBytesPerSecond * QUEUED_LINK_SHARE / ageInRpos);
+    }
+
+    /** Returns the spec if the region is active and the group's policy is enforce or strict. */
+    static @Nullable GroupSpec findEnforcedSpec(GroupState state) {
+        Layout layout = state.getChain().getLayout();
+        return layout != null
+                        && state.getCustody().current().isActive()
+                        && layout.spec().rpoPolicy() != GroupSpec.RpoPolicy.REPORT
+                ? layout.spec()
+                : null;
+    }
+
+    /** If the backlog cannot cross the link before the age reaches the RPO, enforcement would begin with a stall. */
+    private boolean mayStartEnforcing(GroupSpec spec) {
+        long marginMillis = spec.rpoMillis()
+                / (mirror.getSender().hasJustCompletedTransfer()
+                        ? START_MARGINS_PER_RPO
+                        : UNMEASURED_START_MARGINS_PER_RPO);
+        // The committed protection says nothing of a takeover that is in flight.
+        return context.getProposed()
+                        .getCustody()
+                        .current()
+                        .equals(context.getCommitted().getCustody().current())
+                && mirror.computeMirrorState() == Protection.PROTECTED
+                && mirror.canSendDeltas()
+                && mirror.measureAgeMillis() + throttle.getBacklogMillis() + marginMillis <= spec.rpoMillis();
+    }
+
+    private boolean mayKeepEnforcing(long nowMillis) {
+        return switch (mirror.computeMirrorState()) {
+            case PROTECTED, CATCHING_UP -> mirror.canSendDeltas();
+            case PEER_UNREACHABLE ->
+                nowMillis - startMillis < START_GRACE_MILLIS
+                        || (mirror.isLinkUp()
+                                && mirror.measureSilenceMillis(nowMillis) < PeerSilence.MAX_FAILOVER_MILLIS);
+            default -> false;
+        };
+    }
+
+    private void releaseAcknowledgements() {
+        while (!heldAcknowledgements.isEmpty() && isWithinObjective()) {
+            mirror.recordAcknowledgement();
+            heldAcknowledgements.remove().run();
+        }
+    }
+
+    private boolean isWithinObjective() {
+        GroupState state = context.getCommitted();
+        Layout layout = state.getChain().getLayout();
+        if (isDrill || layout == null || !state.holdsObjective()) {
+            return true;
+        }
+        long rpoMillis = layout.spec().rpoMillis();
+        return mirror.measureAgeMillis() <= rpoMillis - rpoMillis / ACKNOWLEDGEMENT_MARGINS_PER_RPO;
+    }
+}

@@ -1,0 +1,90 @@
+package dev.custody.group.primary;
+
+import dev.custody.custody.Refusal;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest.Attempt;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.RequestTable;
+import dev.custody.model.BlockBatch;
+import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of an operator's request on its way through the primary. Unless it is a dry run, it ends with an entry in
+ * the request table, and the answer is always read from there. A copy of it, however late, gets the same answer.
+ *
+ * @param answerFromTable responds with the request table's entry, once that is committed and no longer running
+ */
+public record AttemptRun(
+        PrimaryContext context,
+        Attempt attempt,
+        JobAction action,
+        Consumer<GroupReply> respond,
+        Runnable answerFromTable) {
+    /**
+     * Answers if the attempt must not be evaluated, and returns whether it did. Call it again after every wait: an
+     * abort or a copy of the attempt may have been logged meanwhile.
+     */
+    public boolean answerIfClosed() {
+        RequestTable.Entry entry = context.getProposed().getRequests().findEntry(attempt.requestId());
+        if (entry != null && entry.conflictsWith(action)) {
+            publishResult(CommandResults.createConflict(attempt.requestId(), getEpoch()));
+        } else if (attempt.dryRun()) {
+            return false;
+        } else if (entry != null && entry.answersAttempt(attempt.number())) {
+            answerFromTable.run();
+        } else if (context.getProposed().getRequests().hasExpired(attempt.requestId(), attempt.requestRecordCount())) {
+            publishResult(CommandResults.createExpired(attempt.requestId(), getEpoch()));
+        } else if (!context.continuesTerm(attempt.term())) {
+            finish(CommandResults.createInterrupted(attempt.requestId(), getEpoch()), GroupCommand.CloseAttempt::new);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    /** Ends the attempt if {@code refusal} is not null, and returns whether it did. */
+    public boolean refuseIfPresent(@Nullable Refusal refusal, @Nullable UUID peerTakeoverId) {
+        if (refusal != null) {
+            finish(CommandResults.createRefused(refusal, getEpoch(), peerTakeoverId), GroupCommand.CloseAttempt::new);
+        }
+        return refusal != null;
+    }
+
+    /** Logs the command, which carries the result, and answers. A dry run only answers. */
+    public void finish(CommandResult result, Function<RequestTable.Entry, GroupCommand> createCommand) {
+        finish(result, createCommand, null);
+    }
+
+    public void finish(
+            CommandResult result,
+            Function<RequestTable.Entry, GroupCommand> createCommand,
+            @Nullable BlockBatch blocks) {
+        if (attempt.dryRun()) {
+            publishResult(
+                    result.outcome() == Outcome.RUNNING
+                            ? CommandResults.createDone(result.message(), result.epoch())
+                            : result);
+            return;
+        }
+        long timeMillis = context.getLoop().getWallClockMillis();
+        context.propose(
+                createCommand.apply(new RequestTable.Entry(
+                        attempt.requestId(), action, attempt.number(), attempt.operator(), timeMillis, result)),
+                blocks);
+        answerFromTable.run();
+    }
+
+    private void publishResult(CommandResult result) {
+        context.publish(() -> respond.accept(new GroupReply.Command(result)));
+    }
+
+    private long getEpoch() {
+        return context.getProposed().getCustody().current().epoch();
+    }
+}

@@ -1,0 +1,193 @@
+package dev.custody.group.primary;
+
+import dev.custody.custody.CustodyRecord;
+import dev.custody.custody.Refusal;
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.state.CloneOrigin;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.PeerReport;
+import dev.custody.model.Backup;
+import dev.custody.model.Names;
+import dev.custody.model.RefusalReason;
+import org.jspecify.annotations.Nullable;
+
+/** The preconditions of changes to a group or its backups, in the proposed state. A check returns null if they hold. */
+public record ChangeRules(PrimaryContext context) {
+    /** Checks that the name is free here and, as far as is known, in the peer region. */
+    public @Nullable Refusal checkCreation() {
+        GroupState state = context.getProposed();
+        RegionCustody custody = state.getCustody();
+        // A region that a reseed has emptied counts as new once its peer has been replaced, unless it can take over.
+        boolean isNew = state.getChain().getLayout() == null
+                && state.findRecoveryBackup() == null
+                && custody.getPeerEpoch() == 0;
+        // A peer that holds custody may have created the name again, unless it has released the deletion itself.
+        boolean isFreeInPeer = custody.peer() == null
+                || custody.peer().custody().isStandby()
+                || custody.holdsFinalSnapshot(
+                        state.getChain().getNewest().snapshot().id());
+        if (isNew || (state.isDeleted() && isFreeInPeer && !custody.splitBrainRisk() && custody.demotion() == null)) {
+            return null;
+        }
+        return refuse(
+                RefusalReason.GROUP_EXISTS,
+                Names.isDrillName(context.getGroupName())
+                        ? "drill {group} is running. Next: custody drill stop {group}"
+                        : "group {group} exists. Next: choose another name, or custody group delete {group}");
+    }
+
+    /** A clone's disks are incomplete, so they must not become a final snapshot or a backup. */
+    public @Nullable Refusal checkIndependence() {
+        CloneOrigin origin = context.getProposed().getOrigin();
+        return origin == null || Names.isDrillName(context.getGroupName())
+                ? checkNotDrill()
+                : refuse(
+                        RefusalReason.RESTORE_IN_PROGRESS,
+                        "{group} is still being copied from backup " + origin.backupId()
+                                + ". Next: custody group wait {group} --for protected");
+    }
+
+    /** A drill has no peer, so nothing would ever clear the flag that a custody change sets. */
+    public @Nullable Refusal checkNotDrill() {
+        return Names.isDrillName(context.getGroupName())
+                ? refuse(
+                        RefusalReason.RESTORE_IN_PROGRESS,
+                        "{group} is a drill, which is not mirrored. Next: custody drill stop {group}")
+                : null;
+    }
+
+    /** Checks that the region is active at {@code expectedEpoch}, and holds the group's disks itself. */
+    public @Nullable Refusal checkOwnership(long expectedEpoch) {
+        Refusal refusal = context.getRules().checkRelease(context.getProposed().getCustody(), expectedEpoch);
+        refusal = refusal != null ? refusal : checkIndependence();
+        return refusal != null ? refusal : new StateLimits(context).checkNewSnapshot();
+    }
+
+    public @Nullable Refusal checkDeletion(long expectedEpoch) {
+        Refusal refusal = context.getRules().checkRelease(context.getProposed().getCustody(), expectedEpoch);
+        return refusal != null ? refusal : checkNotFlagged();
+    }
+
+    /** {@code report} is the peer's fresh answer, or null. */
+    public @Nullable Refusal checkDeletionAgainstPeer(@Nullable PeerReport report) {
+        if (report == null) {
+            return refuse(
+                    RefusalReason.PEER_UNREACHABLE,
+                    "{peer} did not answer, and may have taken {group} over. Next: restore the link and repeat this command");
+        }
+        CustodyRecord peer = report.record().custody();
+        return peer.isStandby()
+                        && peer.epoch()
+                                <= context.getProposed().getCustody().current().epoch()
+                ? null
+                : refuse(
+                        RefusalReason.PEER_ACTIVE,
+                        "{peer} is not the standby of {local}. Next: custody group show {group}");
+    }
+
+    public @Nullable Refusal checkUnflaggedOwnership(long expectedEpoch) {
+        Refusal refusal = checkOwnership(expectedEpoch);
+        return refusal != null ? refusal : checkNotFlagged();
+    }
+
+    public @Nullable Refusal checkDrill() {
+        GroupState state = context.getProposed();
+        if (!state.getCustody().current().isStandby()) {
+            return refuse(
+                    RefusalReason.NOT_STANDBY,
+                    "{local} is not the standby of {group}. Next: custody group show {group}");
+        }
+        if (state.getChain().getLayout() == null || state.isDeleted()) {
+            return refuse(
+                    RefusalReason.NO_COMPLETE_SNAPSHOT,
+                    "{local} has not received a complete snapshot. Next: custody group wait {group} --for protected");
+        }
+        return null;
+    }
+
+    public @Nullable Refusal checkBackupExists(String backupId) {
+        StoredBackup backup = context.getProposed().findBackup(backupId);
+        return backup != null && backup.label().cause() != Backup.Cause.DRILL
+                ? null
+                : refuse(
+                        RefusalReason.UNKNOWN_BACKUP,
+                        "{local} holds no backup " + backupId + ". Next: custody backup list {group}");
+    }
+
+    public @Nullable Refusal checkBackupHasDisks(StoredBackup backup) {
+        return backup.layout().spec().describesDeletedGroup()
+                ? refuse(
+                        RefusalReason.INVALID_SPEC_CHANGE,
+                        "backup " + backup.label().id()
+                                + " holds no disks, because {group} had been deleted. Next: custody backup list {group}")
+                : null;
+    }
+
+    public @Nullable Refusal checkBackupCopy(boolean isPeerReachable) {
+        if (!isPeerReachable) {
+            return refuse(
+                    RefusalReason.PEER_UNREACHABLE,
+                    "{peer} does not answer. Next: restore the link and repeat this command");
+        }
+        return context.getProposed().findLikelyFork() != null
+                ? new StateLimits(context).checkOutgoingCopy()
+                : refuse(
+                        RefusalReason.NO_COMMON_SNAPSHOT,
+                        "{local} and {peer} retain no common snapshot. Next: custody group show {group}");
+    }
+
+    public @Nullable Refusal checkBackupDeletion(StoredBackup backup) {
+        String backupId = backup.label().id();
+        if (backup.label().held()) {
+            return refuse(
+                    RefusalReason.BACKUP_HELD,
+                    "backup " + backupId + " is held. Next: custody backup unhold " + backupId);
+        }
+        return context.getProposed().getBackups().listClones().stream()
+                .filter(clone -> clone.backupId().equals(backupId))
+                .findFirst()
+                .map(clone -> refuse(
+                        RefusalReason.BACKUP_IN_USE,
+                        "group %1$s is still being copied from backup %2$s. Next: custody group wait %1$s --for protected"
+                                .formatted(clone.groupName(), backupId)))
+                .orElse(null);
+    }
+
+    /** {@code report} is the peer's fresh answer, or null. */
+    public @Nullable Refusal checkPeerCopy(String backupId, @Nullable PeerReport report) {
+        if (report == null) {
+            return refuse(
+                    RefusalReason.PEER_UNREACHABLE,
+                    "{peer} did not confirm its copy of backup " + backupId
+                            + ". Next: restore the link and repeat this command");
+        }
+        return report.keptBackupIds().contains(backupId)
+                ? null
+                : refuse(
+                        RefusalReason.NO_PEER_COPY,
+                        "{peer} has no complete copy of backup " + backupId
+                                + ", or is deleting it. Next: custody backup list {group}");
+    }
+
+    /** Checks that a deletion can keep the disks as a backup. */
+    public @Nullable Refusal checkFinalBackup() {
+        Refusal refusal = checkIndependence();
+        refusal = refusal != null ? refusal : new StateLimits(context).checkNewBackup();
+        return refusal == null
+                ? null
+                : new Refusal(refusal.reason(), refusal.message() + ", or delete it with --purge");
+    }
+
+    private @Nullable Refusal checkNotFlagged() {
+        return context.getProposed().getCustody().splitBrainRisk()
+                ? refuse(
+                        RefusalReason.SPLIT_BRAIN_RISK,
+                        "{group} is flagged split_brain_risk in {local}. Next: custody group show {group}, and resync it if it is split")
+                : null;
+    }
+
+    private Refusal refuse(RefusalReason reason, String template) {
+        return context.getRules().refuse(reason, template);
+    }
+}

@@ -1,0 +1,54 @@
+package dev.custody.group.primary;
+
+import dev.custody.custody.Refusal;
+import dev.custody.model.CommandResult;
+import dev.custody.model.NameLists;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Factories of {@link CommandResult}. */
+public final class CommandResults {
+    /** A result stays in the replicated state. */
+    private static final int MAX_NAMED_SERVER_COUNT = 32;
+
+    private CommandResults() {}
+
+    public static CommandResult createDone(String message, long epoch) {
+        return new CommandResult(Outcome.DONE, null, message, epoch, null, null);
+    }
+
+    public static CommandResult createRunning(String message, long epoch) {
+        return new CommandResult(Outcome.RUNNING, null, message, epoch, null, null);
+    }
+
+    public static CommandResult createRefused(Refusal refusal, long epoch, @Nullable UUID peerTakeoverId) {
+        return new CommandResult(Outcome.REFUSED, refusal.reason(), refusal.message(), epoch, peerTakeoverId, null);
+    }
+
+    public static CommandResult createConflict(String requestId, long epoch) {
+        String message =
+                "request ID %s was used for another command. Next: repeat this one with a new ID".formatted(requestId);
+        return createRefused(new Refusal(RefusalReason.REQUEST_ID_CONFLICT, message), epoch, null);
+    }
+
+    public static CommandResult createExpired(String requestId, long epoch) {
+        String message =
+                "the group has handled too many requests since request ID %s was submitted, and no longer knows its result; it cannot act now. Next: check `custody group history`"
+                        .formatted(requestId);
+        return new CommandResult(Outcome.FAILED, null, message, epoch, null, null);
+    }
+
+    public static CommandResult createInterrupted(String requestId, long epoch) {
+        String message = "interrupted before anything changed. Next: repeat the command with --request-id " + requestId;
+        return new CommandResult(Outcome.INTERRUPTED, null, message, epoch, null, null);
+    }
+
+    public static String describeUnstopped(List<String> serverNames) {
+        return serverNames.isEmpty()
+                ? ""
+                : "; fenced but not stopped: " + NameLists.abbreviateNames(serverNames, MAX_NAMED_SERVER_COUNT);
+    }
+}

@@ -1,0 +1,207 @@
+package dev.custody.group.primary;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.custody.custody.CustodyRules;
+import dev.custody.group.state.CommandCodec;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.SnapshotChain.LayerEditor;
+import dev.custody.model.Backup;
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Placement;
+import dev.custody.model.RegionPair;
+import dev.custody.replication.ReplicatedLog;
+import dev.custody.runtime.EventLoop;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
+import dev.custody.storage.StateBudget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the parts of a primary share during one term. Decisions use the <em>proposed</em> state, which includes entries
+ * still being replicated. Anything that leaves the group uses the <em>committed</em> state, or waits for the commit.
+ */
+public final class PrimaryContext {
+    private final Placement placement;
+    private final ReplicatedLog log;
+    private final GroupState committed;
+    private final GroupState proposed;
+    private final Layers layers;
+    private final ShardContext shard;
+    private final ScanQueue scans;
+    private final StateBudget stateBudget;
+    private final AdmissionQueue admission;
+    private final List<String> pendingDeletionIds = new ArrayList<>();
+    private boolean stopped;
+    private boolean isRepairExpected;
+
+    public PrimaryContext(
+            Placement placement,
+            ReplicatedLog log,
+            GroupState committed,
+            Layers layers,
+            ShardContext shard,
+            WriteAdmission writeAdmission,
+            ScanQueue scans,
+            StateBudget stateBudget) {
+        this.placement = placement;
+        this.log = log;
+        this.committed = committed;
+        this.proposed = GroupState.decode(committed.encode());
+        this.layers = layers;
+        this.shard = shard;
+        this.scans = scans;
+        this.stateBudget = stateBudget;
+        this.admission = new AdmissionQueue(shard.loop(), writeAdmission, placement.groupId());
+    }
+
+    public UUID getGroupId() {
+        return placement.groupId();
+    }
+
+    public String getGroupName() {
+        return placement.groupName();
+    }
+
+    /** The removal of the home node replaces it without a new term. */
+    String getHomeNode() {
+        return requireNonNullElse(shard.catalog().findPlacement(getGroupId()), placement)
+                .homeNode();
+    }
+
+    /** Returns whether this is the primary of {@code term}, or has succeeded it through handovers alone. */
+    boolean continuesTerm(long term) {
+        return placement.failoverTerm() <= term && term <= log.getTerm();
+    }
+
+    public ReplicatedLog getLog() {
+        return log;
+    }
+
+    public GroupState getCommitted() {
+        return committed;
+    }
+
+    public GroupState getProposed() {
+        return proposed;
+    }
+
+    public Layers getLayers() {
+        return layers;
+    }
+
+    /** Returns the layers for work that continues past the blocks that no running replica can supply. */
+    public Layers getLayersWithLostBlocks() {
+        return layers.markLostBlocks(log::isLost);
+    }
+
+    /** Returns one backup ID for each deletion that awaits the peer's answer. Such a deletion ends with the term. */
+    public List<String> getPendingDeletionIds() {
+        return pendingDeletionIds;
+    }
+
+    StateBudget getStateBudget() {
+        return stateBudget;
+    }
+
+    public EventLoop getLoop() {
+        return shard.loop();
+    }
+
+    public RegionPair getRegions() {
+        return requireNonNull(shard.regionPair().get(), "a group exists in a region that is not paired");
+    }
+
+    public CustodyRules getRules() {
+        return new CustodyRules(getGroupName(), getRegions());
+    }
+
+    public UUID generateId() {
+        return new UUID(getLoop().getRandom().nextLong(), getLoop().getRandom().nextLong());
+    }
+
+    public void propose(GroupCommand command) {
+        propose(command, null);
+    }
+
+    public void propose(GroupCommand command, @Nullable BlockBatch blocks) {
+        log.append(CommandCodec.encodeCommand(command), blocks);
+        recordProposal(command, blocks);
+    }
+
+    public void proposeBulk(GroupCommand command, BlockBatch blocks) {
+        log.appendBulk(CommandCodec.encodeCommand(command), blocks);
+        recordProposal(command, blocks);
+    }
+
+    /** Lists the backups on which a conditional deletion in the peer region may rely. */
+    public List<String> listKeptBackupIds() {
+        return getProposed().listBackups().stream()
+                .map(StoredBackup::label)
+                .filter(label -> label.lostRanges().isEmpty()
+                        && getCommitted().findBackup(label.id()) != null
+                        && !getPendingDeletionIds().contains(label.id()))
+                .map(Backup::id)
+                .toList();
+    }
+
+    private void recordProposal(GroupCommand command, @Nullable BlockBatch blocks) {
+        proposed.apply(log.getLastIndex(), command, DiscardingEditor.INSTANCE);
+        admission.recordLoggedBytes(blocks == null ? 0 : blocks.getBytes().length);
+    }
+
+    /** Runs {@code output} once the proposed state that it is based on is committed and known to be current. */
+    public void publish(Runnable output) {
+        log.runAfterCommit(() -> log.runUnderLease(output));
+    }
+
+    /** Runs {@code write} when the store can take it, unless this primary has stopped by then. */
+    public void runWhenAdmitted(Runnable write) {
+        admission.runWhenAdmitted(write);
+    }
+
+    public AdmissionQueue getAdmission() {
+        return admission;
+    }
+
+    /** Calls {@code step} in the background until it returns false or this primary stops. */
+    public void startScan(BooleanSupplier step) {
+        scans.startScan(() -> !stopped && step.getAsBoolean());
+    }
+
+    public void reportCorruption(CorruptDataException exception) {
+        isRepairExpected = log.reportDamage(exception);
+    }
+
+    /** Returns whether the damage last reported can be repaired, so that a resent request may succeed. */
+    public boolean isRepairExpected() {
+        return isRepairExpected;
+    }
+
+    public boolean isStopped() {
+        return stopped;
+    }
+
+    public void stop() {
+        stopped = true;
+        admission.close();
+    }
+
+    /** The layers change only when an entry commits. */
+    private enum DiscardingEditor implements LayerEditor {
+        INSTANCE;
+
+        @Override
+        public void createLayer(long layerId, long parentLayerId) {}
+
+        @Override
+        public void writeBlocks(long layerId) {}
+    }
+}

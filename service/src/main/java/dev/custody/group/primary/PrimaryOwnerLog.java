@@ -1,0 +1,51 @@
+package dev.custody.group.primary;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.group.primary.ServerSupervisor.OwnerTable;
+import dev.custody.group.state.DiskOwners;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and changes the disks' owners for one plan, whose servers attach at {@code epoch}. */
+final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
+    private final PrimaryContext context;
+    private final long epoch;
+
+    /** Cached, because the supervisor asks on every tick. */
+    private OwnerTable table = OwnerTable.EMPTY;
+
+    PrimaryOwnerLog(PrimaryContext context, long epoch) {
+        this.context = context;
+        this.epoch = epoch;
+    }
+
+    @Override
+    public OwnerTable getOwnerTable() {
+        GroupState state = context.getCommitted();
+        long logIndex = state.getOwners().getLogIndex();
+        if (logIndex != table.logIndex() && state.getCustody().current().isActive()) {
+            table = new OwnerTable(logIndex, state.getOwners().mapOwnersByName(listDiskNames(state)));
+        }
+        return table;
+    }
+
+    /** A plan that a proposed custody change has outdated assigns nothing, and is about to be replaced. */
+    @Override
+    public long assignDisks(List<String> diskNames, DiskOwners.@Nullable Owner owner) {
+        GroupState state = context.getProposed();
+        if (state.getCustody().isActiveSince(epoch)) {
+            List<Integer> diskNumbers =
+                    diskNames.stream().map(listDiskNames(state)::indexOf).toList();
+            context.propose(new GroupCommand.AssignDisks(diskNumbers, owner));
+        }
+        return state.getOwners().getLogIndex();
+    }
+
+    private static List<String> listDiskNames(GroupState state) {
+        return requireNonNull(state.getChain().getLayout(), "an active group has a spec")
+                .diskNames();
+    }
+}

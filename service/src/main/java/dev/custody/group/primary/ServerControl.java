@@ -1,0 +1,152 @@
+package dev.custody.group.primary;
+
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.primary.ServerSupervisor.Goal;
+import dev.custody.mirror.Layout;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.ServerCondition;
+import dev.custody.model.ServerSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Derives from a group's custody what its managed servers should do, and tells the supervisor. */
+public final class ServerControl {
+    /** How long a new primary waits to hear of newer custody before it starts servers without an answer. */
+    private static final long PEER_WAIT_MILLIS = 5_000;
+
+    private record Order(Goal goal, long epoch, List<ServerSpec> servers, String homeNode) {}
+
+    private final PrimaryContext context;
+    private final ServerSupervisor supervisor;
+    private final long initialEpoch;
+    private final long peerWaitEndMillis;
+    private final List<Consumer<List<String>>> stopCallbacks = new ArrayList<>();
+    private @Nullable Order order;
+    private long sequence;
+
+    /** The spec from which {@link #managedServers} was filtered; every tick needs the list. */
+    private @Nullable GroupSpec listedSpec;
+
+    private List<ServerSpec> managedServers = List.of();
+
+    public ServerControl(PrimaryContext context, ServerSupervisor supervisor) {
+        this.context = context;
+        this.supervisor = supervisor;
+        this.initialEpoch = context.getCommitted().getCustody().current().epoch();
+        this.peerWaitEndMillis = context.getLoop().getMonotonicMillis() + PEER_WAIT_MILLIS;
+    }
+
+    /** Stops the servers, then calls back with those not known to have stopped. Without any, it calls back at once. */
+    public void stopServers(Consumer<List<String>> callback) {
+        List<ServerSpec> servers = listManagedServers();
+        if (servers.isEmpty()) {
+            callback.accept(List.of());
+            return;
+        }
+        stopCallbacks.add(callback);
+        if (stopCallbacks.size() == 1) {
+            issueOrder(new Order(Goal.STOPPED, 0, servers, context.getHomeNode()));
+        }
+    }
+
+    public void advance(long nowMillis, boolean peerReachable) {
+        List<ServerSpec> servers = listManagedServers();
+        boolean isUnmanaged = servers.isEmpty()
+                && order == null
+                && context.getCommitted().getOwners().isEmpty();
+        if (!stopCallbacks.isEmpty() || isUnmanaged) {
+            return;
+        }
+        RegionCustody committed = context.getCommitted().getCustody();
+        RegionCustody proposed = context.getProposed().getCustody();
+        if (!allowsServers(committed)) {
+            // An earlier order to stop stays: it may list servers that the fork's spec lacks.
+            if (order == null || order.goal() != Goal.STOPPED) {
+                issueOrder(new Order(Goal.STOPPED, 0, servers, context.getHomeNode()));
+            }
+        } else if (allowsServers(proposed) && proposed.activeSinceEpoch() == committed.activeSinceEpoch()) {
+            long epoch = committed.current().epoch();
+            boolean awaitsPeer = epoch == initialEpoch && !peerReachable && nowMillis < peerWaitEndMillis;
+            Goal goal = awaitsPeer || proposed.getPeerEpoch() > epoch ? Goal.UNCHANGED : Goal.RUNNING;
+            Order expectedOrder = new Order(goal, committed.activeSinceEpoch(), servers, context.getHomeNode());
+            if (!expectedOrder.equals(order)) {
+                issueOrder(expectedOrder);
+            }
+        }
+    }
+
+    /** Lists the managed servers of an active group that are not confirmed as running, unless a command stops them. */
+    public List<ServerCondition> listServersNotRunning() {
+        List<ServerSpec> servers = listManagedServers();
+        RegionCustody custody = context.getCommitted().getCustody();
+        if (servers.isEmpty() || !allowsServers(custody) || !stopCallbacks.isEmpty()) {
+            return List.of();
+        }
+        if (order == null
+                || order.epoch() != custody.activeSinceEpoch()
+                || !order.servers().equals(servers)) {
+            String region = context.getRegions().localRegion();
+            return servers.stream()
+                    .map(server -> ServerCondition.createUnreported(
+                            server.name(), server.chooseHost(region, context.getHomeNode())))
+                    .toList();
+        }
+
+        boolean hasNewerPeer = custody.getPeerEpoch() > custody.current().epoch();
+        return supervisor.listServersNotRunning(context.getGroupId()).stream()
+                .map(server -> server.state() == ServerCondition.State.STOPPED && !hasNewerPeer
+                        ? new ServerCondition(
+                                server.name(), server.host(), ServerCondition.State.PENDING, "waiting to be started")
+                        : server)
+                .toList();
+    }
+
+    public boolean hasManagedServers() {
+        return !listManagedServers().isEmpty();
+    }
+
+    public void stop() {
+        stopCallbacks.clear();
+        if (order != null) {
+            supervisor.withdrawPlan(context.getGroupId());
+        }
+    }
+
+    private static boolean allowsServers(RegionCustody custody) {
+        return custody.current().isActive() && custody.demotion() == null;
+    }
+
+    private void issueOrder(Order newOrder) {
+        order = newOrder;
+        ServerSupervisor.Plan plan = new ServerSupervisor.Plan(
+                context.getGroupId(),
+                context.getGroupName(),
+                context.getLog().getTerm(),
+                ++sequence,
+                newOrder.epoch(),
+                newOrder.goal(),
+                newOrder.servers(),
+                context.getHomeNode());
+        supervisor.applyPlan(plan, new PrimaryOwnerLog(context, plan.epoch()), unstoppedServers -> {
+            if (plan.sequence() == sequence) {
+                List<Consumer<List<String>>> callbacks = List.copyOf(stopCallbacks);
+                stopCallbacks.clear();
+                callbacks.forEach(callback -> callback.accept(unstoppedServers));
+            }
+        });
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Comparing two equal specs on every tick costs more than filtering again.
+    private List<ServerSpec> listManagedServers() {
+        Layout layout = context.getCommitted().getChain().getLayout();
+        if (layout != null && layout.spec() != listedSpec) {
+            listedSpec = layout.spec();
+            managedServers = listedSpec.servers().stream()
+                    .filter(server -> server.driver() != null)
+                    .toList();
+        }
+        return managedServers;
+    }
+}

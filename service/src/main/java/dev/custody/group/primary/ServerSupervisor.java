@@ -1,0 +1,66 @@
+package dev.custody.group.primary;
+
+import dev.custody.group.state.DiskOwners;
+import dev.custody.model.ServerCondition;
+import dev.custody.model.ServerSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and stops the managed servers of one shard's groups. All calls and callbacks run on the event loop. */
+public interface ServerSupervisor {
+    /** What to do with a group's managed servers. */
+    enum Goal {
+        /** Start those that are not running, in boot order, and restart those that exit. */
+        RUNNING,
+        /** Only observe: the peer may hold newer custody. */
+        UNCHANGED,
+        /** Stop them in reverse boot order. */
+        STOPPED
+    }
+
+    /**
+     * A primary's order. A host ignores one whose (term, sequence) is below the highest it has seen for the group.
+     *
+     * @param epoch servers attach to {@code GROUP/DISK@epoch}; one still running with a lower value must be replaced
+     * @param servers only those with a driver
+     */
+    record Plan(
+            UUID groupId,
+            String groupName,
+            long term,
+            long sequence,
+            long epoch,
+            Goal goal,
+            List<ServerSpec> servers,
+            String homeNode) {}
+
+    /** The committed owners by disk name, as of the entry {@code logIndex}. */
+    record OwnerTable(long logIndex, Map<String, DiskOwners.Owner> owners) {
+        public static final OwnerTable EMPTY = new OwnerTable(0, Map.of());
+    }
+
+    /** A plan's access to {@link DiskOwners}. An instance may start only once it is the committed owner of its disks. */
+    interface OwnerLog {
+        OwnerTable getOwnerTable();
+
+        /** Proposes the assignment, and returns the {@code logIndex} from which an {@link OwnerTable} includes it. */
+        long assignDisks(List<String> diskNames, DiskOwners.@Nullable Owner owner);
+    }
+
+    /**
+     * Replaces the group's plan, and keeps working toward it. For {@code STOPPED}, calls {@code onStopped} once, when all
+     * servers have stopped or the grace period has ended, with the names of those not known to have stopped.
+     */
+    void applyPlan(Plan plan, OwnerLog ownerLog, Consumer<List<String>> onStopped);
+
+    /** Forgets the group's plan and leaves its servers alone: this node is no longer the primary. */
+    void withdrawPlan(UUID groupId);
+
+    List<String> listRunningServers(UUID groupId);
+
+    /** Lists the plan's servers that are not confirmed as running. */
+    List<ServerCondition> listServersNotRunning(UUID groupId);
+}

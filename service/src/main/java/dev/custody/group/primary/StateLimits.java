@@ -1,0 +1,155 @@
+package dev.custody.group.primary;
+
+import dev.custody.custody.Refusal;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.StateSize;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.RefusalReason;
+import dev.custody.storage.StateBudget;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds a group's replicated state, by refusing a change before it is logged. A check returns null if the change fits.
+ * No limit refuses a takeover or a deletion, or the stand-down of a group without backups.
+ */
+public record StateLimits(PrimaryContext context) {
+    private static final int MAX_BACKUP_COUNT = 200;
+    private static final long MAX_STATE_BYTES = 16 << 20;
+
+    /** Stand-downs have room above all other changes. */
+    private static final int MAX_STAND_DOWN_BACKUP_COUNT = 256;
+
+    private static final long MAX_STAND_DOWN_STATE_BYTES = 24 << 20;
+
+    /** A group may have this many backups, and as many unexported audit events, however full its shard's budget is. */
+    private static final int GUARANTEED_COUNT = 8;
+
+    private static final int MAX_CLONE_COUNT = 16;
+    private static final int MAX_COPY_COUNT = 128;
+    private static final int MAX_PIN_COUNT = 64;
+    private static final int MAX_SNAPSHOT_COUNT = 64;
+    private static final int MAX_UNCONFIRMED_CHANGE_COUNT = 256;
+
+    /** Shortens the request table and the history, which no refusal can bound, once the shard's budget is 3/4 used. */
+    public void trimHistory() {
+        StateBudget budget = context.getStateBudget();
+        if (context.getProposed().getRequests().isWorthTrimming() && !budget.hasRoom(budget.getLimitBytes() / 4)) {
+            context.propose(new GroupCommand.TrimHistory());
+        }
+    }
+
+    public @Nullable Refusal checkStandDown() {
+        return checkBackups(MAX_STAND_DOWN_BACKUP_COUNT, MAX_STAND_DOWN_STATE_BYTES);
+    }
+
+    public @Nullable Refusal checkNewBackup() {
+        return checkBackups(MAX_BACKUP_COUNT, MAX_STATE_BYTES);
+    }
+
+    public @Nullable Refusal checkIncomingCopy(GroupSpec spec) {
+        Refusal refusal = checkNewBackup();
+        return refusal != null ? refusal : checkNewSpec(spec);
+    }
+
+    public @Nullable Refusal checkNewSpec(GroupSpec spec) {
+        long addedBytes = StateSize.measureSpec(spec);
+        Refusal refusal = checkGroupBytes(addedBytes, MAX_STATE_BYTES);
+        return refusal != null ? refusal : checkShardBytes(addedBytes);
+    }
+
+    /** A release takes a snapshot, which is retained until the peer acknowledges a later one. */
+    @Nullable
+    Refusal checkNewSnapshot() {
+        return checkCount(
+                context.getProposed().getChain().listSnapshotIds().size(),
+                MAX_SNAPSHOT_COUNT,
+                "snapshots that {peer} has not acknowledged",
+                "custody group wait {group} --for protected");
+    }
+
+    public boolean allowsPin(UUID snapshotId) {
+        List<UUID> pinnedIds = context.getProposed().listPinnedSnapshotIds();
+        return pinnedIds.isEmpty()
+                || pinnedIds.contains(snapshotId)
+                || (pinnedIds.size() < MAX_PIN_COUNT && checkGroupBytes(0, MAX_STATE_BYTES) == null);
+    }
+
+    /** Checks the limits of a change that are independent of backups and specs. */
+    public @Nullable Refusal checkChange(JobAction action) {
+        GroupState state = context.getProposed();
+        int unconfirmedCount = state.getUnconfirmedChanges().size();
+        Refusal refusal = checkCount(
+                unconfirmedCount,
+                unconfirmedCount >= GUARANTEED_COUNT && checkShardBytes(0) != null
+                        ? GUARANTEED_COUNT
+                        : MAX_UNCONFIRMED_CHANGE_COUNT,
+                "changes that the audit trail has not stored",
+                "check `custody status`, and repeat this command");
+        return switch (action) {
+            case DELETE_BACKUP, DELETE_GROUP, STOP_DRILL -> null;
+            case RESTORE_AS_GROUP, START_DRILL ->
+                refusal != null
+                        ? refusal
+                        : checkCount(
+                                state.getBackups().listClones().size(),
+                                MAX_CLONE_COUNT,
+                                "restores or drills that read from it",
+                                "repeat this command once one has ended");
+            default -> refusal;
+        };
+    }
+
+    @Nullable
+    Refusal checkOutgoingCopy() {
+        return checkCount(
+                context.getProposed().getCopies().listOutgoing().size(),
+                MAX_COPY_COUNT,
+                "queued copies",
+                "repeat this command once one has ended");
+    }
+
+    /** A backup shares the current spec, so it adds little by itself. But it retains that spec after a change. */
+    private @Nullable Refusal checkBackups(int maxCount, long maxStateBytes) {
+        int backupCount = context.getProposed().listBackups().size();
+        Refusal refusal =
+                checkCount(backupCount, maxCount, "backups", "export and delete some of `custody backup list {group}`");
+        if (refusal == null && backupCount > 0) {
+            refusal = checkGroupBytes(0, maxStateBytes);
+        }
+        return refusal != null || backupCount < GUARANTEED_COUNT ? refusal : checkShardBytes(0);
+    }
+
+    private @Nullable Refusal checkGroupBytes(long addedBytes, long maxBytes) {
+        GroupState state = context.getProposed();
+        long byteCount = StateSize.measureState(state, state.encode().length) + addedBytes;
+        return byteCount <= maxBytes
+                ? null
+                : refuse(
+                        "the specs and backup labels of {group} in {local} would take %d bytes, and the limit is %d. Next: export and delete some of `custody backup list {group}`"
+                                .formatted(byteCount, maxBytes));
+    }
+
+    private @Nullable Refusal checkShardBytes(long addedBytes) {
+        StateBudget budget = context.getStateBudget();
+        return budget.hasRoom(addedBytes)
+                ? null
+                : refuse(
+                        "the specs and backup labels on the shard of {group} in {local} have reached the limit of %d bytes. Next: delete backups or groups, or give the nodes a larger heap"
+                                .formatted(budget.getLimitBytes()));
+    }
+
+    private @Nullable Refusal checkCount(int count, int maxCount, String subject, String nextStep) {
+        return count < maxCount
+                ? null
+                : refuse("{group} has %d %s in {local}, and the limit is %d. Next: %s"
+                        .formatted(count, subject, maxCount, nextStep));
+    }
+
+    private Refusal refuse(String template) {
+        return context.getRules().refuse(RefusalReason.LIMIT_EXCEEDED, template);
+    }
+}

@@ -1,0 +1,28 @@
+package dev.custody.group.rpc;
+
+import dev.custody.model.Wire;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's handle on a disk.
+ *
+ * @param activeSinceEpoch for a live disk, the handle is valid while the region stays active from this epoch on
+ * @param backupId the backup that holds the disk, which is then read-only; null for a live disk
+ * @param server null for a tool, whose export name has no epoch
+ * @param logIndex the last committed entry at the attach; a later write through another gateway ends the right to write
+ */
+public record Attachment(
+        @Wire(1) int diskNumber,
+        @Wire(2) long sizeBytes,
+        @Wire(3) long activeSinceEpoch,
+        @Wire(4) @Nullable String backupId,
+        @Wire(5) @Nullable ServerIdentity server,
+        @Wire(6) long logIndex) {
+    /** {@code instanceId} is null if the export name has none. */
+    public record ServerIdentity(@Wire(1) @Nullable UUID instanceId) {}
+
+    public Attachment(int diskNumber, long sizeBytes, long activeSinceEpoch, @Nullable String backupId) {
+        this(diskNumber, sizeBytes, activeSinceEpoch, backupId, null, 0);
+    }
+}

@@ -1,0 +1,31 @@
+package dev.custody.group.rpc;
+
+import dev.custody.model.Wire;
+
+/** Why a disk request failed. */
+public enum DiskError {
+    @Wire(1)
+    UNKNOWN_DISK,
+    @Wire(2)
+    UNKNOWN_BACKUP,
+    /** The snapshot is not pinned, or no longer. */
+    @Wire(3)
+    UNKNOWN_SNAPSHOT,
+    /** The region is not active, or has not been continuously active since the attachment's epoch. */
+    @Wire(4)
+    NOT_ACTIVE,
+    /** Another writer session has replaced this one, or another server owns the disk. */
+    @Wire(5)
+    WRITER_FENCED,
+    @Wire(6)
+    READ_ONLY,
+    @Wire(7)
+    OUT_OF_RANGE,
+    @Wire(8)
+    NO_SPACE,
+    @Wire(9)
+    CORRUPT_DATA,
+    /** Another gateway has written the disk since the attachment was granted. */
+    @Wire(10)
+    STALE_ATTACHMENT
+}

@@ -1,0 +1,48 @@
+package dev.custody.group.rpc;
+
+import dev.custody.mirror.MirrorMessage;
+import dev.custody.model.Wire;
+import dev.custody.transport.Message;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Messages to and from a group's primary within its region. */
+public sealed interface GroupMessage extends Message {
+    @Wire(2)
+    record Call(
+            @Wire(1) UUID groupId,
+            @Wire(2) long callId,
+            @Wire(3) GroupRequest<?> request) implements GroupMessage {
+        /** All writes share one connection, which keeps those of a session in order. */
+        @Override
+        public boolean isBulk() {
+            return request instanceof GroupRequest.Write;
+        }
+    }
+
+    @Wire(3)
+    record Response(@Wire(1) long callId, @Wire(2) GroupReply reply) implements GroupMessage {
+        @Override
+        public boolean isBulk() {
+            return reply instanceof GroupReply.Data || reply instanceof GroupReply.AllocatedData;
+        }
+    }
+
+    /** The call had no effect: the node is not the primary, is damaged or has too many calls, or an earlier write is missing. */
+    @Wire(4)
+    record RetryLater(@Wire(1) long callId) implements GroupMessage {}
+
+    /** Asks a gateway for its clients of {@code groupName} or, if that is null, of all the shard's groups. */
+    @Wire(33)
+    record ClientsQuery(
+            @Wire(1) long queryId, @Wire(2) @Nullable String groupName) implements GroupMessage {}
+
+    @Wire(34)
+    record ClientsAnswer(@Wire(1) long queryId, @Wire(2) List<AttachedClient> clients) implements GroupMessage {}
+
+    /** A query that {@code peerNode}, in the peer region, sent to a node that is not the primary. */
+    @Wire(5)
+    record ForwardedQuery(@Wire(1) String peerNode, @Wire(2) MirrorMessage.CustodyQuery query)
+            implements GroupMessage {}
+}

@@ -1,0 +1,205 @@
+package dev.custody.group.rpc;
+
+import dev.custody.mirror.link.RateHistory;
+import dev.custody.model.Backup;
+import dev.custody.model.BlockBatch;
+import dev.custody.model.CommandResult;
+import dev.custody.model.CustodyState;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.Protection;
+import dev.custody.model.Reprotection;
+import dev.custody.model.ServerCondition;
+import dev.custody.model.Stall;
+import dev.custody.model.Stored;
+import dev.custody.model.Wire;
+import dev.custody.model.WriteRestriction;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The reply to a {@link GroupRequest}. Where {@code error} is not null, the other components have no meaning. */
+public sealed interface GroupReply {
+    default @Nullable DiskError error() {
+        return null;
+    }
+
+    /**
+     * A group's committed state in this region.
+     *
+     * @param priority like {@code rpoMillis}, null until the group has been created here or its first snapshot has arrived
+     * @param lagSeconds like {@code ageSeconds}: 0 only if the standby holds every acknowledged write; null on a standby,
+     *     and while the standby holds no snapshot that this region retains
+     * @param divergedBytes the blocks written since the fork or, outside a split, since the standby's snapshot; all
+     *     stored blocks if there is no such snapshot; an upper bound once there are tens of thousands of separate ranges
+     * @param divergedDataBytes {@code divergedBytes} without the zeroed and trimmed ranges
+     * @param peer the last record seen from the peer region
+     * @param remainingBytes the data of the current delta that the standby has not confirmed
+     * @param runningServers the managed servers last reported as running
+     * @param requestRecordCount how many records the request table has ever received
+     * @param lastWriteTimeMillis null if there has been no write since the region was last standby
+     * @param linkBytesPerSecond the configured ceiling of the region's sending direction
+     */
+    @Wire(1)
+    record Status(
+            @Wire(1) String name,
+            @Wire(2) long term,
+            @Wire(3) @Nullable Integer priority,
+            @Wire(4) Map<String, String> labels,
+            @Wire(5) @Nullable Long rpoMillis,
+            @Wire(6) CustodyState state,
+            @Wire(7) long epoch,
+            @Wire(8) boolean splitBrainRisk,
+            @Wire(9) Protection protection,
+            @Wire(10) @Nullable Stall stall,
+            @Wire(11) @Nullable Double lagSeconds,
+            @Wire(12) @Nullable Double ageSeconds,
+            @Wire(13) WriteRestriction writeRestriction,
+            @Wire(14) long divergedBytes,
+            @Wire(15) long divergedDataBytes,
+            @Wire(16) @Nullable UUID forkSnapshot,
+            @Wire(17) @Nullable PeerStatus peer,
+            @Wire(18) long remainingBytes,
+            @Wire(19) List<String> runningServers,
+            @Wire(26) List<ServerCondition> serversNotRunning,
+            @Wire(20) int backupCount,
+            @Wire(21) long requestRecordCount,
+            @Wire(22) boolean deleted,
+            @Wire(23) @Nullable Long forkTimeMillis,
+            @Wire(24) @Nullable Long lastWriteTimeMillis,
+            @Wire(25) long linkBytesPerSecond)
+            implements GroupReply {}
+
+    /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first. */
+    @Wire(2)
+    record Detail(
+            @Wire(1) Status status,
+            @Wire(2) @Nullable GroupSpec spec,
+            @Wire(3) List<HistoryEvent> history,
+            @Wire(4) List<Backup> backups,
+            @Wire(5) boolean hasMoreBackups)
+            implements GroupReply {}
+
+    /** {@code protection} is the peer's own last report, which tells a standby when a resync has finished. */
+    record PeerStatus(
+            @Wire(1) boolean reachable,
+            @Wire(2) CustodyState state,
+            @Wire(3) long epoch,
+            @Wire(4) UUID takeoverId,
+            @Wire(5) Protection protection) {}
+
+    /** A custody change in this region. {@code action} is create, takeover, release or stand_down. */
+    record HistoryEvent(
+            @Wire(1) @Stored("action") String action,
+            @Wire(2) @Stored("epoch") long epoch,
+            @Wire(3) @Stored("timeMillis") long timeMillis,
+            @Wire(4) @Stored("requestId") String requestId,
+            @Wire(5) @Stored("operator") String operator) {}
+
+    /** {@code forkSnapshot} is null, and {@code disks} empty, if the regions retain no common snapshot. */
+    @Wire(3)
+    record Diff(
+            @Wire(1) @Nullable DiskError error,
+            @Wire(2) @Nullable UUID forkSnapshot,
+            @Wire(3) List<DiskDiff> disks) implements GroupReply {}
+
+    record DiskDiff(
+            @Wire(1) String diskName,
+            @Wire(2) long divergedBytes,
+            @Wire(3) long differingBytes) {}
+
+    /** {@code snapshotId} is null if the snapshot is not retained, or if its pin {@code exceedsLimit}. */
+    @Wire(4)
+    record Pinned(
+            @Wire(1) @Nullable UUID snapshotId,
+            @Wire(2) List<DiskSpec> disks,
+            @Wire(3) boolean exceedsLimit) implements GroupReply {}
+
+    @Wire(5)
+    record Digest(
+            @Wire(1) @Nullable DiskError error,
+            @Wire(2) byte[] sha256,
+            @Wire(3) long endOffset,
+            @Wire(4) long dataBytes)
+            implements GroupReply {}
+
+    @Wire(6)
+    record Acknowledged() implements GroupReply {}
+
+    /**
+     * The delta of one resync. Only {@code recentLinkBytes} counts bytes after compression.
+     *
+     * @param begun whether the request is the group's latest resync; if not, {@code totalBytes} is that of a future one
+     * @param reprotection meaningful only once the request has stood the group down
+     */
+    @Wire(7)
+    record ResyncProgress(
+            @Wire(1) boolean begun,
+            @Wire(2) boolean complete,
+            @Wire(3) long totalBytes,
+            @Wire(4) long receivedBytes,
+            @Wire(5) RateHistory dataHistory,
+            @Wire(6) long recentLinkBytes,
+            @Wire(7) long ceilingBytesPerSecond,
+            @Wire(8) int peerNodeCount,
+            @Wire(9) Reprotection reprotection)
+            implements GroupReply {
+        /** Returns this progress as it is {@code elapsedMillis} later, if nothing has arrived. */
+        public ResyncProgress addSilence(long elapsedMillis) {
+            return new ResyncProgress(
+                    begun,
+                    complete,
+                    totalBytes,
+                    receivedBytes,
+                    dataHistory.addSilence(elapsedMillis),
+                    recentLinkBytes,
+                    ceilingBytesPerSecond,
+                    peerNodeCount,
+                    reprotection);
+        }
+    }
+
+    @Wire(8)
+    record Command(@Wire(1) CommandResult result) implements GroupReply {}
+
+    /** {@code message} explains an error to the NBD client. {@code writerSessionId} is 0 if the disk has no writer. */
+    @Wire(9)
+    record Attached(
+            @Wire(1) @Nullable DiskError error,
+            @Wire(2) String message,
+            @Wire(3) @Nullable Attachment attachment,
+            @Wire(4) long writerSessionId)
+            implements GroupReply {}
+
+    /** The disk's session at {@code logIndex}. It accepts no attachment that was granted before {@code fenceIndex}. */
+    @Wire(15)
+    record WriterOpened(
+            @Wire(1) @Nullable DiskError error,
+            @Wire(2) long currentSessionId,
+            @Wire(3) long logIndex,
+            @Wire(4) long fenceIndex)
+            implements GroupReply {}
+
+    @Wire(11)
+    record Written(@Wire(1) @Nullable DiskError error) implements GroupReply {}
+
+    @Wire(12)
+    record Data(@Wire(1) @Nullable DiskError error, @Wire(2) byte[] data) implements GroupReply {}
+
+    /** All the ranges with data from the requested offset to {@code endOffset}, in order. The rest reads as zero. */
+    @Wire(13)
+    record Allocation(
+            @Wire(1) @Nullable DiskError error,
+            @Wire(2) List<ByteRange> dataRanges,
+            @Wire(3) long endOffset) implements GroupReply {}
+
+    record ByteRange(@Wire(1) long offset, @Wire(2) long length) {}
+
+    /** All the data blocks from the requested offset to {@code endOffset}; the last block may extend past the disk. */
+    @Wire(14)
+    record AllocatedData(
+            @Wire(1) @Nullable DiskError error,
+            @Wire(2) BlockBatch blocks,
+            @Wire(3) long endOffset) implements GroupReply {}
+}

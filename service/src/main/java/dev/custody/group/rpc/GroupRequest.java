@@ -1,0 +1,233 @@
+package dev.custody.group.rpc;
+
+import dev.custody.mirror.Layout;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.PlannedCustody;
+import dev.custody.model.Wire;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A request to a group's primary, with reply type {@code R}. Every request is safe to resend. */
+public sealed interface GroupRequest<R extends GroupReply> {
+    /** Returns whether an NBD client or an export waits for the reply. Such requests overtake all others. */
+    default boolean isDiskRequest() {
+        return this instanceof Write
+                || this instanceof Read
+                || this instanceof OpenWriter
+                || this instanceof Attach
+                || this instanceof ListAllocation
+                || this instanceof ListBackupChanges
+                || this instanceof ReadAllocated;
+    }
+
+    @Wire(1)
+    record GetStatus() implements GroupRequest<GroupReply.Status> {}
+
+    /** Like {@link GetStatus}, but reads no index: {@code divergedBytes} is always an upper bound. */
+    @Wire(2)
+    record GetQuickStatus() implements GroupRequest<GroupReply.Status> {}
+
+    /** The page of backups starts after {@code afterBackupId}, or with the oldest if that is null or unknown. */
+    @Wire(3)
+    record GetDetail(@Wire(1) @Nullable String afterBackupId) implements GroupRequest<GroupReply.Detail> {}
+
+    /** Compares the ranges written since the fork with the fork's content. Takes time in proportion to them. */
+    @Wire(4)
+    record DiffWithFork() implements GroupRequest<GroupReply.Diff> {}
+
+    /** Keeps a snapshot readable until it has been unused for a minute. Null stands for the oldest one retained. */
+    @Wire(5)
+    record PinSnapshot(@Wire(1) @Nullable UUID snapshotId) implements GroupRequest<GroupReply.Pinned> {}
+
+    /** Digests a prefix, of about 32 MiB of data at most, of a range in a pinned snapshot. */
+    @Wire(6)
+    record DigestRange(
+            @Wire(1) UUID snapshotId,
+            @Wire(2) String diskName,
+            @Wire(3) long offset,
+            @Wire(4) long endOffset) implements GroupRequest<GroupReply.Digest> {}
+
+    /** Makes a new group active in this region, or changes the spec of an active one. */
+    @Wire(7)
+    record ApplySpec(@Wire(1) GroupSpec spec, @Wire(2) boolean dryRun) implements GroupRequest<GroupReply.Command> {}
+
+    /**
+     * One attempt of an operator's request. If the group's request table already holds {@code requestId}, that result
+     * is returned instead.
+     *
+     * @param number starts at 1, and rises when an interrupted or {@code peer_unreachable} group is retried
+     * @param term the group's term when the attempt was dispatched; the attempt is aborted if a failover has followed
+     * @param expectedEpoch the local epoch when the request was first submitted
+     * @param requestRecordCount that of the group's status at the same time
+     */
+    record Attempt(
+            @Wire(1) String requestId,
+            @Wire(2) int number,
+            @Wire(3) long term,
+            @Wire(4) long expectedEpoch,
+            @Wire(5) long requestRecordCount,
+            @Wire(6) String operator,
+            @Wire(7) boolean dryRun) {}
+
+    /** With {@code planned}, it needs an answer from the peer, and both regions' custody must be as planned. */
+    @Wire(8)
+    record TakeOver(
+            @Wire(1) Attempt attempt,
+            @Wire(2) boolean force,
+            @Wire(3) @Nullable PlannedCustody planned) implements GroupRequest<GroupReply.Command> {
+        public TakeOver(Attempt attempt, boolean force) {
+            this(attempt, force, null);
+        }
+    }
+
+    /** Answers after the release and, while the peer is a reachable standby, after it holds the final snapshot. */
+    @Wire(9)
+    record Release(@Wire(1) Attempt attempt) implements GroupRequest<GroupReply.Command> {}
+
+    /**
+     * The losing side of a resync. Answers with a refusal, or with {@code DONE} after the seal.
+     *
+     * @param reseed uses the empty initial snapshot as the fork, and also applies to a standby
+     */
+    @Wire(10)
+    record StandDown(
+            @Wire(1) Attempt attempt,
+            @Wire(2) @Nullable UUID expectedPeerTakeoverId,
+            @Wire(3) boolean reseed,
+            @Wire(4) @Nullable PlannedCustody planned)
+            implements GroupRequest<GroupReply.Command> {
+        public StandDown(Attempt attempt, @Nullable UUID expectedPeerTakeoverId, boolean reseed) {
+            this(attempt, expectedPeerTakeoverId, reseed, null);
+        }
+    }
+
+    /** Any action that has no request type of its own. {@code force} lets a restore in place ignore attached clients. */
+    @Wire(11)
+    record Change(
+            @Wire(1) Attempt attempt,
+            @Wire(2) JobAction action,
+            @Wire(3) JobTarget target,
+            @Wire(4) boolean force) implements GroupRequest<GroupReply.Command> {
+        public Change(Attempt attempt, JobAction action, JobTarget target) {
+            this(attempt, action, target, false);
+        }
+    }
+
+    /** Creates the group as a clone of a backup of {@code originGroup}. It acts once for each {@code requestId}. */
+    @Wire(12)
+    record CreateClone(
+            @Wire(1) String requestId,
+            @Wire(2) String operator,
+            @Wire(3) String originGroup,
+            @Wire(4) String backupId,
+            @Wire(5) Layout layout,
+            @Wire(6) boolean dryRun)
+            implements GroupRequest<GroupReply.Command> {}
+
+    /** Tells the origin that the clone which {@code requestId} created no longer reads from it. */
+    @Wire(13)
+    record ReleaseOrigin(@Wire(1) String requestId) implements GroupRequest<GroupReply.Command> {}
+
+    /**
+     * Ends attempts up to {@code attemptNumber}. Answers {@code INTERRUPTED} once they can no longer act or, if one has
+     * passed its point of no return, with its result.
+     */
+    @Wire(14)
+    record AbortAttempt(
+            @Wire(1) String requestId,
+            @Wire(2) JobAction action,
+            @Wire(3) int attemptNumber,
+            @Wire(4) long requestRecordCount,
+            @Wire(5) JobTarget target)
+            implements GroupRequest<GroupReply.Command> {}
+
+    /**
+     * Gives a job's resync a link priority in place of the group's own, before or after its stand-down.
+     *
+     * @param priority null to return to the group's own
+     * @param version rises with each change of the job's priority, so that a delayed request does not undo a later one
+     */
+    @Wire(15)
+    record PrioritizeResync(
+            @Wire(1) String requestId,
+            @Wire(2) @Nullable Integer priority,
+            @Wire(3) int version) implements GroupRequest<GroupReply.Acknowledged> {}
+
+    /** Asks the losing side how much of a resync's delta it has received, in all and in the last {@code intervalMillis}. */
+    @Wire(16)
+    record GetResyncProgress(
+            @Wire(1) String requestId, @Wire(2) long intervalMillis)
+            implements GroupRequest<GroupReply.ResyncProgress> {
+        public static final long MAX_INTERVAL_MILLIS = 30_000;
+
+        public GetResyncProgress(String requestId) {
+            this(requestId, MAX_INTERVAL_MILLIS);
+        }
+    }
+
+    /** Attaches to a live disk or, with {@code backupId}, a backup's. The components are the export name's. */
+    @Wire(17)
+    record Attach(
+            @Wire(1) String diskName,
+            @Wire(2) @Nullable Long epoch,
+            @Wire(3) @Nullable String backupId,
+            @Wire(4) @Nullable UUID instanceId)
+            implements GroupRequest<GroupReply.Attached> {
+        public Attach(String diskName, @Nullable Long epoch, @Nullable String backupId) {
+            this(diskName, epoch, backupId, null);
+        }
+    }
+
+    /**
+     * Makes {@code sessionId}, which is random, the disk's only writer if {@code expectedSessionId} is the current one.
+     * The previous session is fenced. The reply names the current session either way. It fails with
+     * {@link DiskError#STALE_ATTACHMENT} if a gateway other than {@code gatewayId} has written since the attach.
+     */
+    @Wire(25)
+    record OpenWriter(
+            @Wire(1) Attachment attachment,
+            @Wire(2) long gatewayId,
+            @Wire(3) long sessionId,
+            @Wire(4) long expectedSessionId)
+            implements GroupRequest<GroupReply.WriterOpened> {}
+
+    /**
+     * Writes {@code data}, or {@code length} zeroes if it is null, atomically and at any alignment. A session's writes
+     * are numbered from 1 without gaps, and each takes effect once, in that order. After any error the session's later
+     * writes never complete: cancel them and open a new session.
+     */
+    @Wire(19)
+    record Write(
+            @Wire(1) Attachment attachment,
+            @Wire(2) long sessionId,
+            @Wire(3) long sequence,
+            @Wire(4) long offset,
+            @Wire(5) long length,
+            @Wire(6) byte @Nullable [] data)
+            implements GroupRequest<GroupReply.Written> {}
+
+    @Wire(20)
+    record Read(
+            @Wire(1) Attachment attachment,
+            @Wire(2) long offset,
+            @Wire(3) int length) implements GroupRequest<GroupReply.Data> {}
+
+    /** Lists the ranges that hold data in a prefix of the given range. */
+    @Wire(21)
+    record ListAllocation(
+            @Wire(1) Attachment attachment,
+            @Wire(2) long offset,
+            @Wire(3) long length) implements GroupRequest<GroupReply.Allocation> {}
+
+    /** Like {@link ListAllocation}, for the ranges of a backup's disk that were written since its fork. */
+    @Wire(22)
+    record ListBackupChanges(
+            @Wire(1) Attachment attachment, @Wire(2) long offset) implements GroupRequest<GroupReply.Allocation> {}
+
+    /** Reads about 1 MiB of the data blocks at or after the block-aligned {@code offset}, skipping holes. */
+    @Wire(23)
+    record ReadAllocated(
+            @Wire(1) Attachment attachment, @Wire(2) long offset) implements GroupRequest<GroupReply.AllocatedData> {}
+}

@@ -1,0 +1,164 @@
+package dev.custody.group.state;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.custody.custody.CustodyRecord;
+import dev.custody.model.AuditEvent;
+import dev.custody.model.CommandResult;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import dev.custody.model.Stored;
+import java.util.Locale;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a log entry adds to the audit trail. It stays in the group's state until the trail holds it.
+ *
+ * @param outcome null in state that was stored without one, which stands for done
+ */
+public record AuditedChange(
+        @Stored("action") String action,
+        @Stored("timeMillis") long timeMillis,
+        @Stored("actor") String actor,
+        @Stored("requestId") String requestId,
+        @Stored("detail") String detail,
+        @Stored("outcome") @Nullable String outcome) {
+    private static final int MAX_QUEUED_COUNT = 512;
+
+    /** Returns null for a command that is not audited. There is no default case, so each new command is classified. */
+    static @Nullable AuditedChange describeCommand(GroupCommand command, CustodyRecord before, CustodyRecord after) {
+        return switch (command) {
+            case GroupCommand.TakeOver takeOver -> describeRequest("takeover", takeOver.request(), before, after);
+            case GroupCommand.Release release ->
+                describeRequest(release.request().formatAction(), release.request(), before, after);
+            case GroupCommand.BeginStandDown begin ->
+                describeRequest("begin_stand_down", begin.request(), before, after);
+            case GroupCommand.Seal seal -> describeRequest("stand_down", seal.request(), before, after);
+            case GroupCommand.RestoreInPlace restore -> describeResult(restore.request());
+            case GroupCommand.CloseAttempt(RequestTable.Entry request) -> describeResult(request);
+            case GroupCommand.RecordCloneCreation(RequestTable.Entry request) -> describeResult(request);
+            case GroupCommand.CreateClone create -> describeResult(create.request());
+            case GroupCommand.DeleteGroup deletion -> describeResult(deletion.request());
+            case GroupCommand.DeleteBackup deletion -> describeResult(deletion.request());
+            case GroupCommand.EndOutgoingCopy(RequestTable.Entry request) -> describeResult(request);
+            case GroupCommand.ExpireBackup(String backupId, long timeMillis) ->
+                new AuditedChange(
+                        "expire_backup",
+                        timeMillis,
+                        AuditEvent.AUTOMATIC_ACTOR,
+                        "",
+                        "backup %s has expired".formatted(backupId),
+                        AuditEvent.DONE);
+            case GroupCommand.SetHold hold -> describeResult(hold.request());
+            case GroupCommand.SetPaused pause -> describeResult(pause.request());
+            case GroupCommand.ObservePeer observation ->
+                before.state() == after.state()
+                        ? null
+                        : new AuditedChange(
+                                "become_standby",
+                                observation.timeMillis(),
+                                AuditEvent.AUTOMATIC_ACTOR,
+                                observation.peer().custody().requestId(),
+                                describeTransition(before, after),
+                                AuditEvent.DONE);
+            // The trail has the API request for these.
+            case GroupCommand.Create _, GroupCommand.SetResyncPriority _, GroupCommand.ChangeSpec _ -> null;
+            case GroupCommand.WriteBlocks _,
+                    GroupCommand.ReplaceWriter _,
+                    GroupCommand.AssignDisks _,
+                    GroupCommand.SetEnforcement _,
+                    GroupCommand.ArmTakeover _,
+                    GroupCommand.RecordCompleteness _,
+                    GroupCommand.TakeSnapshot _,
+                    GroupCommand.StageChunk _,
+                    GroupCommand.PinSnapshot _,
+                    GroupCommand.UnpinSnapshot _,
+                    GroupCommand.TrimHistory _,
+                    GroupCommand.RecordComparison _,
+                    GroupCommand.ResetComparison _,
+                    GroupCommand.RecordLostRanges _,
+                    GroupCommand.BeginOutgoingCopy _,
+                    GroupCommand.RebaseOutgoingCopy _,
+                    GroupCommand.BeginIncomingCopy _,
+                    GroupCommand.StageCopyChunk _,
+                    GroupCommand.DiscardIncomingCopy _,
+                    GroupCommand.BeginClone _,
+                    GroupCommand.EndClone _,
+                    GroupCommand.FillGap _,
+                    GroupCommand.RecordCopiedAddress _,
+                    GroupCommand.DetachOrigin _,
+                    GroupCommand.ForgetOrigin _,
+                    GroupCommand.ConfirmAudit _ -> null;
+        };
+    }
+
+    /** A custody change never waits for the trail, so a full queue ends with one event that stands for the rest. */
+    void addToQueue(long logIndex, NavigableMap<Long, AuditedChange> queue) {
+        if (queue.size() < MAX_QUEUED_COUNT) {
+            queue.put(logIndex, this);
+            return;
+        }
+        long firstTimeMillis = queue.pollLastEntry().getValue().timeMillis();
+        String overflow = "the trail lacks changes of the next %d ms; see custody group history"
+                .formatted(timeMillis - firstTimeMillis);
+        queue.put(
+                logIndex,
+                new AuditedChange(
+                        "audit_overflow", firstTimeMillis, AuditEvent.AUTOMATIC_ACTOR, "", overflow, AuditEvent.DONE));
+    }
+
+    public AuditEvent toEvent(String groupName, long logIndex) {
+        // The time tells apart two histories of one name, in which log indexes repeat.
+        String id = groupName + ":" + logIndex + ":" + timeMillis;
+        return new AuditEvent(
+                id,
+                timeMillis,
+                actor,
+                action,
+                Names.parseJobRequestId(requestId),
+                groupName,
+                requireNonNullElse(outcome, AuditEvent.DONE),
+                detail);
+    }
+
+    private static AuditedChange describeRequest(
+            String action, RequestTable.Entry request, CustodyRecord before, CustodyRecord after) {
+        String backupId = request.result().backupId();
+        return new AuditedChange(
+                action,
+                request.timeMillis(),
+                request.operator(),
+                request.requestId(),
+                describeTransition(before, after) + (backupId == null ? "" : ", backup " + backupId),
+                formatOutcome(request.result()));
+    }
+
+    /** An abort, which the controller sends, has no operator and may have no action. */
+    private static AuditedChange describeResult(RequestTable.Entry request) {
+        CommandResult result = request.result();
+        return new AuditedChange(
+                request.action() == null ? "abort_attempt" : request.formatAction(),
+                request.timeMillis(),
+                request.operator().isEmpty() ? AuditEvent.AUTOMATIC_ACTOR : request.operator(),
+                request.requestId(),
+                (result.reason() == null ? "" : formatName(result.reason()) + ": ") + result.message(),
+                formatOutcome(result));
+    }
+
+    private static String formatOutcome(CommandResult result) {
+        return result.outcome() == Outcome.RUNNING ? AuditEvent.STARTED : formatName(result.outcome());
+    }
+
+    private static String formatName(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static String describeTransition(CustodyRecord before, CustodyRecord after) {
+        return before.equals(after) ? describeRecord(before) : describeRecord(before) + " to " + describeRecord(after);
+    }
+
+    private static String describeRecord(CustodyRecord custody) {
+        return formatName(custody.state()) + " at epoch " + custody.epoch();
+    }
+}

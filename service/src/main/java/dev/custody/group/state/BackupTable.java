@@ -1,0 +1,121 @@
+package dev.custody.group.state;
+
+import dev.custody.mirror.Layout;
+import dev.custody.model.Backup;
+import dev.custody.model.LostRange;
+import dev.custody.model.Names;
+import dev.custody.model.Stored;
+import dev.custody.storage.Layers;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A group's backups in one region, and the other groups that read from them. It is part of {@link GroupState}. */
+public final class BackupTable {
+    /**
+     * A group that is being restored from a backup, or a drill. The backup cannot be deleted while this exists.
+     *
+     * @param created whether the clone is known to exist
+     */
+    public record Clone(
+            @Stored("requestId") String requestId,
+            @Stored("backupId") String backupId,
+            @Stored("groupName") String groupName,
+            @Stored("startServers") boolean startServers,
+            @Stored("created") boolean created) {}
+
+    @Stored("backups")
+    private final Map<String, StoredBackup> backups = new LinkedHashMap<>();
+
+    @Stored("clonesByRequestId")
+    private final Map<String, Clone> clonesByRequestId = new LinkedHashMap<>();
+
+    /** Omits the snapshots that drills read from. */
+    List<StoredBackup> listBackups() {
+        return backups.values().stream()
+                .filter(backup -> backup.label().cause() != Backup.Cause.DRILL)
+                .toList();
+    }
+
+    @Nullable
+    StoredBackup findBackup(String backupId) {
+        return backups.get(backupId);
+    }
+
+    public Collection<Clone> listClones() {
+        return clonesByRequestId.values();
+    }
+
+    public @Nullable Clone findClone(String requestId) {
+        return clonesByRequestId.get(requestId);
+    }
+
+    void collectLayerIds(Set<Long> layerIds) {
+        for (StoredBackup backup : backups.values()) {
+            layerIds.add(backup.layerId());
+            layerIds.add(backup.forkLayerId());
+        }
+    }
+
+    void addBackup(StoredBackup backup) {
+        // Each delta brings a new object for an unchanged layout.
+        Layout layout = backups.values().stream()
+                .map(StoredBackup::layout)
+                .filter(backup.layout()::equals)
+                .findFirst()
+                .orElse(backup.layout());
+        backups.put(backup.label().id(), backup.withLayout(layout));
+    }
+
+    void addClone(Clone clone) {
+        clonesByRequestId.put(clone.requestId(), clone);
+    }
+
+    void apply(GroupCommand.BackupCommand command, RequestTable requests) {
+        switch (command) {
+            case GroupCommand.RecordCloneCreation(RequestTable.Entry request) -> {
+                requests.putEntry(request);
+                recordCloneCreation(request.requestId(), request.hasActed());
+            }
+            case GroupCommand.EndClone(String requestId) -> removeClone(requestId);
+            case GroupCommand.SetHold(RequestTable.Entry request, String backupId, boolean held) -> {
+                requests.putEntry(request);
+                backups.computeIfPresent(backupId, (_, backup) -> backup.withHold(held));
+            }
+            case GroupCommand.DeleteBackup(RequestTable.Entry request, String backupId) -> {
+                requests.putEntry(request);
+                backups.remove(backupId);
+            }
+            case GroupCommand.ExpireBackup expiry -> backups.remove(expiry.backupId());
+            case GroupCommand.RecordLostRanges(String backupId, List<LostRange> ranges) ->
+                backups.computeIfPresent(backupId, (_, backup) -> backup.withLostRanges(ranges));
+            case GroupCommand.ResetComparison(String backupId) ->
+                backups.computeIfPresent(
+                        backupId,
+                        (_, backup) -> backup.withForkLayer(Layers.EMPTY).withSizes(0, null));
+            case GroupCommand.RecordComparison(String backupId, long divergedBytes, long differingBytes) ->
+                backups.computeIfPresent(backupId, (_, backup) -> backup.withSizes(divergedBytes, differingBytes));
+        }
+    }
+
+    private void recordCloneCreation(String requestId, boolean created) {
+        if (created) {
+            clonesByRequestId.computeIfPresent(
+                    requestId,
+                    (_, clone) ->
+                            new Clone(requestId, clone.backupId(), clone.groupName(), clone.startServers(), true));
+        } else {
+            removeClone(requestId);
+        }
+    }
+
+    private void removeClone(String requestId) {
+        Clone clone = clonesByRequestId.remove(requestId);
+        if (clone != null && Names.isDrillName(clone.groupName())) {
+            backups.remove(clone.backupId());
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package dev.custody.group.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.custody.Demotion;
+import dev.custody.custody.PeerRecord;
+import dev.custody.custody.RegionCustody;
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.Snapshot;
+import dev.custody.mirror.SnapshotChain;
+import dev.custody.mirror.SnapshotChain.LayerEditor;
+import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.model.Backup;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.Names;
+import dev.custody.runtime.Failpoint;
+import dev.custody.storage.Layers;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one entry that changes custody and the snapshots together. Each method returns the custody after it. */
+record CustodyTransitions(
+        long logIndex,
+        RegionCustody custody,
+        SnapshotChain chain,
+        RequestTable requests,
+        BackupTable backups,
+        LayerEditor editor) {
+    /** {@code backup} is what the takeover recovers from if there is no snapshot. */
+    RegionCustody applyTakeover(RequestTable.Entry request, UUID takeoverId, @Nullable StoredBackup backup) {
+        requests.putEntry(request);
+        if (backup != null) {
+            // Epoch 0 and a new ID say that the peer has never held this snapshot.
+            var snapshot = new Snapshot(takeoverId, null, 0, backup.label().sealTimeMillis(), backup.layout());
+            chain.resetTo(new Retained(snapshot, backup.layerId(), SnapshotChain.NEVER));
+        }
+        if (!custody.current().isActive()) {
+            chain.openHead(logIndex, editor);
+        }
+        Failpoint.DURING_TAKEOVER.notifyHandler(request.requestId());
+        return custody.takeOver(
+                request.result().epoch(),
+                takeoverId,
+                request.requestId(),
+                chain.getNewest().snapshot().id());
+    }
+
+    RegionCustody applyChunk(GroupCommand.StageChunk chunk, ResyncState resync) {
+        if (custody.atFork()) {
+            resync.recordChunk(chain.getStagedAddress(chunk.delta()) == 0, chunk.dataBytes());
+        }
+        chain.stageChunk(logIndex, chunk.delta(), chunk.endAddress(), chunk.completed(), editor);
+        return chunk.completed() == null
+                ? custody
+                : custody.follow(chunk.delta().epoch(), false);
+    }
+
+    RegionCustody applyPeerRecord(PeerRecord peer) {
+        RegionCustody observed = custody.observePeer(peer, chain.listSnapshotIds());
+        chain.discardForgottenStaging(peer.snapshotIds());
+        if (peer.custody().isStandby()) {
+            chain.acknowledge(peer.snapshotIds().getLast());
+        } else if (!custody.current().isStandby() && observed.current().isStandby()) {
+            chain.resetTo(chain.getNewest());
+        }
+        return observed;
+    }
+
+    RegionCustody applyCreation(Layout layout, long epoch, UUID takeoverId, long timeMillis) {
+        chain.replaceHead(logIndex, chain.getNewest().layerId(), layout, timeMillis, editor);
+        return custody.create(epoch, takeoverId);
+    }
+
+    RegionCustody applyRelease(RequestTable.Entry request, UUID finalSnapshotId) {
+        requests.putEntry(request);
+        chain.freezeHead(finalSnapshotId, custody.current().epoch(), request.timeMillis());
+        return custody.release(request.requestId(), request.action() == JobAction.FAILOVER ? request.operator() : null);
+    }
+
+    RegionCustody applyDeletion(GroupCommand.DeleteGroup deletion) {
+        GroupSpec spec =
+                requireNonNull(chain.getLayout(), "an active group has a spec").spec();
+        if (deletion.request().result().backupId() != null) {
+            backups.addBackup(StoredBackup.captureDeletedHead(chain, custody, deletion));
+        }
+        chain.replaceHead(
+                logIndex,
+                chain.getNewest().layerId(),
+                Layout.create(spec.withServers(spec.name(), List.of())),
+                deletion.request().timeMillis(),
+                editor);
+        editor.writeBlocks(logIndex);
+        RegionCustody released = applyRelease(deletion.request(), deletion.finalSnapshotId());
+        if (Names.isDrillName(spec.name())) {
+            // No peer ever acknowledges a drill's snapshot.
+            chain.resetTo(chain.getNewest());
+        }
+        return released;
+    }
+
+    /** Leaves custody unchanged. */
+    void applyBeginClone(GroupCommand.BeginClone begin) {
+        requests.putEntry(begin.request());
+        if (Names.isDrillName(begin.order().groupName())) {
+            keepHeadAsBackup(
+                    begin.order().backupId(), Backup.Cause.DRILL, chain.getNewest(), begin.request(), begin.region());
+        }
+        backups.addClone(begin.order());
+    }
+
+    RegionCustody applyRestore(GroupCommand.RestoreInPlace restore) {
+        RequestTable.Entry request = restore.request();
+        StoredBackup backup = requireNonNull(backups.findBackup(restore.backupId()));
+        requests.putEntry(request);
+        backups.addBackup(StoredBackup.captureReplacedHead(chain, custody, restore, backup.layerId()));
+        chain.replaceHead(logIndex, backup.layerId(), backup.layout(), request.timeMillis(), editor);
+        return custody.restart(request.result().epoch(), restore.takeoverId(), request.requestId());
+    }
+
+    RegionCustody applySeal(GroupCommand.Seal seal) {
+        Demotion demotion = requireNonNull(custody.demotion(), "seal without a point of no return");
+        Retained fork = requireNonNull(chain.findBase(demotion.forkSnapshotId()), "fork snapshot is not retained");
+        requests.putEntry(seal.request());
+        keepHeadAsBackup(demotion.backupId(), Backup.Cause.STAND_DOWN, fork, seal.request(), seal.region());
+        if (fork.layerId() == Layers.EMPTY) {
+            chain.eraseAll(logIndex, editor);
+        } else {
+            chain.resetTo(fork);
+        }
+        return custody.follow(demotion.peerEpoch(), true);
+    }
+
+    private void keepHeadAsBackup(
+            String backupId, Backup.Cause cause, Retained fork, RequestTable.Entry request, String region) {
+        backups.addBackup(StoredBackup.captureHead(
+                chain, custody, fork, new StoredBackup.Order(backupId, cause, request, region, null)));
+    }
+}

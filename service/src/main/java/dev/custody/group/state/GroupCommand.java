@@ -1,0 +1,271 @@
+package dev.custody.group.state;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.custody.custody.Demotion;
+import dev.custody.custody.PeerRecord;
+import dev.custody.mirror.Delta;
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.Snapshot;
+import dev.custody.model.Backup;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.LostRange;
+import dev.custody.model.Stored;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The command of a log entry. The primary has checked it against all earlier entries, so applying it cannot fail, and
+ * it carries every time and random value, so all replicas reach the same state.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface GroupCommand {
+    /** Applied by {@link CloneState}. */
+    sealed interface CloneCommand extends GroupCommand {}
+
+    /** Applied by {@link BackupTable}. */
+    sealed interface BackupCommand extends GroupCommand {}
+
+    /** Applied by {@link BackupCopies}. */
+    sealed interface CopyCommand extends GroupCommand {}
+
+    /** The entry's blocks are whole, even if the client's write was not aligned. */
+    @Stored("WriteBlocks")
+    record WriteBlocks(
+            @Stored("diskNumber") int diskNumber,
+            @Stored("sequence") long sequence,
+            @Stored("timeMillis") long timeMillis)
+            implements GroupCommand {}
+
+    @Stored("ReplaceWriter")
+    record ReplaceWriter(
+            @Stored("diskNumber") int diskNumber,
+            @Stored("sessionId") long sessionId,
+            @Stored("gatewayId") long gatewayId)
+            implements GroupCommand {}
+
+    /** Fences the disks' earlier owners. A null {@code owner} leaves the disks to externally managed servers. */
+    @Stored("AssignDisks")
+    record AssignDisks(
+            @Stored("diskNumbers") List<Integer> diskNumbers,
+            @Stored("owner") DiskOwners.@Nullable Owner owner) implements GroupCommand {}
+
+    /** Also creates a deleted group again. */
+    @Stored("Create")
+    record Create(
+            @Stored("spec") GroupSpec spec,
+            @Stored("epoch") long epoch,
+            @Stored("takeoverId") UUID takeoverId,
+            @Stored("timeMillis") long timeMillis)
+            implements GroupCommand {}
+
+    @Stored("CreateClone")
+    record CreateClone(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("origin") CloneOrigin origin,
+            @Stored("takeoverId") UUID takeoverId)
+            implements GroupCommand {}
+
+    /** Writes the entry's blocks, which are copied from the clone's origin. */
+    @Stored("FillGap")
+    record FillGap(@Stored("timeMillis") long timeMillis) implements GroupCommand {}
+
+    @Stored("RecordCopiedAddress")
+    record RecordCopiedAddress(@Stored("address") long address) implements CloneCommand {}
+
+    @Stored("DetachOrigin")
+    record DetachOrigin() implements CloneCommand {}
+
+    /** The former origin has released its backup. */
+    @Stored("ForgetOrigin")
+    record ForgetOrigin(@Stored("requestId") String requestId) implements CloneCommand {}
+
+    /** Pins the source of a clone: a backup or, for a drill, the newest snapshot. */
+    @Stored("BeginClone")
+    record BeginClone(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("order") BackupTable.Clone order,
+            @Stored("region") String region)
+            implements GroupCommand {}
+
+    @Stored("RecordCloneCreation")
+    record RecordCloneCreation(@Stored("request") RequestTable.Entry request) implements BackupCommand {}
+
+    @Stored("EndClone")
+    record EndClone(@Stored("requestId") String requestId) implements BackupCommand {}
+
+    /**
+     * Erases the disks with the entry's blocks and releases custody, so that the peer follows as after any release. If
+     * the request's result has a backup ID, that backup keeps the final state, and {@code region} is not null.
+     */
+    @Stored("DeleteGroup")
+    record DeleteGroup(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("finalSnapshotId") UUID finalSnapshotId,
+            @Stored("region") @Nullable String region)
+            implements GroupCommand {}
+
+    /**
+     * The request's result has the new epoch, and the ID of the backup that keeps the replaced state.
+     *
+     * @param comparesWithRestored false only in the entries of the first release
+     */
+    @Stored("RestoreInPlace")
+    record RestoreInPlace(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("backupId") String backupId,
+            @Stored("takeoverId") UUID takeoverId,
+            @Stored("region") String region,
+            @Stored("comparesWithRestored") boolean comparesWithRestored)
+            implements GroupCommand {}
+
+    @Stored("BeginOutgoingCopy")
+    record BeginOutgoingCopy(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("copy") BackupCopies.Outgoing copy) implements CopyCommand {}
+
+    @Stored("RebaseOutgoingCopy")
+    record RebaseOutgoingCopy(@Stored("copy") BackupCopies.Outgoing copy) implements CopyCommand {}
+
+    @Stored("EndOutgoingCopy")
+    record EndOutgoingCopy(@Stored("request") RequestTable.Entry request) implements CopyCommand {}
+
+    /** Replaces any other incoming copy. */
+    @Stored("BeginIncomingCopy")
+    record BeginIncomingCopy(
+            @Stored("copyId") UUID copyId,
+            @Stored("baseLayerId") long baseLayerId,
+            @Stored("label") Backup label,
+            @Stored("layout") Layout layout,
+            @Stored("timeMillis") long timeMillis)
+            implements CopyCommand {}
+
+    @Stored("StageCopyChunk")
+    record StageCopyChunk(
+            @Stored("endAddress") long endAddress,
+            @Stored("timeMillis") long timeMillis,
+            @Stored("lostRanges") @Nullable List<LostRange> lostRanges)
+            implements CopyCommand {}
+
+    @Stored("DiscardIncomingCopy")
+    record DiscardIncomingCopy() implements CopyCommand {}
+
+    @Stored("SetPaused")
+    record SetPaused(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("paused") boolean paused) implements GroupCommand {}
+
+    @Stored("SetHold")
+    record SetHold(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("backupId") String backupId,
+            @Stored("held") boolean held)
+            implements BackupCommand {}
+
+    @Stored("DeleteBackup")
+    record DeleteBackup(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("backupId") String backupId) implements BackupCommand {}
+
+    @Stored("ChangeSpec")
+    record ChangeSpec(
+            @Stored("spec") GroupSpec spec,
+            @Stored("timeMillis") long timeMillis) implements GroupCommand {}
+
+    @Stored("TakeOver")
+    record TakeOver(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("takeoverId") UUID takeoverId) implements GroupCommand {}
+
+    @Stored("Release")
+    record Release(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("finalSnapshotId") UUID finalSnapshotId) implements GroupCommand {}
+
+    /** The point of no return of a resync. */
+    @Stored("BeginStandDown")
+    record BeginStandDown(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("demotion") Demotion demotion) implements GroupCommand {}
+
+    /** Fences writes, labels everything after the fork as the backup, and makes the region standby at the fork. */
+    @Stored("Seal")
+    record Seal(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("region") String region) implements GroupCommand {}
+
+    /** Records a refused or aborted attempt, so that a delayed copy of it cannot act later. */
+    @Stored("CloseAttempt")
+    record CloseAttempt(@Stored("request") RequestTable.Entry request) implements GroupCommand {}
+
+    @Stored("ObservePeer")
+    record ObservePeer(
+            @Stored("peer") PeerRecord peer,
+            @Stored("timeMillis") long timeMillis) implements GroupCommand {}
+
+    /** The standby holds every write that its peer acknowledged before {@code timeMillis}. */
+    @Stored("RecordCompleteness")
+    record RecordCompleteness(@Stored("timeMillis") long timeMillis) implements GroupCommand {}
+
+    @Stored("ArmTakeover")
+    record ArmTakeover(@Stored("armed") boolean armed) implements GroupCommand {}
+
+    @Stored("SetResyncPriority")
+    record SetResyncPriority(
+            @Stored("requestId") String requestId,
+            @Stored("priority") @Nullable Integer priority,
+            @Stored("version") int version)
+            implements GroupCommand {}
+
+    @Stored("SetEnforcement")
+    record SetEnforcement(@Stored("enforcing") boolean enforcing) implements GroupCommand {}
+
+    @Stored("TakeSnapshot")
+    record TakeSnapshot(
+            @Stored("snapshotId") UUID snapshotId,
+            @Stored("timeMillis") long timeMillis) implements GroupCommand {}
+
+    /** Stages the entry's blocks and, with {@code completed}, commits the delta. */
+    @Stored("StageChunk")
+    record StageChunk(
+            @Stored("delta") Delta delta,
+            @Stored("endAddress") long endAddress,
+            @Stored("dataBytes") long dataBytes,
+            @Stored("completed") @Nullable Snapshot completed)
+            implements GroupCommand {}
+
+    /** The audit trail durably holds the group's changes up to {@code logIndex}. */
+    @Stored("ConfirmAudit")
+    record ConfirmAudit(@Stored("logIndex") long logIndex) implements GroupCommand {}
+
+    @Stored("PinSnapshot")
+    record PinSnapshot(@Stored("snapshotId") UUID snapshotId) implements GroupCommand {}
+
+    @Stored("UnpinSnapshot")
+    record UnpinSnapshot(@Stored("snapshotId") UUID snapshotId) implements GroupCommand {}
+
+    @Stored("RecordComparison")
+    record RecordComparison(
+            @Stored("backupId") String backupId,
+            @Stored("divergedBytes") long divergedBytes,
+            @Stored("differingBytes") long differingBytes)
+            implements BackupCommand {}
+
+    /** Makes all the backup's data count as its changes. */
+    @Stored("ResetComparison")
+    record ResetComparison(@Stored("backupId") String backupId) implements BackupCommand {}
+
+    @Stored("RecordLostRanges")
+    record RecordLostRanges(
+            @Stored("backupId") String backupId,
+            @Stored("ranges") List<LostRange> ranges) implements BackupCommand {}
+
+    @Stored("ExpireBackup")
+    record ExpireBackup(
+            @Stored("backupId") String backupId,
+            @Stored("timeMillis") long timeMillis) implements BackupCommand {}
+
+    /** Shortens the request table and the history. */
+    @Stored("TrimHistory")
+    record TrimHistory() implements GroupCommand {}
+}

@@ -1,0 +1,383 @@
+package dev.custody.group.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.custody.CustodyRecord;
+import dev.custody.custody.Demotion;
+import dev.custody.custody.PeerRecord;
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.rpc.GroupReply.HistoryEvent;
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.Snapshot;
+import dev.custody.mirror.SnapshotChain;
+import dev.custody.mirror.SnapshotChain.LayerEditor;
+import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.model.Cbor;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.Stored;
+import dev.custody.storage.Layers;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a group's log determines except its blocks. The fields are the stored form, so renaming one changes
+ * the on-disk format.
+ */
+public final class GroupState {
+    public static final Cbor CODEC = new Cbor(List.of(GroupCommand.class));
+    /** Every snapshot and backup has a layout, and most are equal. */
+    private static final Cbor STATE_CODEC = new Cbor(List.of(), List.of(Layout.class, GroupSpec.class));
+
+    private static final int MAX_CREATION_COUNT = 100;
+    private static final int FORMAT_VERSION = 4;
+
+    @Stored("formatVersion")
+    private int formatVersion = FORMAT_VERSION;
+
+    @Stored("logIndex")
+    private long logIndex;
+
+    @Stored("lastWriteMillis")
+    private long lastWriteMillis = SnapshotChain.NEVER;
+
+    @Stored("enforcing")
+    private boolean enforcing;
+
+    @Stored("paused")
+    private boolean paused;
+
+    @Stored("takeoverArmed")
+    private boolean takeoverArmed;
+
+    @Stored("completeUntilMillis")
+    private long completeUntilMillis;
+
+    @Stored("custody")
+    private RegionCustody custody = RegionCustody.UNCREATED;
+
+    @Stored("clone")
+    private final CloneState clone = new CloneState();
+
+    @Stored("creations")
+    private final List<HistoryEvent> creations = new ArrayList<>();
+
+    @Stored("chain")
+    private final SnapshotChain chain = new SnapshotChain();
+
+    @Stored("resync")
+    private final ResyncState resync = new ResyncState();
+
+    @Stored("requests")
+    private final RequestTable requests = new RequestTable();
+
+    @Stored("writers")
+    private final Map<Integer, WriterState> writers = new TreeMap<>();
+
+    @Stored("owners")
+    private final DiskOwners owners = new DiskOwners();
+
+    @Stored("backups")
+    private final BackupTable backups = new BackupTable();
+
+    @Stored("copies")
+    private final BackupCopies copies = new BackupCopies();
+
+    @Stored("pinnedSnapshots")
+    private final Map<UUID, Retained> pinnedSnapshots = new LinkedHashMap<>();
+
+    @Stored("unconfirmedChanges")
+    private final NavigableMap<Long, AuditedChange> unconfirmedChanges = new TreeMap<>();
+
+    @Stored("strictPolicy")
+    private final StrictPolicy strictPolicy = new StrictPolicy();
+
+    public static GroupState decode(byte[] bytes) {
+        GroupState state = bytes.length == 0 ? new GroupState() : STATE_CODEC.decode(bytes, GroupState.class);
+        if (state.formatVersion != FORMAT_VERSION) {
+            throw new IllegalStateException(
+                    "group state has formatVersion=%d, expected %d".formatted(state.formatVersion, FORMAT_VERSION));
+        }
+        return state;
+    }
+
+    public byte[] encode() {
+        return STATE_CODEC.encode(this);
+    }
+
+    public long getLogIndex() {
+        return logIndex;
+    }
+
+    /** Returns the time of the last write since the region was last standby, or null if there is none. */
+    public @Nullable Long findLastWriteMillis() {
+        return lastWriteMillis == SnapshotChain.NEVER || custody.current().isStandby() ? null : lastWriteMillis;
+    }
+
+    /** Returns whether writes wait rather than take the lag past the recovery point objective. */
+    public boolean isEnforcing() {
+        return enforcing;
+    }
+
+    /** Returns whether they wait even while the standby cannot take deltas. */
+    boolean isStrictPolicyInEffect() {
+        return strictPolicy.isInEffect(this);
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    /** Returns whether no snapshot may be taken or sent: on an operator's order, or because the disks are incomplete. */
+    public boolean isMirrorSuspended() {
+        return paused || getOrigin() != null;
+    }
+
+    /** Returns whether a standby last heard that the group is protected, and may take over automatically. */
+    public boolean isTakeoverArmed() {
+        return takeoverArmed;
+    }
+
+    /** Returns the last logged time at which this standby was complete, or 0. */
+    public long getCompleteUntilMillis() {
+        return completeUntilMillis;
+    }
+
+    /** Returns the backup that a takeover recovers from, if the stand-down that made it left no snapshot. */
+    public @Nullable StoredBackup findRecoveryBackup() {
+        return custody.atFork() && chain.getLayout() == null ? resync.findLatestBackup(backups) : null;
+    }
+
+    public boolean isDeleted() {
+        Layout layout = chain.getLayout();
+        return layout != null && layout.spec().describesDeletedGroup();
+    }
+
+    /** Returns null unless the group is a clone that still reads from its origin. */
+    public @Nullable CloneOrigin getOrigin() {
+        return clone.getOrigin();
+    }
+
+    /** Lists the origins that have not confirmed the release of their backup. */
+    public List<CloneOrigin> listFormerOrigins() {
+        return clone.listFormerOrigins();
+    }
+
+    public RegionCustody getCustody() {
+        return custody;
+    }
+
+    public SnapshotChain getChain() {
+        return chain;
+    }
+
+    public ResyncState getResync() {
+        return resync;
+    }
+
+    public RequestTable getRequests() {
+        return requests;
+    }
+
+    public WriterState getWriter(int diskNumber) {
+        return writers.getOrDefault(diskNumber, WriterState.NONE);
+    }
+
+    public DiskOwners getOwners() {
+        return owners;
+    }
+
+    public BackupCopies getCopies() {
+        return copies;
+    }
+
+    public BackupTable getBackups() {
+        return backups;
+    }
+
+    public List<StoredBackup> listBackups() {
+        return backups.listBackups();
+    }
+
+    public @Nullable StoredBackup findBackup(String backupId) {
+        return backups.findBackup(backupId);
+    }
+
+    public @Nullable Retained findPinnedSnapshot(UUID snapshotId) {
+        return pinnedSnapshots.get(snapshotId);
+    }
+
+    public List<UUID> listPinnedSnapshotIds() {
+        return List.copyOf(pinnedSnapshots.keySet());
+    }
+
+    /** Returns the changes that the audit trail may lack, by log index. */
+    public NavigableMap<Long, AuditedChange> getUnconfirmedChanges() {
+        return unconfirmedChanges;
+    }
+
+    public List<HistoryEvent> listHistory() {
+        return Stream.concat(creations.stream(), requests.listCustodyChanges().stream())
+                .sorted(Comparator.comparingLong(HistoryEvent::epoch))
+                .toList();
+    }
+
+    public PeerRecord toPeerRecord() {
+        Demotion demotion = custody.demotion();
+        if (demotion != null && demotion.reseed()) {
+            return new PeerRecord(logIndex, custody.current(), List.of(Snapshot.INITIAL.id()), true);
+        }
+        return new PeerRecord(logIndex, custody.current(), chain.listSnapshotIds(), custody.atFork());
+    }
+
+    /**
+     * Returns the fork by the last peer record or, if that may be too old to show it, the oldest candidate. Returns null
+     * if the region holds custody and the peer is known to retain none of its snapshots.
+     */
+    public @Nullable Retained findLikelyFork() {
+        PeerRecord peer = custody.peer();
+        Retained oldest = chain.getOldest();
+        if (peer == null || custody.current().isStandby()) {
+            return oldest;
+        }
+        // A sender's record from the epoch of the oldest snapshot may predate that snapshot.
+        boolean mayBeOutdated = !peer.custody().isStandby()
+                && !peer.atFork()
+                && peer.custody().epoch() <= oldest.snapshot().epoch();
+        Retained fork = chain.findSnapshot(peer.findFork(chain.listSnapshotIds()));
+        return fork == null && mayBeOutdated ? oldest : fork;
+    }
+
+    public Set<Long> listRetainedLayerIds() {
+        Set<Long> layerIds = new TreeSet<>();
+        chain.collectLayerIds(layerIds);
+        backups.collectLayerIds(layerIds);
+        copies.collectLayerIds(layerIds);
+        pinnedSnapshots.values().forEach(pinned -> layerIds.add(pinned.layerId()));
+        layerIds.remove(Layers.EMPTY);
+        return layerIds;
+    }
+
+    public void apply(long index, GroupCommand command, LayerEditor editor) {
+        CustodyRecord before = custody.current();
+        long previousActiveSinceEpoch = custody.activeSinceEpoch();
+        applyCommand(index, command, editor);
+        if (strictPolicy.updateSuspension(command, this)) {
+            enforcing = false;
+        }
+        if (custody.activeSinceEpoch() != previousActiveSinceEpoch) {
+            owners.removeOwners();
+        }
+        AuditedChange change = AuditedChange.describeCommand(command, before, custody.current());
+        if (change != null) {
+            change.addToQueue(index, unconfirmedChanges);
+        }
+    }
+
+    /** Returns whether writes are paced and held. The strict policy does so outside enforcement too. */
+    public boolean holdsObjective() {
+        return enforcing || isStrictPolicyInEffect();
+    }
+
+    private void applyCommand(long index, GroupCommand command, LayerEditor editor) {
+        logIndex = index;
+        switch (command) {
+            case GroupCommand.WriteBlocks(int diskNumber, long sequence, long timeMillis) -> {
+                writers.put(diskNumber, getWriter(diskNumber).recordWrite(index, sequence));
+                lastWriteMillis = timeMillis;
+                chain.writeHead(timeMillis, editor);
+            }
+            case GroupCommand.ReplaceWriter(int diskNumber, long sessionId, long gatewayId) ->
+                writers.put(diskNumber, getWriter(diskNumber).openSession(index, sessionId, gatewayId));
+            case GroupCommand.AssignDisks assignment -> owners.apply(index, assignment);
+            case GroupCommand.Create create -> {
+                creations.add(new HistoryEvent("create", create.epoch(), create.timeMillis(), "", ""));
+                creations
+                        .subList(0, Math.max(0, creations.size() - MAX_CREATION_COUNT))
+                        .clear();
+                custody = beginTransition(editor)
+                        .applyCreation(
+                                Layout.create(create.spec()), create.epoch(), create.takeoverId(), create.timeMillis());
+            }
+            case GroupCommand.CreateClone(RequestTable.Entry request, CloneOrigin newOrigin, UUID takeoverId) -> {
+                requests.putEntry(request);
+                clone.attachOrigin(newOrigin);
+                custody = beginTransition(editor)
+                        .applyCreation(newOrigin.layout(), request.result().epoch(), takeoverId, request.timeMillis());
+            }
+            case GroupCommand.FillGap(long timeMillis) -> chain.writeHead(timeMillis, editor);
+            case GroupCommand.CloneCommand cloneCommand -> clone.apply(cloneCommand);
+            case GroupCommand.BeginClone begin -> beginTransition(editor).applyBeginClone(begin);
+            case GroupCommand.BackupCommand backupCommand -> backups.apply(backupCommand, requests);
+            case GroupCommand.DeleteGroup deletion -> {
+                custody = beginTransition(editor).applyDeletion(deletion);
+                clone.detachOrigin();
+                paused = false;
+            }
+            case GroupCommand.RestoreInPlace restore -> {
+                custody = beginTransition(editor).applyRestore(restore);
+                // The restored content is not within the objective until it has been mirrored.
+                enforcing = false;
+            }
+            case GroupCommand.CopyCommand copyCommand -> copies.apply(index, copyCommand, requests, backups, editor);
+            case GroupCommand.SetPaused(RequestTable.Entry request, boolean isPaused) -> {
+                requests.putEntry(request);
+                paused = isPaused;
+            }
+            case GroupCommand.ChangeSpec(GroupSpec spec, long timeMillis) -> chain.changeSpec(spec, timeMillis);
+            case GroupCommand.TakeOver(RequestTable.Entry request, UUID takeoverId) -> {
+                if (custody.current().isStandby()) {
+                    lastWriteMillis = SnapshotChain.NEVER;
+                    completeUntilMillis = 0;
+                }
+                custody = beginTransition(editor).applyTakeover(request, takeoverId, findRecoveryBackup());
+            }
+            case GroupCommand.Release(RequestTable.Entry request, UUID finalSnapshotId) -> {
+                custody = beginTransition(editor).applyRelease(request, finalSnapshotId);
+                // A handover needs the final snapshot.
+                paused = false;
+            }
+            case GroupCommand.BeginStandDown(RequestTable.Entry request, Demotion demotion) -> {
+                requests.putEntry(request);
+                resync.beginResync(demotion.requestId(), custody.atFork());
+                custody = custody.beginDemotion(demotion);
+            }
+            case GroupCommand.Seal seal -> {
+                custody = beginTransition(editor).applySeal(seal);
+                paused = false;
+            }
+            case GroupCommand.CloseAttempt(RequestTable.Entry request) -> requests.putEntry(request);
+            case GroupCommand.ObservePeer observation ->
+                custody = beginTransition(editor).applyPeerRecord(observation.peer());
+            case GroupCommand.ConfirmAudit confirmation ->
+                unconfirmedChanges.headMap(confirmation.logIndex(), true).clear();
+            case GroupCommand.RecordCompleteness(long timeMillis) -> completeUntilMillis = timeMillis;
+            case GroupCommand.TrimHistory _ -> requests.trimEntries();
+            case GroupCommand.ArmTakeover(boolean armed) -> takeoverArmed = armed;
+            case GroupCommand.SetEnforcement enforcement -> enforcing = enforcement.enforcing();
+            case GroupCommand.TakeSnapshot(UUID snapshotId, long timeMillis) -> {
+                chain.freezeHead(snapshotId, custody.current().epoch(), timeMillis);
+                chain.openHead(index, editor);
+            }
+            case GroupCommand.SetResyncPriority priority -> resync.setPriority(priority);
+            case GroupCommand.StageChunk chunk ->
+                custody = beginTransition(editor).applyChunk(chunk, resync);
+            case GroupCommand.PinSnapshot(UUID snapshotId) ->
+                pinnedSnapshots.put(snapshotId, requireNonNull(chain.findSnapshot(snapshotId)));
+            case GroupCommand.UnpinSnapshot(UUID snapshotId) -> pinnedSnapshots.remove(snapshotId);
+        }
+    }
+
+    private CustodyTransitions beginTransition(LayerEditor editor) {
+        return new CustodyTransitions(logIndex, custody, chain, requests, backups, editor);
+    }
+}

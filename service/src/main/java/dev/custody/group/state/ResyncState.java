@@ -1,0 +1,83 @@
+package dev.custody.group.state;
+
+import dev.custody.model.Backup;
+import dev.custody.model.Stored;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a group's state that describes its latest resync, on the losing side. The fields are the stored form. */
+public final class ResyncState {
+    @Stored("requestId")
+    private @Nullable String requestId;
+
+    /** The request of an earlier stand-down, if it was still incomplete when the latest one began. */
+    @Stored("incompleteRequestId")
+    private @Nullable String incompleteRequestId;
+
+    /** The data of the survivor's delta that has been staged. */
+    @Stored("receivedBytes")
+    private long receivedBytes;
+
+    /** It can arrive before its job reaches the group, and applies only to that job's resync. */
+    @Stored("priority")
+    private GroupCommand.@Nullable SetResyncPriority priority;
+
+    public @Nullable String findRequestId() {
+        return requestId;
+    }
+
+    public boolean isLatest(String otherRequestId) {
+        return otherRequestId.equals(requestId);
+    }
+
+    public long getReceivedBytes() {
+        return receivedBytes;
+    }
+
+    /** Returns the priority that the operator gave the latest resync, or null if it has the group's own. */
+    public @Nullable Integer findPriority() {
+        return priority != null && isLatest(priority.requestId()) ? priority.priority() : null;
+    }
+
+    public boolean hasPriority(String priorityRequestId, int minVersion) {
+        return priority != null && priority.requestId().equals(priorityRequestId) && priority.version() >= minVersion;
+    }
+
+    /** Returns the backup of the latest stand-down, unless it has been deleted. */
+    @Nullable
+    StoredBackup findLatestBackup(BackupTable backups) {
+        return findBackup(backups, requestId);
+    }
+
+    /** Like {@link #findLatestBackup}, for the first stand-down since the region last held current data. */
+    public @Nullable StoredBackup findFirstBackup(BackupTable backups) {
+        return findBackup(backups, getFirstRequestId());
+    }
+
+    void beginResync(String newRequestId, boolean isAtFork) {
+        incompleteRequestId = isAtFork ? getFirstRequestId() : null;
+        requestId = newRequestId;
+        receivedBytes = 0;
+    }
+
+    void setPriority(GroupCommand.SetResyncPriority newPriority) {
+        priority = newPriority;
+    }
+
+    void recordChunk(boolean isFirstChunk, long dataBytes) {
+        receivedBytes = (isFirstChunk ? 0 : receivedBytes) + dataBytes;
+    }
+
+    private @Nullable String getFirstRequestId() {
+        return incompleteRequestId == null ? requestId : incompleteRequestId;
+    }
+
+    /** A copy of the peer's backup may have the same request ID. It is then from an earlier split, at a lower epoch. */
+    private static @Nullable StoredBackup findBackup(BackupTable backups, @Nullable String standDownRequestId) {
+        return backups.listBackups().stream()
+                .filter(backup -> backup.label().cause() == Backup.Cause.STAND_DOWN
+                        && backup.label().requestId().equals(standDownRequestId))
+                .max(Comparator.comparingLong(backup -> backup.label().epoch()))
+                .orElse(null);
+    }
+}

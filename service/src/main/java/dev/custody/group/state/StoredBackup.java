@@ -1,0 +1,110 @@
+package dev.custody.group.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.custody.RegionCustody;
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.SnapshotChain;
+import dev.custody.model.Backup;
+import dev.custody.model.LostRange;
+import dev.custody.model.Stored;
+import dev.custody.storage.Layers;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A backup's label and the layers that it pins.
+ *
+ * @param forkLayerId what the backup is compared with: the fork, the content that replaced it, or {@link Layers#EMPTY}
+ */
+public record StoredBackup(
+        @Stored("label") Backup label,
+        @Stored("layout") Layout layout,
+        @Stored("layerId") long layerId,
+        @Stored("forkLayerId") long forkLayerId) {
+    /** The part of a new backup's label that the group's state does not determine. */
+    record Order(
+            String backupId,
+            Backup.Cause cause,
+            RequestTable.Entry request,
+            String region,
+            @Nullable String replacedBy) {}
+
+    static StoredBackup captureHead(
+            SnapshotChain chain, RegionCustody custody, SnapshotChain.Retained fork, Order order) {
+        Layout layout = requireNonNull(chain.getLayout(), "a group that is backed up has a spec");
+        Backup label = new Backup(
+                order.backupId(),
+                layout.spec().name(),
+                order.region(),
+                custody.current().epoch(),
+                custody.heldEpochs().stream()
+                        .filter(epoch -> epoch >= fork.snapshot().epoch())
+                        .toList(),
+                fork.snapshot().id(),
+                fork.snapshot().timeMillis(),
+                order.request().timeMillis(),
+                order.request().requestId(),
+                order.request().operator(),
+                layout.spec(),
+                0,
+                null,
+                order.cause(),
+                false,
+                order.replacedBy(),
+                List.of());
+        return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId());
+    }
+
+    static StoredBackup captureReplacedHead(
+            SnapshotChain chain, RegionCustody custody, GroupCommand.RestoreInPlace restore, long restoredLayerId) {
+        var order = new Order(
+                requireNonNull(restore.request().result().backupId()),
+                Backup.Cause.RESTORE_IN_PLACE,
+                restore.request(),
+                restore.region(),
+                restore.comparesWithRestored() ? restore.backupId() : null);
+        StoredBackup backup = captureHead(chain, custody, chain.getOldest(), order);
+        return restore.comparesWithRestored() ? backup.withForkLayer(restoredLayerId) : backup;
+    }
+
+    static StoredBackup captureDeletedHead(
+            SnapshotChain chain, RegionCustody custody, GroupCommand.DeleteGroup deletion) {
+        var order = new Order(
+                requireNonNull(deletion.request().result().backupId()),
+                Backup.Cause.DELETE_GROUP,
+                deletion.request(),
+                requireNonNull(deletion.region()),
+                null);
+        return captureHead(chain, custody, chain.getOldest(), order).withForkLayer(Layers.EMPTY);
+    }
+
+    public StoredBackup withSizes(long divergedBytes, @Nullable Long differingBytes) {
+        return new StoredBackup(
+                label.withState(divergedBytes, differingBytes, label.held()), layout, layerId, forkLayerId);
+    }
+
+    /** Returns whether a restore's backup is compared with a snapshot of its own history, which understates what it holds. */
+    public boolean needsNewComparison() {
+        return label.cause() == Backup.Cause.RESTORE_IN_PLACE
+                && label.replacedBy() == null
+                && forkLayerId != Layers.EMPTY;
+    }
+
+    StoredBackup withLayout(Layout newLayout) {
+        return new StoredBackup(label.withSpec(newLayout.spec()), newLayout, layerId, forkLayerId);
+    }
+
+    StoredBackup withForkLayer(long newForkLayerId) {
+        return new StoredBackup(label, layout, layerId, newForkLayerId);
+    }
+
+    StoredBackup withLostRanges(List<LostRange> ranges) {
+        return new StoredBackup(label.withLostRanges(ranges), layout, layerId, forkLayerId);
+    }
+
+    StoredBackup withHold(boolean held) {
+        return new StoredBackup(
+                label.withState(label.divergedBytes(), label.differingBytes(), held), layout, layerId, forkLayerId);
+    }
+}

@@ -1,0 +1,32 @@
+package dev.custody.group.state;
+
+import dev.custody.mirror.Layout;
+import dev.custody.model.GroupSpec.RpoPolicy;
+import dev.custody.model.Stored;
+
+/** The stored state of {@code rpo_policy: strict}, which a takeover or a pause suspends until the group is protected. */
+final class StrictPolicy {
+    @Stored("suspended")
+    private boolean suspended;
+
+    /** Also true after a release, which must not acknowledge the writes that were held. */
+    boolean isInEffect(GroupState state) {
+        return isConfigured(state) && !suspended;
+    }
+
+    /** Follows a command that has been applied to {@code state}, and returns whether it suspends the policy. */
+    boolean updateSuspension(GroupCommand command, GroupState state) {
+        // The flag shows a takeover by the peer.
+        boolean suspends = isConfigured(state)
+                && (command instanceof GroupCommand.TakeOver
+                        || state.isPaused()
+                        || state.getCustody().splitBrainRisk());
+        suspended = suspends || (suspended && !state.isEnforcing());
+        return suspends;
+    }
+
+    private static boolean isConfigured(GroupState state) {
+        Layout layout = state.getChain().getLayout();
+        return layout != null && layout.spec().rpoPolicy() == RpoPolicy.STRICT;
+    }
+}

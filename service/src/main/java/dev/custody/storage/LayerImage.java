@@ -1,9 +1,0 @@
-package dev.custody.storage;
-
-import dev.custody.model.Stored;
-import dev.custody.storage.ReplicaHeader.LayerLink;
-import java.util.List;
-
-/** The durable form of one layer. */
-record LayerImage(
-        @Stored("link") LayerLink link, @Stored("runs") List<Run> runs) {}

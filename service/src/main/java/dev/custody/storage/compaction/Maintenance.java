@@ -1,0 +1,222 @@
+package dev.custody.storage.compaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.file.GarbageFiles;
+import dev.custody.storage.file.SpaceMonitor;
+import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.layer.Base;
+import dev.custody.storage.layer.RewriteTask;
+import dev.custody.storage.layer.Run;
+import dev.custody.storage.log.WriteAheadLog;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Starts a shard's rewrites and applies their outcomes. There are three queues, so that reclaiming the log never waits
+ * for a rewrite of packed runs, and a small rewrite never waits for a large one.
+ */
+public final class Maintenance {
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
+
+    /** The cost of a small rewrite, in checkpoints. */
+    private static final int SMALL_CHECKPOINT_COUNT = 8;
+
+    /** The input of a fold that writers may have to wait for, in checkpoints. */
+    private static final int DIRECT_FOLD_CHECKPOINT_COUNT = 4;
+
+    /** Below this, a fold is worth its scattered writes for the overwritten blocks that it frees, and nothing is paced. */
+    private static final double LOW_HEADROOM = 0.25;
+
+    /** Below 1, so that a volume that is really full ends in a refused write and not in a stall. */
+    private static final double MAX_SHORTAGE_BACKLOG = 0.97;
+
+    /** Rewrites leave the disk to bulk data only up to this much of it, so that a long seeding has a bounded manifest. */
+    private static final int MAX_BULK_CHECKPOINT_COUNT = 512;
+
+    private static final int BUSY_MIN_COMPACTED_RUN_COUNT = 12;
+
+    /** More groups are planned while the small rewrites have less than this fraction of a checkpoint left. */
+    private static final int QUEUED_INPUT_DIVISOR = 8;
+
+    private final StorageContext context;
+    private final ShardLoad load;
+    private final Collection<? extends RewriteTarget> groups;
+    private final LogReclaimer reclaimer;
+    private final RewriteQueue smallRewrites;
+    private final RewriteQueue largeRewrites;
+
+    /** The groups whose fold or compaction waits until the disk has more time. */
+    private final Set<RewriteTarget> deferredGroups = new LinkedHashSet<>();
+
+    private final SequencedSet<RewriteTarget> unplannedGroups = new LinkedHashSet<>();
+    private int maxPackedRunCount;
+    private long bulkRunBytes;
+
+    /** {@code groups} is a live view of the shard's groups. */
+    public Maintenance(StorageContext context, ShardLoad load, Collection<? extends RewriteTarget> groups) {
+        this.context = context;
+        this.load = load;
+        this.groups = groups;
+        WriteAheadLog writeAheadLog = load.writeAheadLog();
+        reclaimer = new LogReclaimer(context, writeAheadLog, load, this::planLogReclaim, this::completeRewrite);
+        smallRewrites = new RewriteQueue(context, writeAheadLog, this::choosePace, this::completeRewrite);
+        largeRewrites = new RewriteQueue(context, writeAheadLog, this::choosePace, this::completeRewrite);
+    }
+
+    /** {@code firstSegmentNumber} is that of the manifest that was loaded. */
+    public void start(long firstSegmentNumber) {
+        List<Run> referenceRuns = groups.stream()
+                .flatMap(group -> group.getTree().listRunsByLayer().stream())
+                .flatMap(List::stream)
+                .filter(run -> !run.holdsOwnData())
+                .toList();
+        reclaimer.adoptGeneration(firstSegmentNumber, Run.sumBytes(referenceRuns));
+        groups.forEach(this::planPackedRewrites);
+        context.loop().scheduleRepeatedly(CHECK_INTERVAL, this::runPeriodicCheck);
+    }
+
+    /** Besides the log's, a shortage of space is a backlog: slower writers give rewrites the time to free some. */
+    public double measureBacklog() {
+        double shortage = 1 - load.computeHeadroom() / SpaceMonitor.SPARE_FILE_HEADROOM;
+        return Math.max(reclaimer.measureBacklog(), Math.min(shortage, MAX_SHORTAGE_BACKLOG));
+    }
+
+    public LogReclaimer getReclaimer() {
+        return reclaimer;
+    }
+
+    /** A group waits for its turn unplanned, because a later plan merges more runs and skips more overwritten blocks. */
+    public void planPackedRewrites(RewriteTarget group) {
+        unplannedGroups.add(group);
+        planWaitingGroups();
+    }
+
+    private void planWaitingGroups() {
+        long maxQueuedBytes = context.options().checkpointBytes() / QUEUED_INPUT_DIVISOR;
+        while (!unplannedGroups.isEmpty() && smallRewrites.getRemainingBytes() < maxQueuedBytes) {
+            planGroup(unplannedGroups.removeFirst());
+        }
+    }
+
+    private void planGroup(RewriteTarget group) {
+        if (group.isRetired()) {
+            return;
+        }
+        RewritePlanner planner = group.getPlanner();
+        for (RewriteTask task : planner.planPackedRewrites(
+                runs -> group.allowsFolds() && (RewritePlanner.isDense(runs) || allowsScatteredFolds()),
+                prefersBandwidthToSpace() ? BUSY_MIN_COMPACTED_RUN_COUNT : RewritePlanner.MIN_COMPACTED_RUN_COUNT)) {
+            boolean isSmall = task.estimateCostBytes()
+                    <= SMALL_CHECKPOINT_COUNT * context.options().checkpointBytes();
+            (isSmall ? smallRewrites : largeRewrites).addRewrite(new Rewrite(context, group, task));
+        }
+        if (planner.hasFoldableRuns() || prefersBandwidthToSpace()) {
+            deferredGroups.add(group);
+        }
+    }
+
+    private void planLogReclaim(long endSegmentNumber) {
+        long maxFoldBytes = DIRECT_FOLD_CHECKPOINT_COUNT * context.options().checkpointBytes();
+        boolean isVolumeFull = load.isVolumeFull();
+        for (RewriteTarget group : groups) {
+            for (RewriteTask task : group.getPlanner()
+                    .planLogReclaim(
+                            endSegmentNumber,
+                            runs -> group.allowsFolds()
+                                    && (RewritePlanner.isDense(runs) || isVolumeFull)
+                                    && Run.sumBytes(runs) <= maxFoldBytes)) {
+                reclaimer.addRewrite(new Rewrite(context, group, task));
+            }
+        }
+    }
+
+    private boolean allowsScatteredFolds() {
+        return reclaimer.hasSpareCapacity() || load.computeHeadroom() < LOW_HEADROOM;
+    }
+
+    private boolean prefersBandwidthToSpace() {
+        return reclaimer.isUnderPressure() && load.computeHeadroom() >= SpaceMonitor.SPARE_FILE_HEADROOM;
+    }
+
+    private Pace choosePace(RewriteQueue queue) {
+        long remainingBytes = unplannedGroups.isEmpty() ? queue.getRemainingBytes() : Long.MAX_VALUE;
+        boolean isUrgent = load.allowsFullSpeed(remainingBytes)
+                || load.computeHeadroom() < LOW_HEADROOM
+                || bulkRunBytes > MAX_BULK_CHECKPOINT_COUNT * context.options().checkpointBytes();
+        return isUrgent ? Pace.FULL_STEP : load.choosePace(queue, maxPackedRunCount);
+    }
+
+    private GarbageFiles.Policy chooseGarbagePolicy() {
+        if (load.computeHeadroom() < LOW_HEADROOM) {
+            return GarbageFiles.Policy.DELETE_AT_ONCE;
+        }
+        return prefersBandwidthToSpace() ? GarbageFiles.Policy.REUSE_RUNS : GarbageFiles.Policy.DELETE_SLOWLY;
+    }
+
+    private void runPeriodicCheck() {
+        reclaimer.startRoundIfDue();
+        context.files().setGarbagePolicy(chooseGarbagePolicy());
+        if (!smallRewrites.isEmpty() || !largeRewrites.isEmpty()) {
+            maxPackedRunCount = groups.stream()
+                    .mapToInt(group -> group.getTree().countMaxPackedRuns())
+                    .max()
+                    .orElse(0);
+            bulkRunBytes = groups.stream()
+                    .mapToLong(group -> group.getTree().countBulkRunBytes())
+                    .sum();
+        }
+        if (allowsScatteredFolds()) {
+            unplannedGroups.addAll(deferredGroups);
+            deferredGroups.clear();
+        }
+        planWaitingGroups();
+    }
+
+    private void completeRewrite(Rewrite rewrite) {
+        RewriteTarget group = rewrite.getGroup();
+        RewriteTask task = rewrite.getTask();
+        switch (group.isRetired() ? new Rewrite.Outcome.Cancelled() : requireNonNull(rewrite.getOutcome())) {
+            case Rewrite.Outcome.Written(List<Run> runs) -> {
+                group.installRuns(task, runs);
+                continueGroup(rewrite);
+            }
+            case Rewrite.Outcome.Folded(Base base) -> {
+                group.installBase(task, base);
+                continueGroup(rewrite);
+            }
+            case Rewrite.Outcome.OutOfSpace(boolean wasStarted) -> {
+                if (wasStarted && task instanceof RewriteTask.Fold) {
+                    group.getPlanner().recordInterruptedFold(task);
+                }
+                context.loop().schedule(RETRY_DELAY, () -> retryTask(group, task));
+            }
+            // The inputs stay in place, and stay claimed: a retry would meet the same damage.
+            case Rewrite.Outcome.Failed(CorruptDataException damage) -> group.reportDamage(damage);
+            case Rewrite.Outcome.Cancelled() -> {}
+        }
+        rewrite.releaseFiles();
+        planWaitingGroups();
+    }
+
+    private void continueGroup(Rewrite rewrite) {
+        RewriteTarget group = rewrite.getGroup();
+        group.verifyAddresses(rewrite.getDamagedAddresses());
+        group.getPlanner().releaseClaim(rewrite.getTask());
+        planPackedRewrites(group);
+    }
+
+    /** The checkpoint that this causes plans the group's rewrites again, and leads to another round. */
+    private static void retryTask(RewriteTarget group, RewriteTask task) {
+        if (!group.isRetired()) {
+            group.getPlanner().releaseClaim(task);
+            group.markDirty();
+        }
+    }
+}

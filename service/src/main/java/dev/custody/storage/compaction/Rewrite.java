@@ -1,0 +1,190 @@
+package dev.custody.storage.compaction;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.model.Blocks.END_ADDRESS;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Extent;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.file.AppendFile;
+import dev.custody.storage.file.FileKind;
+import dev.custody.storage.file.FileRegistry;
+import dev.custody.storage.file.OutputFiles;
+import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.layer.Base;
+import dev.custody.storage.layer.BaseWriter;
+import dev.custody.storage.layer.BlockReader;
+import dev.custody.storage.layer.BlockSource;
+import dev.custody.storage.layer.MaskingCursor;
+import dev.custody.storage.layer.MergeScan;
+import dev.custody.storage.layer.RewriteTask;
+import dev.custody.storage.layer.Run;
+import dev.custody.storage.layer.RunWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The execution of a {@link RewriteTask} in small steps. One thread at a time uses it. */
+final class Rewrite {
+    /** The scrub finds the damaged blocks that a rewrite does not list. */
+    private static final int MAX_DAMAGED_ADDRESS_COUNT = 256;
+
+    sealed interface Outcome {
+        /** {@code runs} is empty if the masks hide all the inputs. */
+        record Written(List<Run> runs) implements Outcome {}
+
+        record Folded(Base base) implements Outcome {}
+
+        record OutOfSpace(boolean wasStarted) implements Outcome {}
+
+        record Failed(CorruptDataException damage) implements Outcome {}
+
+        record Cancelled() implements Outcome {}
+    }
+
+    private record Destination(Consumer<MergeScan.Step> writer, Supplier<Outcome> finisher) {}
+
+    private final StorageContext context;
+    private final RewriteTarget group;
+    private final RewriteTask task;
+    private final FileRegistry.Hold hold;
+    private final OutputFiles output;
+    private final MaskingCursor cursor;
+    private final MergeScan scan;
+    private final Destination destination;
+    private final List<Long> damagedAddresses = new ArrayList<>();
+    private final long inputBytes;
+    private @Nullable Outcome outcome;
+
+    /** Called on the event loop. */
+    Rewrite(StorageContext context, RewriteTarget group, RewriteTask task) {
+        this.context = context;
+        this.group = group;
+        this.task = task;
+        hold = context.files().holdFiles(BlockSource.listFiles(task.inputs()));
+        hold.addFiles(task.masks().stream().map(Run::fileName).toList());
+        hold.addFiles(group.getTree().getBase().listFiles());
+        inputBytes = Run.sumBytes(task.inputs());
+        // A run's indexes take under a thirty-second of its size.
+        output = new OutputFiles(context, inputBytes + inputBytes / 32);
+        cursor = new MaskingCursor(context, task.inputs(), task.masks());
+        scan = new MergeScan(cursor);
+        destination = createDestination();
+    }
+
+    RewriteTarget getGroup() {
+        return group;
+    }
+
+    RewriteTask getTask() {
+        return task;
+    }
+
+    OutputFiles getOutput() {
+        return output;
+    }
+
+    /** Returns null until the rewrite has ended. Its output is durable once it has been synced after that. */
+    @Nullable
+    Outcome getOutcome() {
+        return outcome;
+    }
+
+    List<Long> getDamagedAddresses() {
+        return damagedAddresses;
+    }
+
+    long countRemainingBytes() {
+        return outcome == null ? Math.max(0, inputBytes - cursor.getPassedBytes()) : 0;
+    }
+
+    void cancel() {
+        outcome = new Outcome.Cancelled();
+    }
+
+    /** Deletes the inputs and outputs that the group does not hold. Called on the event loop. */
+    void releaseFiles() {
+        hold.releaseAll();
+        context.files().discardFiles(output.getCreatedNames());
+    }
+
+    /** Writes one more batch, and returns what that costs the disk in bytes of sequential writing. */
+    long advance(int stepBlockCount) {
+        int maxBlockCount = Math.min(stepBlockCount, context.options().runSegmentBlockCount());
+        boolean isFold = task instanceof RewriteTask.Fold;
+        try {
+            // Writers and other shards consume space meanwhile, so it is measured for each batch.
+            long usableBytes = context.measureMaintenanceBytes();
+            boolean isFirstBatch = scan.getAddress() == 0;
+            if (isFirstBatch && inputBytes > usableBytes && measurePeakBytes() > usableBytes) {
+                outcome = new Outcome.OutOfSpace(false);
+                return 0;
+            }
+            MergeScan.Step step = scan.advance(
+                    isFold ? Math.min(stepBlockCount / RewriteTask.SEEK_BLOCK_COUNT, maxBlockCount) : maxBlockCount,
+                    maxBlockCount);
+            long dataBlockCount = task instanceof RewriteTask.Indexing ? 0 : step.countDataBlocks();
+            if (dataBlockCount * BLOCK_BYTES > usableBytes) {
+                outcome = new Outcome.OutOfSpace(!isFirstBatch);
+                return 0;
+            }
+            destination.writer().accept(step);
+            outcome = scan.isFinished() ? destination.finisher().get() : null;
+            long seekCount = (isFold ? step.extents().size() : 0) + (isFirstBatch ? 4L : 1L);
+            return (dataBlockCount + seekCount * RewriteTask.SEEK_BLOCK_COUNT) * BLOCK_BYTES;
+        } catch (CorruptDataException damage) {
+            outcome = new Outcome.Failed(damage);
+            return 0;
+        }
+    }
+
+    private Destination createDestination() {
+        return switch (task) {
+            case RewriteTask.Fold fold -> {
+                BaseWriter writer = new BaseWriter(context, output, fold.base(), fold.baseCountCoversFiles());
+                yield new Destination(
+                        step -> writer.writeBlocks(readBlocks(step)), () -> new Outcome.Folded(writer.finishBase()));
+            }
+            case RewriteTask.Compaction _ -> {
+                AppendFile file = new AppendFile(output, FileKind.RUN);
+                RunWriter writer = new RunWriter(file);
+                yield new Destination(step -> writer.writeBlocks(readBlocks(step)), () -> {
+                    List<Run> runs = writer.finishPackedRun();
+                    runs.forEach(run -> output.trimFile(run.fileName(), file.getLength()));
+                    return new Outcome.Written(runs);
+                });
+            }
+            case RewriteTask.Indexing _ -> {
+                RunWriter writer = new RunWriter(new AppendFile(output, FileKind.INDEX));
+                yield new Destination(writer::writeReferences, () -> new Outcome.Written(writer.finishReferenceRun(0)));
+            }
+        };
+    }
+
+    private BlockBatch readBlocks(MergeScan.Step step) {
+        BlockReader.Result result = new BlockReader(context).readBatch(step);
+        if (damagedAddresses.size() < MAX_DAMAGED_ADDRESS_COUNT) {
+            result.damagedBlocks().forEach(block -> damagedAddresses.add(block.startAddress()));
+        }
+        return result.blocks();
+    }
+
+    /** Returns the most additional space that the task occupies at any moment, reading only indexes and checksums. */
+    private long measurePeakBytes() {
+        Base base = task instanceof RewriteTask.Fold fold ? fold.base() : Base.EMPTY;
+        long blockCount = 0;
+        long peakBlockCount = 0;
+        MergeScan indexScan = new MergeScan(new MaskingCursor(context, task.inputs(), task.masks()));
+        while (indexScan.getAddress() < END_ADDRESS) {
+            for (Extent extent : indexScan
+                    .advance(context.options().runSegmentBlockCount(), Long.MAX_VALUE)
+                    .extents()) {
+                blockCount += (extent.zero() ? 0 : extent.countBlocks()) - base.countDataBlocks(context, extent);
+                peakBlockCount = Math.max(peakBlockCount, blockCount);
+            }
+        }
+        return peakBlockCount * BLOCK_BYTES;
+    }
+}

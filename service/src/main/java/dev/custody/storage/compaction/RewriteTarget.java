@@ -1,0 +1,33 @@
+package dev.custody.storage.compaction;
+
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.layer.Base;
+import dev.custody.storage.layer.LayerTree;
+import dev.custody.storage.layer.RewriteTask;
+import dev.custody.storage.layer.Run;
+import java.util.List;
+
+/** A replica whose runs are folded and compacted. */
+public interface RewriteTarget {
+    LayerTree getTree();
+
+    RewritePlanner getPlanner();
+
+    boolean isRetired();
+
+    boolean allowsFolds();
+
+    /** Precedes every change, so that the next checkpoint captures the group. */
+    void markDirty();
+
+    /** Completes a compaction or an indexing. */
+    void installRuns(RewriteTask task, List<Run> runs);
+
+    /** Completes a fold. */
+    void installBase(RewriteTask task, Base base);
+
+    void reportDamage(CorruptDataException damage);
+
+    /** Reports the blocks that a rewrite found damaged, in whichever layers read them now. */
+    void verifyAddresses(List<Long> addresses);
+}

@@ -1,0 +1,275 @@
+package dev.custody.storage.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.runtime.Failpoint;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.GroupLog;
+import dev.custody.storage.LogEntry;
+import dev.custody.storage.file.OutputFiles;
+import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.log.Archive;
+import dev.custody.storage.log.BulkFiles;
+import dev.custody.storage.log.EntryCache;
+import dev.custody.storage.log.EntryLocation;
+import dev.custody.storage.log.LogImage;
+import dev.custody.storage.log.LogIndex;
+import dev.custody.storage.log.LogRecord;
+import dev.custody.storage.log.RecordHeader;
+import dev.custody.storage.log.WriteAheadLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A group's view of the shared write-ahead log and of its own archives. */
+final class DiskGroupLog implements GroupLog {
+    /**
+     * The log as a checkpoint found it.
+     *
+     * @param movedCount how many entries of the image's tail the checkpoint moves to archives
+     * @param canExtendArchive whether they may be appended to the last archive
+     */
+    record Capture(LogImage image, int movedCount, boolean canExtendArchive) {
+        LogImage writeArchives(StorageContext context, OutputFiles output) {
+            List<Archive> archives = new ArrayList<>(image.archives());
+            boolean isOpen = canExtendArchive && !archives.isEmpty();
+            for (EntryLocation location : image.tail().subList(0, movedCount)) {
+                if (!isOpen
+                        || !archives.getLast()
+                                .canAppend(location, context.options().segmentBytes())) {
+                    long index = archives.isEmpty()
+                            ? image.firstIndex()
+                            : archives.getLast().lastIndex() + 1;
+                    archives.add(Archive.create(output, location.term(), index));
+                    isOpen = true;
+                }
+                archives.add(archives.removeLast().appendEntry(context.volume(), output, location));
+            }
+            List<EntryLocation> tail =
+                    image.tail().subList(movedCount, image.tail().size());
+            return new LogImage(
+                    image.firstIndex(),
+                    image.precedingTerm(),
+                    archives,
+                    tail,
+                    image.retainedIndex(),
+                    image.replicaState());
+        }
+    }
+
+    private final StorageContext context;
+    private final DiskGroupStore group;
+    private final WriteAheadLog writeAheadLog;
+    private final EntryCache cache;
+    private final LogIndex locations;
+    private long retainedIndex;
+    private byte[] replicaState;
+
+    /** The last entry that the previous capture saw and that has not been truncated since. */
+    private long lastCapturedIndex;
+
+    /** The last archive as it was written. It is extended only if unchanged, never over slots of truncated entries. */
+    private @Nullable Archive lastWrittenArchive;
+
+    DiskGroupLog(StorageContext context, DiskGroupStore group, ShardServices shard, LogImage image) {
+        this.context = context;
+        this.group = group;
+        writeAheadLog = shard.writeAheadLog();
+        cache = shard.entryCache();
+        locations = new LogIndex(image);
+        retainedIndex = image.retainedIndex();
+        replicaState = image.replicaState();
+    }
+
+    @Override
+    public long getFirstIndex() {
+        return locations.getFirstIndex();
+    }
+
+    @Override
+    public long getLastIndex() {
+        return locations.getLastIndex();
+    }
+
+    @Override
+    public long getTerm(long index) {
+        return index == 0 ? 0 : locations.getTerm(index);
+    }
+
+    @Override
+    public void append(LogEntry entry) {
+        Failpoint.BEFORE_LOG_APPEND.notifyHandler(group.getGroupId());
+        checkNextIndex(entry.index());
+        group.markDirty();
+        LogRecord record = LogRecord.createForEntry(group.getGroupId(), entry);
+        EntryLocation location = entry.isBulk() ? writeAheadLog.appendBulk(record) : writeAheadLog.append(record);
+        locations.addLocation(location);
+        cache.addEntry(location, entry);
+    }
+
+    @Override
+    public void truncateAfter(long index) {
+        if (index < group.getAppliedIndex()) {
+            throw new IllegalArgumentException("groupId=%s: cannot truncate after index=%d, below appliedIndex=%d"
+                    .formatted(group.getGroupId(), index, group.getAppliedIndex()));
+        }
+        if (index < getLastIndex()) {
+            appendRecord(LogRecord.createWithIndex(LogRecord.Type.TRUNCATE_AFTER, group.getGroupId(), index));
+            removeEntriesAfter(index);
+        }
+    }
+
+    @Override
+    public List<LogEntry> readEntries(long firstIndex, int maxBytes) {
+        List<LogEntry> entries = new ArrayList<>();
+        long byteCount = 0;
+        long index = firstIndex;
+        do {
+            EntryLocation location = locateEntry(index);
+            entries.add(readEntry(index++, location));
+            byteCount += location.length();
+        } while (index <= getLastIndex() && byteCount < maxBytes);
+        return entries;
+    }
+
+    @Override
+    public boolean isArchived(long index) {
+        return index >= getFirstIndex() && index < locations.getFirstTailIndex() && index <= group.getAppliedIndex();
+    }
+
+    @Override
+    public void readArchivedEntries(
+            long firstIndex,
+            int maxBytes,
+            Consumer<List<LogEntry>> onEntries,
+            Consumer<CorruptDataException> onDamage) {
+        // Applied entries are never truncated, so the result is still valid when it arrives.
+        Archive archive = requireNonNull(locations.findArchive(firstIndex)).truncateAfter(group.getAppliedIndex());
+        group.submitRead(
+                () -> archive.readEntries(context.volume(), group.getGroupId(), firstIndex, maxBytes),
+                onEntries,
+                onDamage);
+    }
+
+    @Override
+    public byte[] getReplicaState() {
+        return replicaState;
+    }
+
+    @Override
+    public void saveReplicaState(byte[] state) {
+        appendRecord(LogRecord.createWithPayload(LogRecord.Type.REPLICA_STATE, group.getGroupId(), state));
+        replicaState = state;
+    }
+
+    @Override
+    public void retainFrom(long index) {
+        if (index != retainedIndex) {
+            appendRecord(LogRecord.createWithIndex(LogRecord.Type.RETAIN_FROM, group.getGroupId(), index));
+            retainedIndex = index;
+        }
+    }
+
+    void replayRecord(RecordHeader header, EntryLocation location, byte[] payload) {
+        group.markDirty();
+        switch (header.type()) {
+            case ENTRY -> {
+                checkNextIndex(header.index());
+                locations.addLocation(location);
+            }
+            case BULK_ENTRY -> {
+                checkNextIndex(header.index());
+                EntryLocation bulkLocation = BulkFiles.decodeReference(header.term(), payload);
+                writeAheadLog.adoptBulkRecord(bulkLocation);
+                locations.addLocation(bulkLocation);
+            }
+            case TRUNCATE_AFTER -> removeEntriesAfter(header.index());
+            case RETAIN_FROM -> retainedIndex = header.index();
+            case REPLICA_STATE -> replicaState = payload;
+            default ->
+                throw new IllegalArgumentException("type=%s is not a record of a group's log".formatted(header.type()));
+        }
+    }
+
+    EntryLocation locateEntry(long index) {
+        Archive archive = locations.findArchive(index);
+        return archive == null
+                ? locations.getTailLocation(index)
+                : group.readStoredData(() -> archive.locateEntry(context.volume(), index));
+    }
+
+    /** Drops the cached copies of newly applied entries, whose blocks are read from the log's files from now on. */
+    void releaseAppliedEntries(long previousAppliedIndex, long appliedIndex) {
+        for (EntryLocation location : locations.listTailLocations(previousAppliedIndex, appliedIndex)) {
+            if (!cache.isDurable(location)) {
+                throw new IllegalStateException(
+                        "groupId=%s: appliedIndex=%d is not yet durable".formatted(group.getGroupId(), appliedIndex));
+            }
+            cache.removeEntry(location);
+        }
+    }
+
+    /**
+     * Discards the applied entries that nothing retains, and captures the rest. Retained entries are archived at once.
+     * Unapplied ones stay where they are for one checkpoint, since nearly all are about to be applied.
+     */
+    Capture captureLog(long exportedIndex, boolean isVolumeFull) {
+        long appliedIndex = group.getAppliedIndex();
+        long excessIndex = locations.findExcessIndex(context.options().maxArchiveBytes());
+        // An export is exempt from the size limit: without the entries after it, a long copy would have to start again.
+        long unneededIndex =
+                isVolumeFull ? appliedIndex : Math.min(Math.max(retainedIndex - 1, excessIndex), exportedIndex);
+        locations.discardThrough(Math.min(unneededIndex, appliedIndex));
+        int movedCount = locations
+                .listTailLocations(0, Math.max(appliedIndex, lastCapturedIndex))
+                .size();
+        lastCapturedIndex = getLastIndex();
+        LogImage image = locations.createImage(retainedIndex, replicaState);
+        boolean canExtendArchive =
+                !image.archives().isEmpty() && image.archives().getLast().equals(lastWrittenArchive);
+        return new Capture(image, movedCount, canExtendArchive);
+    }
+
+    void completeCheckpoint(Capture capture, LogImage image) {
+        if (capture.movedCount() > 0) {
+            lastWrittenArchive = image.archives().getLast();
+            capture.image().tail().subList(0, capture.movedCount()).forEach(cache::removeEntry);
+            locations.replaceArchives(image.archives(), lastCapturedIndex);
+        }
+    }
+
+    boolean hasArchivedAppliedEntries() {
+        return getFirstIndex() < locations.getFirstTailIndex()
+                && requireNonNull(locations.findArchive(getFirstIndex())).lastIndex() <= group.getAppliedIndex();
+    }
+
+    List<String> listFiles() {
+        return locations.listFiles();
+    }
+
+    private void appendRecord(LogRecord record) {
+        group.markDirty();
+        writeAheadLog.append(record);
+    }
+
+    private LogEntry readEntry(long index, EntryLocation location) {
+        LogEntry cached = cache.findEntry(location);
+        return cached != null
+                ? cached
+                : group.readStoredData(() -> location.readEntry(context.volume(), group.getGroupId(), index));
+    }
+
+    private void removeEntriesAfter(long index) {
+        locations.listTailLocations(index, getLastIndex()).forEach(cache::removeEntry);
+        locations.truncateAfter(index);
+        lastCapturedIndex = Math.min(lastCapturedIndex, index);
+    }
+
+    private void checkNextIndex(long index) {
+        if (index != getLastIndex() + 1) {
+            throw new IllegalArgumentException("groupId=%s: index=%d does not follow lastIndex=%d"
+                    .formatted(group.getGroupId(), index, getLastIndex()));
+        }
+    }
+}

@@ -1,0 +1,290 @@
+package dev.custody.storage.engine;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import dev.custody.storage.GroupStore;
+import dev.custody.storage.Layers;
+import dev.custody.storage.ReplicaExport;
+import dev.custody.storage.ReplicaHeader;
+import dev.custody.storage.compaction.RewritePlanner;
+import dev.custody.storage.compaction.RewriteTarget;
+import dev.custody.storage.file.FileRegistry;
+import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.layer.Base;
+import dev.custody.storage.layer.BlockRepair;
+import dev.custody.storage.layer.BlockSource;
+import dev.custody.storage.layer.LayerTree;
+import dev.custody.storage.layer.Memtable;
+import dev.custody.storage.layer.RewriteTask;
+import dev.custody.storage.layer.Run;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One replica in a {@link DiskShardStore}. */
+final class DiskGroupStore implements GroupStore, RewriteTarget {
+    private record EncodedState(long appliedIndex, byte[] bytes) {}
+
+    private final StorageContext context;
+    private final ShardServices shard;
+    private final UUID groupId;
+    private final byte[] loadedMachineState;
+    private final LayerTree tree;
+    private final RewritePlanner planner;
+    private final DiskGroupLog log;
+    private final DiskLayers layers;
+
+    /** Contains the files of the durable image, and those of the live state other than the newest log segments. */
+    private final FileRegistry.Hold hold;
+
+    private final List<DiskReplicaExport> exports = new ArrayList<>();
+    private Supplier<byte[]> machineStateSource;
+    private @Nullable EncodedState preparedState;
+    private long appliedIndex;
+    private byte[] encodedImage;
+    private boolean retired;
+
+    DiskGroupStore(StorageContext context, ShardServices shard, GroupImage image, byte[] encodedImage) {
+        this.context = context;
+        this.shard = shard;
+        this.encodedImage = encodedImage;
+        groupId = image.groupId();
+        appliedIndex = image.appliedIndex();
+        loadedMachineState = image.machineState();
+        machineStateSource = this::getLoadedMachineState;
+        hold = context.files().holdFiles(image.listFiles());
+        tree = new LayerTree(image.base(), image.layers());
+        planner = new RewritePlanner(tree, image.layers());
+        log = new DiskGroupLog(context, this, shard, image.log());
+        layers = new DiskLayers(context, this, tree, log);
+    }
+
+    @Override
+    public DiskGroupLog getLog() {
+        return log;
+    }
+
+    @Override
+    public DiskLayers getLayers() {
+        return layers;
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    @Override
+    public void setAppliedIndex(long index) {
+        if (index < appliedIndex || index > log.getLastIndex()) {
+            throw new IllegalArgumentException("groupId=%s: index=%d is outside appliedIndex=%d to lastIndex=%d"
+                    .formatted(groupId, index, appliedIndex, log.getLastIndex()));
+        }
+        markDirty();
+        log.releaseAppliedEntries(appliedIndex, index);
+        appliedIndex = index;
+    }
+
+    @Override
+    public byte[] getLoadedMachineState() {
+        return loadedMachineState;
+    }
+
+    @Override
+    public void setMachineStateSource(Supplier<byte[]> source) {
+        machineStateSource = source;
+    }
+
+    @Override
+    public ReplicaExport startExport() {
+        checkNotRetired();
+        var header = new ReplicaHeader(appliedIndex, log.getTerm(appliedIndex), tree.listLinks());
+        DiskReplicaExport export = new DiskReplicaExport(context, this, header, machineStateSource.get());
+        exports.add(export);
+        return export;
+    }
+
+    @Override
+    public long estimateCopyBytes() {
+        return tree.listLinks().stream()
+                .mapToLong(link -> layers.estimateChanges(link.parentLayerId(), link.layerId())
+                                .dataBlockCount()
+                        * BLOCK_BYTES)
+                .sum();
+    }
+
+    @Override
+    public boolean containsLayer(long layerId) {
+        return tree.containsLayer(layerId);
+    }
+
+    @Override
+    public boolean repairBlocks(DamagedBlocks damagedBlocks, BlockBatch blocks) {
+        checkNotRetired();
+        long layerId = damagedBlocks.layerId();
+        return tree.containsLayer(layerId)
+                && new BlockRepair(context, tree.listSources(Layers.EMPTY, layerId), damagedBlocks).repairFrom(blocks);
+    }
+
+    UUID getGroupId() {
+        return groupId;
+    }
+
+    @Override
+    public LayerTree getTree() {
+        return tree;
+    }
+
+    /** Returns the image in the last manifest, which is current unless the group is dirty. */
+    byte[] getEncodedImage() {
+        return encodedImage;
+    }
+
+    List<String> listFiles() {
+        return Stream.concat(tree.listFiles().stream(), log.listFiles().stream())
+                .toList();
+    }
+
+    @Override
+    public boolean isRetired() {
+        return retired;
+    }
+
+    @Override
+    public void markDirty() {
+        checkNotRetired();
+        shard.checkpointer().markDirty(this);
+    }
+
+    /** Makes this replica unusable, because it has been deleted or replaced. */
+    void retire() {
+        retired = true;
+        shard.checkpointer().retireGroup(this, hold);
+    }
+
+    /** Runs a read, and reports any damage that it meets before passing the exception on. */
+    <T> T readStoredData(Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (CorruptDataException damage) {
+            reportDamage(damage);
+            throw damage;
+        }
+    }
+
+    /** Like {@link #readStoredData}, on another thread. */
+    <T> void submitRead(Supplier<T> read, Consumer<T> onResult, Consumer<CorruptDataException> onDamage) {
+        context.reads().submitRead(read, onResult, damage -> {
+            reportDamage(damage);
+            onDamage.accept(damage);
+        });
+    }
+
+    @Override
+    public void reportDamage(CorruptDataException damage) {
+        shard.damageReporter().reportDamage(this, damage);
+    }
+
+    @Override
+    public void verifyAddresses(List<Long> addresses) {
+        layers.verifyAddresses(addresses);
+    }
+
+    void removeExport(DiskReplicaExport export) {
+        if (exports.remove(export) && !retired) {
+            // The checkpoint discards the log that the export retained, and resumes folds.
+            markDirty();
+        }
+    }
+
+    @Override
+    public RewritePlanner getPlanner() {
+        return planner;
+    }
+
+    /** An export reads the base as it was, so the root is compacted instead of folded while one is open. */
+    @Override
+    public boolean allowsFolds() {
+        return exports.isEmpty();
+    }
+
+    /** Does the costly part of {@link #captureCheckpoint} in advance. It is repeated if an entry is applied meanwhile. */
+    void prepareCheckpoint() {
+        preparedState = new EncodedState(appliedIndex, machineStateSource.get());
+    }
+
+    GroupCheckpoint captureCheckpoint(boolean isVolumeFull) {
+        long exportedIndex = exports.stream()
+                .mapToLong(export -> export.getHeader().appliedIndex())
+                .min()
+                .orElse(appliedIndex);
+        byte[] machineState = preparedState != null && preparedState.appliedIndex() == appliedIndex
+                ? preparedState.bytes()
+                : machineStateSource.get();
+        preparedState = null;
+        return new GroupCheckpoint(
+                this,
+                appliedIndex,
+                machineState,
+                tree.getBase(),
+                tree.freezeLayers(),
+                log.captureLog(exportedIndex, isVolumeFull));
+    }
+
+    void completeCheckpoint(GroupCheckpoint.Result result) {
+        GroupImage image = result.image();
+        for (int layerIndex = 0; layerIndex < image.layers().size(); layerIndex++) {
+            List<Memtable> memtables = result.capture().layers().get(layerIndex).memtables();
+            if (!memtables.isEmpty()) {
+                tree.replaceMemtables(
+                        memtables, image.layers().get(layerIndex).runs().getLast());
+            }
+        }
+        log.completeCheckpoint(result.capture().log(), image.log());
+        encodedImage = result.encodedImage();
+        planner.setDurableLayers(image.layers());
+        Set<String> neededFiles = new LinkedHashSet<>(result.fileNames());
+        neededFiles.addAll(listFiles());
+        hold.addFiles(neededFiles);
+        hold.releaseFiles(name -> !neededFiles.contains(name));
+        if (!image.log().tail().isEmpty() && !retired) {
+            // The next checkpoint takes these entries out of the shared log, even if the group stalls.
+            markDirty();
+        }
+    }
+
+    @Override
+    public void installRuns(RewriteTask task, List<Run> runs) {
+        markDirty();
+        hold.addFiles(BlockSource.listFiles(runs));
+        if (task instanceof RewriteTask.Indexing indexing) {
+            tree.setPathIndex(new LayerTree.PathIndex(indexing.layerId(), task.inputs(), runs.getFirst()));
+        } else {
+            tree.replaceRuns(task.inputs(), runs);
+            planner.recordReplacement(task, runs);
+        }
+    }
+
+    @Override
+    public void installBase(RewriteTask task, Base base) {
+        markDirty();
+        hold.addFiles(base.listFiles());
+        tree.replaceBase(base, task.inputs().size());
+        planner.recordReplacement(task, List.of());
+    }
+
+    private void checkNotRetired() {
+        if (retired) {
+            throw new IllegalStateException("groupId=%s: this replica has been deleted or replaced".formatted(groupId));
+        }
+    }
+}

@@ -1,0 +1,237 @@
+package dev.custody.storage.engine;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import dev.custody.storage.Layers;
+import dev.custody.storage.LogEntry;
+import dev.custody.storage.ReplicaHeader.LayerLink;
+import dev.custody.storage.file.CacheMissException;
+import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.layer.BlockReader;
+import dev.custody.storage.layer.BlockSource;
+import dev.custody.storage.layer.LayerTree;
+import dev.custody.storage.layer.Mapping;
+import dev.custody.storage.layer.Memtable;
+import dev.custody.storage.layer.MergeScan;
+import dev.custody.storage.log.EntryLocation;
+import dev.custody.storage.log.RecordHeader;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers block queries from a group's {@link LayerTree}. */
+final class DiskLayers implements Layers {
+    /** Copying and verifying more than this on the event loop would cost its other groups more than a hand-off does. */
+    private static final int MAX_INLINE_BLOCK_COUNT = 32;
+
+    private record UncheckedSlice(BlockReader.Result result, long endAddress) {}
+
+    private final StorageContext context;
+    private final StorageContext nonBlockingContext;
+    private final DiskGroupStore group;
+    private final LayerTree tree;
+    private final DiskGroupLog log;
+    private final Predicate<DamagedBlocks> isLost;
+
+    DiskLayers(StorageContext context, DiskGroupStore group, LayerTree tree, DiskGroupLog log) {
+        this(context, group, tree, log, _ -> false);
+    }
+
+    private DiskLayers(
+            StorageContext context,
+            DiskGroupStore group,
+            LayerTree tree,
+            DiskGroupLog log,
+            Predicate<DamagedBlocks> isLost) {
+        this.isLost = isLost;
+        this.context = context;
+        nonBlockingContext = context.withoutBlocking();
+        this.group = group;
+        this.tree = tree;
+        this.log = log;
+    }
+
+    @Override
+    public void createLayer(long layerId, long parentLayerId) {
+        group.markDirty();
+        tree.createLayer(layerId, parentLayerId);
+    }
+
+    @Override
+    public void writeBlocks(long layerId, LogEntry entry) {
+        group.markDirty();
+        BlockBatch blocks = entry.blocks();
+        if (blocks != null && blocks.getExtentCount() > 0) {
+            EntryLocation location = log.locateEntry(entry.index());
+            long position = (long) location.position() + RecordHeader.BYTES + entry.command().length;
+            tree.getWritableMemtable(layerId).writeBlocks(blocks, location.fileName(), position);
+        }
+    }
+
+    @Override
+    public void retainLayers(Set<Long> layerIds) {
+        group.markDirty();
+        tree.retainLayers(layerIds);
+    }
+
+    @Override
+    public ExtentSlice listChanges(
+            long baseLayerId, long layerId, long startAddress, long endAddress, int maxExtentCount) {
+        MergeScan scan = new MergeScan(context, tree.listSources(baseLayerId, layerId), startAddress, endAddress);
+        return group.readStoredData(() -> listSlice(scan, maxExtentCount));
+    }
+
+    @Override
+    public BlockSlice readChanges(
+            long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount) {
+        MergeScan scan = new MergeScan(context, tree.listSources(baseLayerId, layerId), startAddress, endAddress);
+        return group.readStoredData(() -> checkSlice(readSlice(scan.advance(maxBlockCount, maxBlockCount)), layerId));
+    }
+
+    @Override
+    public void listChangesInBackground(
+            Query query, Consumer<ExtentSlice> onSlice, Consumer<CorruptDataException> onDamage) {
+        MergeScan scan = captureScan(query);
+        group.submitRead(() -> listSlice(scan, query.maxExtentCount()), onSlice, onDamage);
+    }
+
+    @Override
+    public void readChangesInBackground(
+            Query query,
+            LongConsumer onScanned,
+            Consumer<BlockSlice> onSlice,
+            Consumer<CorruptDataException> onDamage) {
+        MergeScan scan = captureScan(query);
+        Supplier<UncheckedSlice> read = () -> {
+            MergeScan.Step step = scan.advance(query.maxExtentCount(), query.maxBlockCount());
+            context.loop().execute(() -> onScanned.accept(step.endAddress()));
+            return readSlice(step);
+        };
+        Consumer<UncheckedSlice> deliver = unchecked -> {
+            BlockSlice slice;
+            try {
+                slice = group.readStoredData(() -> checkSlice(unchecked, query.layerId()));
+            } catch (CorruptDataException damage) {
+                onDamage.accept(damage);
+                return;
+            }
+            onSlice.accept(slice);
+        };
+        group.submitRead(read, deliver, onDamage);
+    }
+
+    @Override
+    public Layers markLostBlocks(Predicate<DamagedBlocks> isLostBlock) {
+        return new DiskLayers(context, group, tree, log, isLostBlock);
+    }
+
+    @Override
+    public void readBlocks(
+            long layerId,
+            long startAddress,
+            int blockCount,
+            Consumer<byte[]> onContent,
+            Consumer<CorruptDataException> onDamage) {
+        // With one extent allowed per block, a single step covers the whole range.
+        int maxCount = Math.max(1, blockCount);
+        Query query = new Query(EMPTY, layerId, startAddress, startAddress + blockCount, maxCount, maxCount);
+        byte[] content = blockCount <= MAX_INLINE_BLOCK_COUNT ? readContentIfCached(query) : null;
+        if (content != null) {
+            onContent.accept(content);
+        } else {
+            MergeScan scan = captureScan(query);
+            group.submitRead(() -> readContent(context, scan, query), onContent, onDamage);
+        }
+    }
+
+    @Override
+    public ChangeEstimate estimateChanges(long baseLayerId, long layerId) {
+        ChangeEstimate estimate = BlockSource.estimateMerge(tree.listSources(baseLayerId, layerId));
+        long dataBlockCount = estimate.dataBlockCount();
+        return baseLayerId == EMPTY
+                ? new ChangeEstimate(dataBlockCount, dataBlockCount, Math.min(estimate.extentCount(), dataBlockCount))
+                : estimate;
+    }
+
+    /**
+     * Reads one layer's own blocks only so that their damage is reported, and passes on the address at which to
+     * continue. Damage to an index ends the layer, because the extents behind it are unknown.
+     */
+    void verifyBlocks(LayerLink layer, long startAddress, long endAddress, int maxCount, LongConsumer onVerified) {
+        readChangesInBackground(
+                new Query(layer.parentLayerId(), layer.layerId(), startAddress, endAddress, maxCount, maxCount),
+                _ -> {},
+                slice -> onVerified.accept(slice.endAddress()),
+                damage -> {
+                    DamagedBlocks blocks = damage.getDamagedBlocks();
+                    onVerified.accept(blocks == null ? endAddress : blocks.endAddress());
+                });
+    }
+
+    /** Reports the blocks that background work found damaged, in whichever layers read them now. */
+    void verifyAddresses(List<Long> addresses) {
+        for (long address : addresses) {
+            tree.listLinks().forEach(layer -> verifyBlocks(layer, address, address + 1, 1, _ -> {}));
+        }
+    }
+
+    /** Returns a scan for another thread. It ends early where its copy of a writable memtable does. */
+    private MergeScan captureScan(Query query) {
+        long[] endAddress = {query.endAddress()};
+        int maxCount = Math.max(query.maxBlockCount(), query.maxExtentCount());
+        List<BlockSource> sources = tree.listSources(query.baseLayerId(), query.layerId(), memtable -> {
+            Memtable copy = new Memtable();
+            endAddress[0] = memtable.copyRange(query.startAddress(), endAddress[0], maxCount, copy);
+            return copy;
+        });
+        return new MergeScan(context, sources, query.startAddress(), endAddress[0]);
+    }
+
+    /** Leaves damage too to the background read, which reports it. */
+    private byte @Nullable [] readContentIfCached(Query query) {
+        List<BlockSource> sources = tree.listSources(EMPTY, query.layerId());
+        MergeScan scan = new MergeScan(nonBlockingContext, sources, query.startAddress(), query.endAddress());
+        try {
+            return readContent(nonBlockingContext, scan, query);
+        } catch (CacheMissException | CorruptDataException _) {
+            return null;
+        }
+    }
+
+    private static byte[] readContent(StorageContext readContext, MergeScan scan, Query query) {
+        MergeScan.Step step = scan.advance(query.maxExtentCount(), query.maxBlockCount());
+        return new BlockReader(readContext).readContent(step, query.layerId());
+    }
+
+    private ExtentSlice listSlice(MergeScan scan, int maxExtentCount) {
+        MergeScan.Step step = scan.advance(maxExtentCount, Long.MAX_VALUE);
+        return new ExtentSlice(new BlockReader(context).listVerified(step), step.endAddress());
+    }
+
+    private UncheckedSlice readSlice(MergeScan.Step step) {
+        BlockReader reader = new BlockReader(context);
+        reader.verifyHoles(step);
+        return new UncheckedSlice(reader.readBatch(step), step.endAddress());
+    }
+
+    private BlockSlice checkSlice(UncheckedSlice slice, long layerId) {
+        List<Mapping.Data> damagedBlocks = slice.result().damagedBlocks();
+        if (damagedBlocks.isEmpty()) {
+            return new BlockSlice(slice.result().blocks(), slice.endAddress());
+        }
+        List<Mapping.Data> repairableBlocks = damagedBlocks.stream()
+                .filter(block -> !isLost.test(new DamagedBlocks(layerId, block.startAddress(), block.endAddress())))
+                .toList();
+        if (!repairableBlocks.isEmpty()) {
+            throw BlockReader.describeDamage(repairableBlocks, layerId);
+        }
+        List<Long> lostAddresses =
+                damagedBlocks.stream().map(Mapping.Data::startAddress).toList();
+        return new BlockSlice(slice.result().blocks().withLostBlocks(lostAddresses), slice.endAddress());
+    }
+}

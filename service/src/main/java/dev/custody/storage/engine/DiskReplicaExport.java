@@ -1,0 +1,136 @@
+package dev.custody.storage.engine;
+
+import static dev.custody.model.Blocks.END_ADDRESS;
+
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.ReadPipeline;
+import dev.custody.storage.ReplicaChunk;
+import dev.custody.storage.ReplicaExport;
+import dev.custody.storage.ReplicaHeader;
+import dev.custody.storage.file.FileRegistry;
+import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.layer.BlockReader;
+import dev.custody.storage.layer.BlockSource;
+import dev.custody.storage.layer.LayerTree;
+import dev.custody.storage.layer.Mapping;
+import dev.custody.storage.layer.MergeScan;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+
+/** Streams the merged content of each layer, the root with its base, from sources frozen at one applied index. */
+final class DiskReplicaExport implements ReplicaExport {
+    /** A chunk may hold this many times more extents than data blocks, since a zero extent takes only 16 bytes. */
+    private static final int EXTENTS_PER_BLOCK = 4;
+
+    private static final int MAX_MACHINE_STATE_PART_BYTES = 1 << 20;
+
+    private record LayerScan(long layerId, MergeScan scan) {}
+
+    private record ChunkRead(ReplicaChunk chunk, List<Mapping.Data> damagedBlocks) {}
+
+    private final StorageContext context;
+    private final DiskGroupStore group;
+    private final ReplicaHeader header;
+    private final byte[] machineState;
+    private final FileRegistry.Hold hold;
+    private final ReadPipeline pipeline = new ReadPipeline();
+    private LongPredicate isLostAddress = _ -> false;
+
+    // Only the read that is scanning uses the fields below.
+    private final Queue<LayerScan> remainingLayers = new ArrayDeque<>();
+    private long sequenceNumber;
+    private int machineStateOffset;
+
+    DiskReplicaExport(StorageContext context, DiskGroupStore group, ReplicaHeader header, byte[] machineState) {
+        this.context = context;
+        this.group = group;
+        this.header = header;
+        this.machineState = machineState;
+        LayerTree tree = group.getTree();
+        hold = context.files().holdFiles(tree.listFiles());
+        for (LayerTree.FrozenLayer layer : tree.freezeLayers()) {
+            List<BlockSource> sources =
+                    tree.listSources(layer.link().parentLayerId(), layer.link().layerId());
+            remainingLayers.add(new LayerScan(layer.link().layerId(), new MergeScan(context, sources, 0, END_ADDRESS)));
+        }
+    }
+
+    @Override
+    public ReplicaHeader getHeader() {
+        return header;
+    }
+
+    @Override
+    public void setLostAddresses(LongPredicate newPredicate) {
+        isLostAddress = newPredicate;
+    }
+
+    @Override
+    public void requestChunk(
+            int maxBlockCount, Consumer<ReplicaChunk> onChunk, Consumer<CorruptDataException> onDamage) {
+        pipeline.addRead(slot -> {
+            Consumer<CorruptDataException> fail = damage -> slot.deliver(true, () -> {
+                // The scan has passed the damaged blocks, so continuing would give a copy without them.
+                close();
+                group.reportDamage(damage);
+                onDamage.accept(damage);
+            });
+            Supplier<ChunkRead> read = () -> readChunk(maxBlockCount, slot);
+            context.reads().submitRead(read, result -> deliverChunk(result, slot, onChunk, fail), fail);
+        });
+    }
+
+    @Override
+    public void close() {
+        pipeline.close();
+        hold.releaseAll();
+        group.removeExport(this);
+    }
+
+    private ChunkRead readChunk(int maxBlockCount, ReadPipeline.Slot slot) {
+        LayerScan layer = remainingLayers.element();
+        MergeScan.Step step = layer.scan().advance(EXTENTS_PER_BLOCK * maxBlockCount, maxBlockCount);
+        byte[] statePart = takeMachineStatePart();
+        if (layer.scan().isFinished() && machineStateOffset == machineState.length) {
+            remainingLayers.remove();
+        }
+        long chunkNumber = sequenceNumber++;
+        boolean isLast = remainingLayers.isEmpty();
+        if (!isLast) {
+            context.loop().execute(slot::finishScan);
+        }
+        BlockReader reader = new BlockReader(context);
+        reader.verifyHoles(step);
+        BlockReader.Result result = reader.readBatch(step);
+        boolean hasLostBlocks = !result.damagedBlocks().isEmpty();
+        return new ChunkRead(
+                new ReplicaChunk(chunkNumber, statePart, layer.layerId(), result.blocks(), hasLostBlocks, isLast),
+                result.damagedBlocks());
+    }
+
+    private byte[] takeMachineStatePart() {
+        int startOffset = machineStateOffset;
+        machineStateOffset += Math.min(machineState.length - startOffset, MAX_MACHINE_STATE_PART_BYTES);
+        return Arrays.copyOfRange(machineState, startOffset, machineStateOffset);
+    }
+
+    private void deliverChunk(
+            ChunkRead read,
+            ReadPipeline.Slot slot,
+            Consumer<ReplicaChunk> onChunk,
+            Consumer<CorruptDataException> fail) {
+        List<Mapping.Data> damagedBlocks = read.damagedBlocks().stream()
+                .filter(block -> !isLostAddress.test(block.startAddress()))
+                .toList();
+        if (damagedBlocks.isEmpty()) {
+            slot.deliver(read.chunk().last(), () -> onChunk.accept(read.chunk()));
+        } else {
+            fail.accept(BlockReader.describeDamage(damagedBlocks, read.chunk().layerId()));
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package dev.custody.storage.engine;
+
+import dev.custody.runtime.EventLoop;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.GroupStore;
+import dev.custody.storage.ReplicaHeader;
+import dev.custody.storage.ReplicaImport;
+import dev.custody.storage.ShardStore;
+import dev.custody.storage.StateBudget;
+import dev.custody.storage.StorageOptions;
+import dev.custody.storage.compaction.Maintenance;
+import dev.custody.storage.compaction.ShardLoad;
+import dev.custody.storage.file.FileKind;
+import dev.custody.storage.file.SpaceMonitor;
+import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.file.Volume;
+import dev.custody.storage.log.EntryCache;
+import dev.custody.storage.log.EntryLocation;
+import dev.custody.storage.log.LogRecord;
+import dev.custody.storage.log.RecordHeader;
+import dev.custody.storage.log.SegmentRecovery;
+import dev.custody.storage.log.WriteActivity;
+import dev.custody.storage.log.WriteAheadLog;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+
+/** A shard's replicas in the files of one {@link Volume}. docs/storage.md describes the design and the formats. */
+public final class DiskShardStore implements ShardStore {
+    private final StorageContext context;
+    private final Map<UUID, DiskGroupStore> groups = new TreeMap<>();
+    private final ShardServices services;
+    private final Maintenance maintenance;
+    private final DamageReporter damageReporter;
+    private final StateBudget stateBudget;
+
+    private DiskShardStore(StorageContext context, Manifest manifest, WriteActivity activity) {
+        this.context = context;
+        stateBudget = new StateBudget(context.options().maxStateBytes());
+        damageReporter = new DamageReporter(context.loop());
+        var writeAheadLog = new WriteAheadLog(context, activity, manifest.salt(), manifest.firstSegmentNumber());
+        var load = new ShardLoad(context, writeAheadLog, activity, new SpaceMonitor(context));
+        maintenance = new Maintenance(context, load, groups.values());
+        services = new ShardServices(
+                writeAheadLog,
+                new EntryCache(writeAheadLog, context.options().cacheBytes()),
+                new Checkpointer(load, manifest.salt(), groups.values(), maintenance),
+                damageReporter);
+    }
+
+    /**
+     * Opens or creates the store, blocking until it has recovered.
+     *
+     * @throws CorruptDataException if the manifest or the structure of the shared log is damaged
+     */
+    public static DiskShardStore open(EventLoop loop, Volume volume, StorageOptions options) {
+        return open(loop, volume, options, new WriteActivity());
+    }
+
+    /** Opens a store whose disk also serves the other stores of {@code activity}. */
+    static DiskShardStore open(EventLoop loop, Volume volume, StorageOptions options, WriteActivity activity) {
+        Manifest manifest = Manifest.readOrCreate(volume, loop.getRandom());
+        DiskShardStore store = new DiskShardStore(StorageContext.create(loop, volume, options), manifest, activity);
+        manifest.groupImages().forEach(image -> store.addGroup(GroupImage.decode(image), image));
+        store.replayLog(manifest);
+        store.reconcileFiles();
+        loop.execute(() -> store.startBackgroundWork(manifest));
+        return store;
+    }
+
+    @Override
+    public List<UUID> listGroups() {
+        return List.copyOf(groups.keySet());
+    }
+
+    @Override
+    public GroupStore openGroup(UUID groupId) {
+        return getOrCreateGroup(groupId);
+    }
+
+    @Override
+    public void sync(Runnable callback) {
+        services.writeAheadLog().sync(callback);
+    }
+
+    @Override
+    public double measureBacklog() {
+        return Math.max(services.checkpointer().measureBacklog(), maintenance.measureBacklog());
+    }
+
+    @Override
+    public long getAvailableBytes() {
+        return services.checkpointer().getAvailableBytes();
+    }
+
+    @Override
+    public StateBudget getStateBudget() {
+        return stateBudget;
+    }
+
+    @Override
+    public void deleteGroup(UUID groupId) {
+        if (groups.containsKey(groupId)) {
+            services.writeAheadLog().append(LogRecord.createWithIndex(LogRecord.Type.DELETE_GROUP, groupId, 0));
+            removeGroup(groupId);
+        }
+    }
+
+    @Override
+    public ReplicaImport startImport(UUID groupId, ReplicaHeader header) {
+        return new DiskReplicaImport(context, groupId, header, image -> {
+            byte[] encodedImage = image.encode();
+            services.writeAheadLog()
+                    .append(LogRecord.createWithPayload(LogRecord.Type.REPLACE_GROUP, groupId, encodedImage));
+            return replaceGroup(image, encodedImage);
+        });
+    }
+
+    @Override
+    public void setDamageListener(BiConsumer<UUID, CorruptDataException> listener) {
+        damageReporter.setListener(listener);
+    }
+
+    private DiskGroupStore getOrCreateGroup(UUID groupId) {
+        DiskGroupStore group = groups.get(groupId);
+        if (group != null) {
+            return group;
+        }
+        GroupImage image = GroupImage.createEmpty(groupId);
+        return replaceGroup(image, image.encode());
+    }
+
+    private DiskGroupStore addGroup(GroupImage image, byte[] encodedImage) {
+        DiskGroupStore group = new DiskGroupStore(context, services, image, encodedImage);
+        groups.put(image.groupId(), group);
+        if (!image.log().tail().isEmpty()) {
+            group.markDirty();
+        }
+        return group;
+    }
+
+    private DiskGroupStore replaceGroup(GroupImage image, byte[] encodedImage) {
+        removeGroup(image.groupId());
+        DiskGroupStore group = addGroup(image, encodedImage);
+        group.markDirty();
+        return group;
+    }
+
+    private void removeGroup(UUID groupId) {
+        DiskGroupStore group = groups.remove(groupId);
+        if (group != null) {
+            group.retire();
+            stateBudget.removeGroup(groupId);
+        }
+    }
+
+    private void replayLog(Manifest manifest) {
+        Volume volume = context.volume();
+        long lastNumber = volume.listFiles().stream()
+                .filter(FileKind.SEGMENT::matchesName)
+                .mapToLong(FileKind::parseNumber)
+                .max()
+                .orElse(0);
+        for (long number = manifest.firstSegmentNumber(); number <= lastNumber; number++) {
+            SegmentRecovery recovery = new SegmentRecovery(volume, manifest.salt(), number, number == lastNumber);
+            services.writeAheadLog().adoptSegment(recovery.replayRecords(this::replayRecord));
+        }
+    }
+
+    private void replayRecord(RecordHeader header, EntryLocation location, byte[] payload) {
+        switch (header.type()) {
+            case SYNC_MARKER -> {}
+            case DELETE_GROUP -> removeGroup(header.groupId());
+            case REPLACE_GROUP -> replaceGroup(GroupImage.decode(payload), payload);
+            default -> getOrCreateGroup(header.groupId()).getLog().replayRecord(header, location, payload);
+        }
+    }
+
+    /** Deletes the files of interrupted work, and reports the groups whose files are missing. */
+    private void reconcileFiles() {
+        Set<String> fileNames = new TreeSet<>(context.volume().listFiles());
+        fileNames.stream()
+                .filter(name ->
+                        FileKind.isNumberedFile(name) && !context.files().isHeld(name))
+                .forEach(context.volume()::deleteFile);
+        context.volume().syncDirectory();
+        for (DiskGroupStore group : groups.values()) {
+            for (String name : group.listFiles()) {
+                if (!fileNames.contains(name)) {
+                    context.files().reserveFileNumber(FileKind.parseNumber(name));
+                    group.reportDamage(new CorruptDataException("file=%s is missing".formatted(name)));
+                }
+            }
+        }
+    }
+
+    private void startBackgroundWork(Manifest manifest) {
+        maintenance.start(manifest.firstSegmentNumber());
+        services.checkpointer().start();
+        new Scrubber(context, groups.values()).schedulePass();
+    }
+}

@@ -1,0 +1,313 @@
+package dev.custody.storage.file;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import dev.custody.model.Shards;
+import dev.custody.runtime.DescriptorBudget;
+import dev.custody.runtime.KernelVersion;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.file.OpenFileCache.OpenFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A {@link Volume} on a directory of a Linux file system. */
+public final class FileVolume implements Volume, AutoCloseable {
+    /** Each takes two descriptors. */
+    private static final int MAX_OPEN_FILE_COUNT =
+            Math.min(1024, DescriptorBudget.MAX_STORAGE_DESCRIPTOR_COUNT / Shards.COUNT / 2);
+
+    /** Above this count, one sync of the whole file system is cheaper than one sync per file. */
+    private static final int MAX_INDIVIDUAL_SYNC_COUNT = 128;
+
+    /** The JDK copies a heap buffer through a per-thread native buffer as large as the largest transfer. */
+    private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+    private final Path directory;
+    private final FileStore fileStore;
+    private final OpenFileCache openFiles;
+
+    /** Before Linux 5.8, {@code syncfs} reports success after a failed writeback. */
+    private final boolean syncfsReportsErrors = KernelVersion.isAtLeast(5, 8);
+
+    /** Creates {@code directory} durably if it is missing. */
+    public FileVolume(Path directory) {
+        this.directory = directory.toAbsolutePath();
+        openFiles = new OpenFileCache(this.directory, MAX_OPEN_FILE_COUNT);
+        try {
+            createDirectories(this.directory);
+            fileStore = Files.getFileStore(this.directory);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot open directory=" + directory, exception);
+        }
+    }
+
+    @Override
+    public List<String> listFiles() {
+        return access("list", "", path -> {
+            try (Stream<Path> children = Files.list(path)) {
+                return children.map(child -> child.getFileName().toString())
+                        .sorted()
+                        .toList();
+            }
+        });
+    }
+
+    @Override
+    public void createFile(String name) {
+        access("create", name, Files::createFile);
+    }
+
+    @Override
+    public void renameFile(String sourceName, String targetName) {
+        Path target = directory.resolve(targetName);
+        access("rename", sourceName, source -> {
+            openFiles.evictFile(sourceName);
+            openFiles.evictFile(targetName);
+            return Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        });
+    }
+
+    @Override
+    public void deleteFile(String name) {
+        access("delete", name, path -> {
+            openFiles.evictFile(name);
+            return Files.deleteIfExists(path);
+        });
+    }
+
+    @Override
+    public long getFileSize(String name) {
+        return access("stat", name, Files::size);
+    }
+
+    @Override
+    public void read(String name, long position, ByteBuffer target) {
+        int firstPosition = target.position();
+        useFile("read", name, file -> {
+            // Advice applies to one descriptor. Only a read of several transfers gains from the channel's readahead.
+            boolean avoidsReadahead = file.isReadaheadDisabled() && target.remaining() <= LinuxFileCalls.MAX_READ_BYTES;
+            while (target.hasRemaining()) {
+                int byteCount =
+                        readTransfer(file, avoidsReadahead, name, position + target.position() - firstPosition, target);
+                if (byteCount < 0) {
+                    target.put(new byte[target.remaining()]);
+                } else {
+                    target.position(target.position() + byteCount);
+                }
+            }
+        });
+    }
+
+    @Override
+    public boolean readIfCached(String name, long position, ByteBuffer target) {
+        try (OpenFile file = openFiles.acquireIfOpen(name)) {
+            return file != null
+                    && target.remaining() <= LinuxFileCalls.MAX_READ_BYTES
+                    && LinuxFileCalls.readIfCached(file.descriptor(), position, target);
+        } catch (IOException exception) {
+            throw translateFailure("close", name, exception);
+        }
+    }
+
+    @Override
+    public void prefetch(String name, long position, long length) {
+        try {
+            useFile("prefetch", name, file -> LinuxFileCalls.prefetch(file.descriptor(), position, length));
+        } catch (CorruptDataException _) {
+            // The read that follows finds the file missing too.
+        }
+    }
+
+    /** Drops the synced pages of a file from the page cache, for measurements with a cold cache. */
+    public void evictPages(String name) {
+        useFile("evict", name, file -> LinuxFileCalls.evictPages(file.descriptor()));
+    }
+
+    @Override
+    public void write(String name, long position, ByteBuffer source) {
+        int firstPosition = source.position();
+        useFile("write", name, file -> {
+            while (source.hasRemaining()) {
+                int byteCount =
+                        file.channel().write(sliceTransfer(source), position + source.position() - firstPosition);
+                source.position(source.position() + byteCount);
+            }
+        });
+    }
+
+    @Override
+    public void truncateFile(String name, long sizeBytes) {
+        useFile("truncate", name, file -> file.channel().truncate(sizeBytes));
+    }
+
+    @Override
+    public void writeUncached(String name, long position, ByteBuffer source) {
+        int byteCount = access("write", name, path -> LinuxFileCalls.writeDirectly(path, position, source));
+        source.position(source.position() + byteCount);
+        if (source.hasRemaining()) {
+            write(name, position + byteCount, source);
+        }
+    }
+
+    @Override
+    public void punchHole(String name, long position, long length) {
+        if (!accessFile(
+                "punch a hole in", name, file -> LinuxFileCalls.punchHole(file.descriptor(), position, length))) {
+            overwriteWithZeroes(name, position, length);
+        }
+    }
+
+    /** Has the effect of {@link #punchHole}, except that it frees no space. */
+    void overwriteWithZeroes(String name, long position, long length) {
+        long endPosition = Math.min(position + length, getFileSize(name));
+        long dataPosition = findData(name, position);
+        while (dataPosition < endPosition) {
+            // A write across a block boundary would allocate the next block, which the next seek would then find.
+            int byteCount = (int) Math.min(endPosition - dataPosition, BLOCK_BYTES - dataPosition % BLOCK_BYTES);
+            write(name, dataPosition, ByteBuffer.allocate(byteCount));
+            dataPosition = findData(name, dataPosition + byteCount);
+        }
+    }
+
+    /** Allocates the first {@code length} bytes without writing them. It does nothing where that is not supported. */
+    public void allocateSpace(String name, long length) {
+        accessFile("allocate space for", name, file -> LinuxFileCalls.allocateSpace(file.descriptor(), length));
+    }
+
+    @Override
+    public long findData(String name, long position) {
+        return accessFile("seek in", name, file -> LinuxFileCalls.findData(file.descriptor(), position));
+    }
+
+    @Override
+    public void syncFiles(Collection<String> names) {
+        if (names.size() <= MAX_INDIVIDUAL_SYNC_COUNT || !syncfsReportsErrors) {
+            names.forEach(name -> useFile("sync", name, file -> file.channel().force(false)));
+            return;
+        }
+        useFile(
+                "sync the file system of",
+                names.iterator().next(),
+                file -> LinuxFileCalls.syncFileSystem(file.descriptor()));
+    }
+
+    @Override
+    public void releaseFiles(Collection<String> names) {
+        names.forEach(name -> access("close", name, path -> {
+            openFiles.evictFile(name);
+            return path;
+        }));
+    }
+
+    @Override
+    public void syncDirectory() {
+        access("sync", "", FileVolume::forceDirectory);
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return access("measure", "", _ -> fileStore.getUsableSpace());
+    }
+
+    @Override
+    public long getCapacityBytes() {
+        return access("measure", "", _ -> measureCapacity(fileStore));
+    }
+
+    /** Returns the used and the usable bytes. Like {@code df}'s percentage, it omits what is reserved for root. */
+    public static long measureCapacity(FileStore fileStore) throws IOException {
+        return fileStore.getTotalSpace() - fileStore.getUnallocatedSpace() + fileStore.getUsableSpace();
+    }
+
+    @Override
+    public void close() {
+        access("close the files in", "", path -> {
+            openFiles.evictAll();
+            return path;
+        });
+    }
+
+    private static void createDirectories(Path path) throws IOException {
+        Path parent = path.getParent();
+        if (parent != null && !Files.isDirectory(path)) {
+            createDirectories(parent);
+            Files.createDirectories(path);
+            forceDirectory(parent);
+        }
+    }
+
+    private static Path forceDirectory(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+        return path;
+    }
+
+    /** An unreadable sector is damage, which a rewrite repairs. Halting would recur at every read of it. */
+    private static int readTransfer(
+            OpenFile file, boolean avoidsReadahead, String name, long position, ByteBuffer target)
+            throws ClosedChannelException {
+        try {
+            return avoidsReadahead
+                    ? LinuxFileCalls.readBytes(file.descriptor(), position, target)
+                    : file.channel().read(sliceTransfer(target), position);
+        } catch (ClosedChannelException exception) {
+            throw exception;
+        } catch (IOException exception) {
+            throw new CorruptDataException(
+                    "cannot read file=%s at position=%d: %s".formatted(name, position, exception.getMessage()));
+        }
+    }
+
+    private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
+        return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+    }
+
+    private void useFile(String verb, String name, FileProcedure procedure) {
+        accessFile(verb, name, file -> {
+            procedure.run(file);
+            return name;
+        });
+    }
+
+    private <T> T accessFile(String verb, String name, Action<OpenFile, T> action) {
+        try (OpenFile file = openFiles.acquireFile(name)) {
+            return action.run(file);
+        } catch (IOException exception) {
+            throw translateFailure(verb, name, exception);
+        }
+    }
+
+    private <T> T access(String verb, String name, Action<Path, T> action) {
+        try {
+            return action.run(directory.resolve(name));
+        } catch (IOException exception) {
+            throw translateFailure(verb, name, exception);
+        }
+    }
+
+    private RuntimeException translateFailure(String verb, String name, IOException exception) {
+        return exception instanceof NoSuchFileException missing
+                ? new CorruptDataException("cannot %s missing file=%s".formatted(verb, missing.getFile()))
+                : new UncheckedIOException("cannot %s path=%s".formatted(verb, directory.resolve(name)), exception);
+    }
+
+    private interface Action<A, T> {
+        T run(A argument) throws IOException;
+    }
+
+    private interface FileProcedure {
+        void run(OpenFile file) throws IOException;
+    }
+}

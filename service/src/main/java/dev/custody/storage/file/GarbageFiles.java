@@ -1,0 +1,121 @@
+package dev.custody.storage.file;
+
+import dev.custody.runtime.EventLoop;
+import dev.custody.storage.CorruptDataException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Disposes of the files that no durable state, job or read needs. Freeing blocks can occupy a disk for as long as writing
+ * them did, so a large file is truncated in steps, and a run is kept for reuse while the shard is busy.
+ */
+public final class GarbageFiles {
+    private static final long STEP_BYTES = 8 << 20;
+
+    /** Deleting a file costs at least as much as freeing this many bytes. */
+    private static final long MIN_COST_BYTES = 32 << 10;
+
+    private static final int PAUSE_TO_STEP_RATIO = 3;
+    private static final long MAX_PAUSE_MILLIS = 100;
+
+    public enum Policy {
+        /** Space is short. */
+        DELETE_AT_ONCE,
+        DELETE_SLOWLY,
+        /** More runs are about to be written. Other files are deleted slowly. */
+        REUSE_RUNS
+    }
+
+    private final EventLoop loop;
+    private final Volume volume;
+    private final SpareRuns spareRuns;
+    private final List<String> addedNames = new ArrayList<>();
+    private Policy policy = Policy.DELETE_AT_ONCE;
+    private boolean running;
+
+    /** One background step at a time uses this; the event loop does so only between steps. */
+    private final Queue<String> remainingNames = new ArrayDeque<>();
+
+    GarbageFiles(EventLoop loop, Volume volume, SpareRuns spareRuns) {
+        this.loop = loop;
+        this.volume = volume;
+        this.spareRuns = spareRuns;
+    }
+
+    void addFiles(Collection<String> names) {
+        addedNames.addAll(names);
+        startIfStopped();
+    }
+
+    void setPolicy(Policy newPolicy) {
+        if (newPolicy != policy) {
+            policy = newPolicy;
+            startIfStopped();
+        }
+    }
+
+    private void startIfStopped() {
+        if (!running) {
+            runNextStep();
+        }
+    }
+
+    private void runNextStep() {
+        if (policy != Policy.REUSE_RUNS) {
+            remainingNames.addAll(spareRuns.removeAll());
+        }
+        running = !addedNames.isEmpty() || !remainingNames.isEmpty();
+        if (!running) {
+            return;
+        }
+        List<String> newNames = List.copyOf(addedNames);
+        addedNames.clear();
+        Policy stepPolicy = policy;
+        long startMillis = loop.getMonotonicMillis();
+        loop.runInBackground(() -> disposeFiles(newNames, stepPolicy), hasRemainingFiles -> {
+            long pauseMillis = PAUSE_TO_STEP_RATIO * (loop.getMonotonicMillis() - startMillis);
+            if (hasRemainingFiles) {
+                loop.schedule(Duration.ofMillis(Math.min(pauseMillis, MAX_PAUSE_MILLIS)), this::runNextStep);
+            } else {
+                runNextStep();
+            }
+        });
+    }
+
+    /** Returns whether files remain for another step. */
+    private boolean disposeFiles(List<String> newNames, Policy stepPolicy) {
+        for (String name : newNames) {
+            boolean isReused = stepPolicy == Policy.REUSE_RUNS && FileKind.RUN.matchesName(name);
+            remainingNames.addAll(isReused ? spareRuns.addFile(name, measureFile(name)) : List.of(name));
+        }
+        freeBytes(stepPolicy == Policy.DELETE_AT_ONCE ? Long.MAX_VALUE : STEP_BYTES);
+        return !remainingNames.isEmpty();
+    }
+
+    private void freeBytes(long maxBytes) {
+        for (long budgetBytes = maxBytes; budgetBytes > 0 && !remainingNames.isEmpty(); ) {
+            String name = remainingNames.element();
+            long sizeBytes = measureFile(name);
+            // The size of a sparse file says nothing about its blocks, and would take thousands of steps.
+            if (sizeBytes > budgetBytes && !FileKind.isSparse(name)) {
+                volume.truncateFile(name, sizeBytes - budgetBytes);
+            } else {
+                volume.deleteFile(remainingNames.remove());
+            }
+            budgetBytes -= Math.max(sizeBytes, MIN_COST_BYTES);
+        }
+    }
+
+    /** The files of a damaged replica may be missing. */
+    private long measureFile(String name) {
+        try {
+            return volume.getFileSize(name);
+        } catch (CorruptDataException _) {
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package dev.custody.storage.file;
+
+import dev.custody.model.Shards;
+
+/** Divides a volume's free space between new block data and the checkpoints that must follow it. */
+public final class SpaceMonitor {
+    /** From this headroom on, a shard spends space on spare files and on runs that it could merge. */
+    public static final double SPARE_FILE_HEADROOM = 0.5;
+
+    private static final long MEASUREMENT_INTERVAL_MILLIS = 10;
+    private static final int AMPLE_SPACE_TO_RESERVE_RATIO = 3;
+
+    private final StorageContext context;
+
+    private long nextMeasurementMillis = Long.MIN_VALUE;
+    private long freeBytes;
+    private long reservedBytes;
+
+    public SpaceMonitor(StorageContext context) {
+        this.context = context;
+    }
+
+    /** {@code logBytes} is the length of the log that no checkpoint has covered, here and below. */
+    public long getAvailableBytes(long logBytes) {
+        measureIfDue();
+        return Math.max(0, freeBytes - reservedBytes - estimateCheckpointBytes(logBytes));
+    }
+
+    /** Returns 1 while space is ample, and falls to 0 as writers come close to being refused. */
+    public double computeHeadroom(long logBytes) {
+        double availableBytes = (double) getAvailableBytes(logBytes);
+        return Math.min(1, availableBytes / (double) Math.max(1, AMPLE_SPACE_TO_RESERVE_RATIO * reservedBytes));
+    }
+
+    public boolean canFitCheckpoint(long logBytes) {
+        measureIfDue();
+        return freeBytes >= estimateCheckpointBytes(logBytes);
+    }
+
+    /** The log is copied to archives or runs before it is freed, and every shard on the volume may do so at once. */
+    private static long estimateCheckpointBytes(long logBytes) {
+        return Shards.COUNT * logBytes;
+    }
+
+    private void measureIfDue() {
+        long nowMillis = context.loop().getMonotonicMillis();
+        if (nowMillis >= nextMeasurementMillis) {
+            nextMeasurementMillis = nowMillis + MEASUREMENT_INTERVAL_MILLIS;
+            freeBytes = context.volume().getFreeBytes();
+            reservedBytes = context.getReservedBytes();
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.custody.storage.file;
+
+import dev.custody.storage.CorruptDataException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * A flat directory of sparse files, usable from any thread. A crash may lose or tear any write that {@link #syncFiles}
+ * has not covered, and may undo any creation, rename or deletion that {@link #syncDirectory} has not covered. Access
+ * to a missing file or an unreadable sector throws {@link CorruptDataException}, and any other failure {@code
+ * UncheckedIOException}.
+ */
+public interface Volume {
+    /** The result of {@link #findData} when only holes follow. */
+    long NO_DATA = Long.MAX_VALUE;
+
+    /** See {@link #writeUncached}. */
+    int UNCACHED_ALIGNMENT_BYTES = 4096;
+
+    /** Returns the file names in sorted order. */
+    List<String> listFiles();
+
+    /** Creates an empty file, which must not exist. */
+    void createFile(String name);
+
+    /** Atomically replaces {@code targetName}, if it exists. */
+    void renameFile(String sourceName, String targetName);
+
+    /** Does nothing if the file is missing. */
+    void deleteFile(String name);
+
+    long getFileSize(String name);
+
+    /** Frees the bytes from {@code sizeBytes} on. It does nothing to a file that is not longer. */
+    void truncateFile(String name, long sizeBytes);
+
+    /** Fills {@code target}. Bytes beyond the end of the file read as zero. */
+    void read(String name, long position, ByteBuffer target);
+
+    /**
+     * Fills {@code target}, whose position is then unspecified, unless that might wait for the disk. It may return false
+     * for any reason, and does so in place of every failure.
+     */
+    boolean readIfCached(String name, long position, ByteBuffer target);
+
+    /** Announces a read, without waiting for it. */
+    void prefetch(String name, long position, long length);
+
+    /** Writes all of {@code source}. */
+    void write(String name, long position, ByteBuffer source);
+
+    /**
+     * Like {@link #write}, but bypasses the page cache where it can. {@code source} is native memory. Its address, its
+     * length and {@code position} are multiples of {@link #UNCACHED_ALIGNMENT_BYTES}.
+     */
+    default void writeUncached(String name, long position, ByteBuffer source) {
+        write(name, position, source);
+    }
+
+    /** Makes a range read as zero and frees its space, without changing the file's size. */
+    void punchHole(String name, long position, long length);
+
+    /** Returns the lowest position from {@code position} on that may hold a nonzero byte, or {@link #NO_DATA}. */
+    long findData(String name, long position);
+
+    void syncFiles(Collection<String> names);
+
+    /**
+     * Closes synced files until their next use. ext4 preallocates up to 8 MiB around each write into a hole, and keeps
+     * that while the file is open. Without a journal, a sync fails with ENOSPC once no other space is left.
+     */
+    void releaseFiles(Collection<String> names);
+
+    void syncDirectory();
+
+    long getFreeBytes();
+
+    long getCapacityBytes();
+
+    default ByteBuffer readBytes(String name, long position, int length) {
+        ByteBuffer target = ByteBuffer.allocate(length);
+        read(name, position, target);
+        return target.clear();
+    }
+
+    /** Like {@link #read}, but leaves {@code target} unchanged where it cannot read, for its checksum to reject. */
+    default void readIfPresent(String name, long position, ByteBuffer target) {
+        try {
+            read(name, position, target);
+        } catch (CorruptDataException _) {
+            target.position(target.limit());
+        }
+    }
+
+    default ByteBuffer readFile(String name) {
+        return readBytes(name, 0, Math.toIntExact(getFileSize(name)));
+    }
+}

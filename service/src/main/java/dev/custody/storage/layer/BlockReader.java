@@ -1,0 +1,183 @@
+package dev.custody.storage.layer;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Extent;
+import dev.custody.model.LostBlockMarker;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import dev.custody.storage.LostBlockException;
+import dev.custody.storage.file.FileKind;
+import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.file.Volume;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads and verifies the blocks that a {@link MergeScan} finds. */
+public final class BlockReader {
+    private static final ByteBuffer ZERO_BLOCK =
+            ByteBuffer.allocate(BLOCK_BYTES).asReadOnlyBuffer();
+
+    /** {@code damagedBlocks} have one block each, which {@code blocks} holds with its recorded checksum. */
+    public record Result(BlockBatch blocks, List<Mapping.Data> damagedBlocks) {}
+
+    /** Stored blocks and their offset in the target array. */
+    private record Transfer(Mapping.Data data, int offset) {}
+
+    /** One system call's worth of {@link Transfer}s. */
+    private record FileRange(String fileName, long position, int offset, int length) {
+        boolean isFollowedBy(FileRange next) {
+            return next.offset == offset + length
+                    && next.position == position + length
+                    && next.fileName.equals(fileName);
+        }
+
+        ByteBuffer wrapTarget(byte[] target) {
+            return ByteBuffer.wrap(target, offset, length);
+        }
+    }
+
+    private final StorageContext context;
+
+    public BlockReader(StorageContext context) {
+        this.context = context;
+    }
+
+    /** Reads a step of a scan of {@code layerId}; throws {@link CorruptDataException} if any block is damaged. */
+    BlockBatch readVerified(MergeScan.Step step, long layerId) {
+        Result result = readBatch(step);
+        checkUndamaged(result.damagedBlocks(), layerId);
+        verifyHoles(step);
+        return result.blocks();
+    }
+
+    /** Like {@link #readVerified}, but returns the plain content of the step's range, with zeroes in its gaps. */
+    public byte[] readContent(MergeScan.Step step, long layerId) {
+        byte[] content = new byte[Math.toIntExact((step.endAddress() - step.startAddress()) * BLOCK_BYTES)];
+        List<Transfer> transfers = new ArrayList<>(step.data().size());
+        for (Mapping.Data data : step.data()) {
+            transfers.add(new Transfer(data, (int) (data.startAddress() - step.startAddress()) * BLOCK_BYTES));
+        }
+        checkUndamaged(runTransfers(transfers, content), layerId);
+        transfers.forEach(transfer -> checkNotLost(transfer, content));
+        verifyHoles(step);
+        return content;
+    }
+
+    /** Lists a step's extents. A client takes the ranges between them for zeroes, so those are verified. */
+    public List<Extent> listVerified(MergeScan.Step step) {
+        verifyHoles(step);
+        return step.extents();
+    }
+
+    public void verifyHoles(MergeScan.Step step) {
+        step.holes().forEach(this::verifyHole);
+    }
+
+    public static CorruptDataException describeDamage(List<Mapping.Data> damagedBlocks, long layerId) {
+        Mapping.Data first = damagedBlocks.getFirst();
+        return new CorruptDataException(
+                "block at address=%d in file=%s at position=%d fails its checksum"
+                        .formatted(first.startAddress(), first.fileName(), first.position()),
+                new DamagedBlocks(
+                        layerId, first.startAddress(), damagedBlocks.getLast().endAddress()));
+    }
+
+    /** A damaged block keeps its recorded checksum, so its copy is as detectable and repairable as the original. */
+    public Result readBatch(MergeScan.Step step) {
+        BlockBatch blocks = BlockBatch.allocate(step.extents(), step.listChecksums());
+        List<Transfer> transfers = new ArrayList<>(step.data().size());
+        int dataBlockIndex = 0;
+        for (Mapping.Data data : step.data()) {
+            transfers.add(new Transfer(data, blocks.getDataOffset(dataBlockIndex)));
+            dataBlockIndex += (int) data.countBlocks();
+        }
+        return new Result(blocks, runTransfers(transfers, blocks.getBytes()));
+    }
+
+    /** Returns the damaged blocks. */
+    private List<Mapping.Data> runTransfers(List<Transfer> transfers, byte[] target) {
+        Volume volume = context.volume();
+        List<FileRange> missedRanges = new ArrayList<>();
+        for (FileRange range : joinTransfers(transfers)) {
+            if (!volume.readIfCached(range.fileName(), range.position(), range.wrapTarget(target))) {
+                context.checkMayBlock();
+                missedRanges.add(range);
+            }
+        }
+        // Announcing the reads lets the device work on them together, and keeps the kernel from reading ahead.
+        for (FileRange range : missedRanges) {
+            if (missedRanges.size() > 1 || FileKind.isShared(range.fileName())) {
+                volume.prefetch(range.fileName(), range.position(), range.length());
+            }
+        }
+        for (FileRange range : missedRanges) {
+            volume.readIfPresent(range.fileName(), range.position(), range.wrapTarget(target));
+        }
+        return findDamagedBlocks(transfers, target);
+    }
+
+    /** Joins the transfers that are adjacent both in their file and in the target, as those of a run usually are. */
+    private static List<FileRange> joinTransfers(List<Transfer> transfers) {
+        List<FileRange> ranges = new ArrayList<>();
+        for (Transfer transfer : transfers) {
+            Mapping.Data data = transfer.data();
+            int length = (int) data.countBlocks() * BLOCK_BYTES;
+            FileRange range = new FileRange(data.fileName(), data.position(), transfer.offset(), length);
+            if (!ranges.isEmpty() && ranges.getLast().isFollowedBy(range)) {
+                FileRange last = ranges.removeLast();
+                range = new FileRange(last.fileName(), last.position(), last.offset(), last.length() + length);
+            }
+            ranges.add(range);
+        }
+        return ranges;
+    }
+
+    private static List<Mapping.Data> findDamagedBlocks(List<Transfer> transfers, byte[] target) {
+        List<Mapping.Data> damagedBlocks = new ArrayList<>();
+        for (Transfer transfer : transfers) {
+            Mapping.Data data = transfer.data();
+            for (int blockIndex = 0; blockIndex < data.countBlocks(); blockIndex++) {
+                int offset = transfer.offset() + blockIndex * BLOCK_BYTES;
+                if (!BlockBatch.matchesChecksum(target, offset, data.getChecksum(blockIndex))) {
+                    long address = data.startAddress() + blockIndex;
+                    damagedBlocks.add(data.slice(address, address + 1));
+                }
+            }
+        }
+        return damagedBlocks;
+    }
+
+    private static void checkUndamaged(List<Mapping.Data> damagedBlocks, long layerId) {
+        if (!damagedBlocks.isEmpty()) {
+            throw describeDamage(damagedBlocks, layerId);
+        }
+    }
+
+    private static void checkNotLost(Transfer transfer, byte[] content) {
+        Mapping.Data data = transfer.data();
+        for (int blockIndex = 0; blockIndex < data.countBlocks(); blockIndex++) {
+            if (LostBlockMarker.isMarker(
+                    content, transfer.offset() + blockIndex * BLOCK_BYTES, data.getChecksum(blockIndex))) {
+                throw new LostBlockException(data.startAddress() + blockIndex);
+            }
+        }
+    }
+
+    /** Keeps a lost page of checksums from turning data into zeroes. */
+    private void verifyHole(Mapping.Hole hole) {
+        Volume volume = context.volume();
+        long endPosition = hole.position() + hole.countBlocks() * BLOCK_BYTES;
+        long position = volume.findData(hole.fileName(), hole.position());
+        while (position < endPosition) {
+            position -= position % BLOCK_BYTES;
+            if (!context.readBytes(hole.fileName(), position, BLOCK_BYTES).equals(ZERO_BLOCK)) {
+                throw new CorruptDataException("block in file=%s at position=%d has data but no checksum"
+                        .formatted(hole.fileName(), position));
+            }
+            position = volume.findData(hole.fileName(), position + BLOCK_BYTES);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package dev.custody.storage.layer;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+/** What a {@link BlockSource} holds for the blocks {@code [startAddress, endAddress)}. */
+public sealed interface Mapping {
+    long startAddress();
+
+    long endAddress();
+
+    /** Returns the part {@code [from, to)}, which lies within this mapping. */
+    Mapping slice(long from, long to);
+
+    default long countBlocks() {
+        return endAddress() - startAddress();
+    }
+
+    /** The source has no write here, so older sources decide. */
+    record Gap(long startAddress, long endAddress) implements Mapping {
+        @Override
+        public Gap slice(long from, long to) {
+            return new Gap(from, to);
+        }
+    }
+
+    record Zero(long startAddress, long endAddress) implements Mapping {
+        @Override
+        public Zero slice(long from, long to) {
+            return new Zero(from, to);
+        }
+    }
+
+    /** Blocks of a base file that have no checksum, and so must be zero in {@code fileName} from {@code position}. */
+    record Hole(long startAddress, long endAddress, String fileName, long position) implements Mapping {
+        @Override
+        public Hole slice(long from, long to) {
+            return new Hole(from, to, fileName, position + (from - startAddress) * BLOCK_BYTES);
+        }
+    }
+
+    /** Consecutive blocks of a file. The first one's checksum is {@code checksums[checksumOffset]}. */
+    record Data(long startAddress, long endAddress, String fileName, long position, int[] checksums, int checksumOffset)
+            implements Mapping {
+        @Override
+        public Data slice(long from, long to) {
+            int skippedCount = (int) (from - startAddress);
+            long slicePosition = position + (long) skippedCount * BLOCK_BYTES;
+            return new Data(from, to, fileName, slicePosition, checksums, checksumOffset + skippedCount);
+        }
+
+        int getChecksum(int blockIndex) {
+            return checksums[checksumOffset + blockIndex];
+        }
+    }
+}

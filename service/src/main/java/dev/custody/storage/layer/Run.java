@@ -1,0 +1,101 @@
+package dev.custody.storage.layer;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import dev.custody.model.Stored;
+import dev.custody.storage.Layers;
+import dev.custody.storage.file.FileKind;
+import dev.custody.storage.file.StorageContext;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Immutable sorted segments, followed by a table with one fence per segment. A segment starts with an index of its
+ * extents and block checksums. In a packed run the blocks follow the index; in a reference run the index also says
+ * where in other files they are. Only this record stays on the heap.
+ *
+ * @param references null for a packed run
+ */
+public record Run(
+        @Stored("fileName") String fileName,
+        @Stored("startAddress") long startAddress,
+        @Stored("endAddress") long endAddress,
+        @Stored("segmentCount") int segmentCount,
+        @Stored("fenceTablePosition") long fenceTablePosition,
+        @Stored("changes") Layers.ChangeEstimate changes,
+        @Stored("references") @Nullable References references)
+        implements BlockSource {
+    /** A fence: the segment's start address, end address, file position (8 bytes each) and index length (4). */
+    static final int FENCE_BYTES = 28;
+
+    static final int FENCES_PER_PAGE = 128;
+
+    /** An extent in an index: start address and block count, negated for a zero extent. */
+    static final int EXTENT_BYTES = 16;
+
+    /** A block's location is its file's index in {@link References#fileNames}, above this many bits of position. */
+    static final int POSITION_BITS = 48;
+
+    /** @param endSegmentNumber a number above those of all log segments among {@code fileNames} */
+    record References(
+            @Stored("endSegmentNumber") long endSegmentNumber,
+            @Stored("fileNames") List<String> fileNames) {
+        boolean refersToBulkFilesOnly() {
+            return !fileNames.isEmpty() && fileNames.stream().allMatch(FileKind.BULK::matchesName);
+        }
+    }
+
+    @Override
+    public Cursor openCursor(StorageContext context, long scanEndAddress) {
+        return new RunCursor(this, context);
+    }
+
+    @Override
+    public Layers.ChangeEstimate estimateChanges() {
+        return changes;
+    }
+
+    @Override
+    public Collection<String> listFiles() {
+        return references == null
+                ? List.of(fileName)
+                : Stream.concat(Stream.of(fileName), references.fileNames().stream())
+                        .toList();
+    }
+
+    /** Returns the size that the runs have, or would have if they were packed. */
+    public static long sumBytes(Collection<Run> runs) {
+        return runs.stream().mapToLong(Run::countBytes).sum();
+    }
+
+    public long countBytes() {
+        return countBytes(changes.dataBlockCount(), changes.extentCount());
+    }
+
+    static long countBytes(long dataBlockCount, long extentCount) {
+        return dataBlockCount * BLOCK_BYTES + extentCount * EXTENT_BYTES;
+    }
+
+    /** Returns whether the blocks are in files of the group alone, so that they need not be copied to free the log. */
+    public boolean holdsOwnData() {
+        return references == null || references.refersToBulkFilesOnly();
+    }
+
+    public boolean refersToLogBefore(long segmentNumber) {
+        return references != null && references.endSegmentNumber() <= segmentNumber && !holdsOwnData();
+    }
+
+    /** Returns whether {@code newer} has so few gaps that it is certain to overwrite over half of this run's data. */
+    public boolean isMostlyOverwrittenBy(Run newer) {
+        long gapBlockCount = newer.endAddress - newer.startAddress - newer.changes.blockCount();
+        return newer.startAddress <= startAddress
+                && endAddress <= newer.endAddress
+                && changes.dataBlockCount() > 2 * gapBlockCount;
+    }
+
+    public boolean overlaps(Run other) {
+        return startAddress < other.endAddress && other.startAddress < endAddress;
+    }
+}

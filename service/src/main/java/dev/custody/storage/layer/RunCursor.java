@@ -1,0 +1,81 @@
+package dev.custody.storage.layer;
+
+import static dev.custody.model.Blocks.END_ADDRESS;
+
+import dev.custody.storage.file.IndexCache;
+import dev.custody.storage.file.StorageContext;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds mappings in a {@link Run}, reading only the fence pages and segment indexes on the way. */
+final class RunCursor implements BlockSource.Cursor {
+    private static final int FULL_PAGE_BYTES = Run.FENCES_PER_PAGE * Run.FENCE_BYTES + Integer.BYTES;
+
+    private record Fence(long startAddress, long endAddress, long position, int indexLength) {}
+
+    private final Run run;
+    private final StorageContext context;
+    private @Nullable SegmentIndex segment;
+    private @Nullable ByteBuffer page;
+    private int pageIndex;
+
+    RunCursor(Run run, StorageContext context) {
+        this.run = run;
+        this.context = context;
+    }
+
+    @Override
+    public Mapping findMapping(long address) {
+        if (address < run.startAddress()) {
+            return new Mapping.Gap(address, run.startAddress());
+        }
+        if (address >= run.endAddress()) {
+            return new Mapping.Gap(address, END_ADDRESS);
+        }
+        if (segment == null || address >= segment.getEndAddress()) {
+            Fence fence = findFenceEndingAfter(address);
+            if (address < fence.startAddress()) {
+                return new Mapping.Gap(address, fence.startAddress());
+            }
+            segment = context.indexCache()
+                    .readVerified(
+                            context,
+                            new IndexCache.Key(run.fileName(), fence.position(), fence.indexLength()),
+                            SegmentIndex.class,
+                            encoded -> new SegmentIndex(run, fence.position(), encoded));
+        }
+        return segment.findMapping(run, address);
+    }
+
+    private Fence findFenceEndingAfter(long address) {
+        int low = 0;
+        int high = run.segmentCount() - 1;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (readFence(middle).endAddress() > address) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return readFence(low);
+    }
+
+    private Fence readFence(int segmentIndex) {
+        if (page == null || pageIndex != segmentIndex / Run.FENCES_PER_PAGE) {
+            pageIndex = segmentIndex / Run.FENCES_PER_PAGE;
+            int fenceCount = Math.min(Run.FENCES_PER_PAGE, run.segmentCount() - pageIndex * Run.FENCES_PER_PAGE);
+            var key = new IndexCache.Key(
+                    run.fileName(),
+                    run.fenceTablePosition() + (long) pageIndex * FULL_PAGE_BYTES,
+                    fenceCount * Run.FENCE_BYTES + Integer.BYTES);
+            page = context.indexCache().readVerified(context, key, ByteBuffer.class, encoded -> encoded);
+        }
+        int offset = segmentIndex % Run.FENCES_PER_PAGE * Run.FENCE_BYTES;
+        return new Fence(
+                page.getLong(offset),
+                page.getLong(offset + Long.BYTES),
+                page.getLong(offset + 2 * Long.BYTES),
+                page.getInt(offset + 3 * Long.BYTES));
+    }
+}

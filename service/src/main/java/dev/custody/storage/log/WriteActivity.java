@@ -1,0 +1,26 @@
+package dev.custody.storage.log;
+
+/** When the stores that share a disk last appended to a log. Their loops share one monotonic clock. Thread-safe. */
+public final class WriteActivity {
+    private volatile long lastAppendMillis = Long.MIN_VALUE;
+    private volatile long lastBulkAppendMillis = Long.MIN_VALUE;
+
+    public void recordAppend(long nowMillis) {
+        // Writing only once per millisecond keeps the loops from contending for the cache line.
+        if (nowMillis > lastAppendMillis) {
+            lastAppendMillis = nowMillis;
+        }
+    }
+
+    public void recordBulkAppend(long nowMillis) {
+        lastBulkAppendMillis = nowMillis;
+    }
+
+    public boolean hasBulkAppendAfter(long millis) {
+        return lastBulkAppendMillis > millis;
+    }
+
+    public boolean isIdleSince(long millis) {
+        return lastAppendMillis <= millis;
+    }
+}

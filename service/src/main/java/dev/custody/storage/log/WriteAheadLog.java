@@ -1,0 +1,228 @@
+package dev.custody.storage.log;
+
+import dev.custody.storage.StorageOptions;
+import dev.custody.storage.file.FileKind;
+import dev.custody.storage.file.FileRegistry;
+import dev.custody.storage.file.StorageContext;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * The segmented log that all groups of a shard share. Records get their positions on the event loop. One background
+ * job at a time writes and syncs all those that have accumulated.
+ */
+public final class WriteAheadLog {
+    private static final int MAX_BUFFER_BYTES = 256 << 10;
+
+    /** The spare segments suffice for a whole log, because a new file needs new blocks and new pages in the cache. */
+    private static final int SPARE_CHECKPOINT_COUNT = 6;
+
+    /** After a long log, the spare segments stay until the whole node has been idle for this many checkpoint intervals. */
+    private static final int SPARE_INTERVAL_COUNT = 4;
+
+    private record SyncRequest(long endOffset, Runnable callback) {}
+
+    private final StorageContext context;
+    private final WriteActivity activity;
+    private final SegmentWriter writer;
+    private final BulkFiles bulkFiles;
+    private final BulkWriter bulkWriter;
+    private final FileRegistry.Hold segments;
+    private final Queue<SyncRequest> syncRequests = new ArrayDeque<>();
+    private List<SegmentWriter.PlacedRecord> pendingRecords = new ArrayList<>();
+    private long segmentNumber;
+    private String segmentName = "";
+
+    /** The length of the current segment; 0 until it has a record. */
+    private int segmentLength;
+
+    private long endOffset;
+    private long durableOffset;
+    private long checkpointedSegmentNumber;
+    private long checkpointedOffset;
+    private long lastAppendMillis;
+    private long lastLongIdleOffset;
+    private boolean flushInProgress;
+    private boolean needsSyncMarker;
+
+    public WriteAheadLog(StorageContext context, WriteActivity activity, long salt, long firstSegmentNumber) {
+        this.context = context;
+        this.activity = activity;
+        // The JDK would copy a heap buffer once more.
+        ByteBuffer buffer = ByteBuffer.allocateDirect(Math.min(context.options().segmentBytes(), MAX_BUFFER_BYTES));
+        writer = new SegmentWriter(
+                context.volume(), salt, buffer, context.options().computePaddingBytes());
+        bulkFiles = new BulkFiles(context);
+        bulkWriter = new BulkWriter(context);
+        segments = context.files().holdFiles(List.of());
+        segmentNumber = firstSegmentNumber;
+        checkpointedSegmentNumber = firstSegmentNumber;
+        lastAppendMillis = context.loop().getMonotonicMillis();
+    }
+
+    /** Takes over the next existing segment, which recovery has replayed and ended. */
+    public void adoptSegment(long byteCount) {
+        segments.addFiles(List.of(FileKind.SEGMENT.formatName(segmentNumber++)));
+        endOffset += byteCount;
+        durableOffset = endOffset;
+    }
+
+    /** Takes over a bulk record to which the segment being replayed refers. */
+    public void adoptBulkRecord(EntryLocation location) {
+        bulkFiles.holdRecord(location, location.length(), segmentNumber);
+    }
+
+    /** Appends only a reference to {@code record}. The record counts towards a checkpoint, but not in any offset. */
+    public EntryLocation appendBulk(LogRecord record) {
+        EntryLocation location = bulkFiles.placeRecord(record);
+        append(BulkFiles.createReference(record, location));
+        activity.recordBulkAppend(lastAppendMillis);
+        bulkFiles.holdRecord(location, record.computeWeight(), segmentNumber);
+        return location;
+    }
+
+    public EntryLocation append(LogRecord record) {
+        if (segmentLength >= context.options().segmentBytes()) {
+            rollSegment();
+        }
+        if (segmentLength == 0) {
+            segmentName = FileKind.SEGMENT.formatName(segmentNumber);
+            segments.addFiles(List.of(segmentName));
+            segmentLength = FileKind.HEADER_BYTES;
+        }
+        EntryLocation location = new EntryLocation(record.term(), segmentName, segmentLength, record.countBytes());
+        queueRecord(record);
+        needsSyncMarker = true;
+        lastAppendMillis = context.loop().getMonotonicMillis();
+        activity.recordAppend(lastAppendMillis);
+        return location;
+    }
+
+    /** Ends the current segment, and returns the number of the one that receives the next record. */
+    public long rollSegment() {
+        if (segmentLength > 0) {
+            queueRecord(LogRecord.createMarker(LogRecord.Type.END_OF_SEGMENT));
+            segmentNumber++;
+            segmentLength = 0;
+            needsSyncMarker = false;
+        }
+        return segmentNumber;
+    }
+
+    /** Lets recovery tell damage in the newest records from a torn write, even if no other record follows them. */
+    public void appendSyncMarkerIfIdle() {
+        if (needsSyncMarker && durableOffset == endOffset) {
+            queueRecord(LogRecord.createMarker(LogRecord.Type.SYNC_MARKER));
+            needsSyncMarker = false;
+        }
+    }
+
+    public void sync(Runnable callback) {
+        syncRequests.add(new SyncRequest(endOffset, callback));
+        scheduleFlush();
+    }
+
+    /** Records that recovery no longer replays the log before {@code firstSegmentNumber}, which starts at {@code offset}. */
+    public void recordCheckpoint(long firstSegmentNumber, long offset) {
+        checkpointedSegmentNumber = firstSegmentNumber;
+        checkpointedOffset = offset;
+        bulkFiles.releaseFiles(firstSegmentNumber);
+        recycleSegments(1);
+    }
+
+    /**
+     * Recycles the obsolete segments, and limits the spare ones to what the log is likely to need again.
+     *
+     * @param headroom see {@link SpaceMonitor#computeHeadroom}; the log itself shrinks in the same proportion
+     * @param isIdle whether nothing was appended since the previous call
+     */
+    public void adjustSpareSegments(double headroom, boolean isIdle) {
+        StorageOptions options = context.options();
+        long longIdleMillis =
+                SPARE_INTERVAL_COUNT * options.checkpointInterval().toMillis();
+        if (activity.isIdleSince(context.loop().getMonotonicMillis() - longIdleMillis)) {
+            lastLongIdleOffset = endOffset;
+        }
+        boolean isLogShort = endOffset - lastLongIdleOffset < options.checkpointBytes();
+        recycleSegments(isIdle && isLogShort ? 0 : headroom);
+    }
+
+    public long countUncheckpointedBytes() {
+        return endOffset - checkpointedOffset + bulkFiles.getHeldBytes();
+    }
+
+    /** Returns the time since the last record of a group. */
+    public long getIdleMillis() {
+        return context.loop().getMonotonicMillis() - lastAppendMillis;
+    }
+
+    /** Returns the weighted bytes recovered and appended since the store was opened. */
+    public long getEndOffset() {
+        return endOffset;
+    }
+
+    long getDurableOffset() {
+        return durableOffset;
+    }
+
+    /** Offers the checkpointed segments to which nothing refers for reuse, up to {@code spareFraction} of the maximum. */
+    private void recycleSegments(double spareFraction) {
+        FileRegistry files = context.files();
+        List<String> names = segments.takeFiles(
+                name -> FileKind.parseNumber(name) < checkpointedSegmentNumber && files.hasSingleHolder(name));
+        StorageOptions options = context.options();
+        long maxSpareCount = (long) (spareFraction
+                * SPARE_CHECKPOINT_COUNT
+                * Math.ceilDiv(options.checkpointBytes(), options.segmentBytes()));
+        context.reads().runAfterPendingReads(() -> files.discardFiles(writer.addSpareSegments(names, maxSpareCount)));
+    }
+
+    private void queueRecord(LogRecord record) {
+        pendingRecords.add(new SegmentWriter.PlacedRecord(record, segmentNumber, segmentLength));
+        segmentLength = Math.addExact(segmentLength, record.countBytes());
+        endOffset += record.computeWeight();
+        scheduleFlush();
+    }
+
+    private void scheduleFlush() {
+        if (!flushInProgress) {
+            flushInProgress = true;
+            context.loop().execute(this::flush);
+        }
+    }
+
+    /** Starts the next batch before it runs the callbacks of the previous one, so that the two overlap. */
+    private void flush() {
+        if (pendingRecords.isEmpty()) {
+            flushInProgress = false;
+        } else {
+            writePendingRecords();
+        }
+        for (int count = syncRequests.size();
+                count > 0 && syncRequests.element().endOffset() <= durableOffset;
+                count--) {
+            syncRequests.remove().callback().run();
+        }
+    }
+
+    private void writePendingRecords() {
+        List<SegmentWriter.PlacedRecord> batch = pendingRecords;
+        List<BulkWriter.PlacedRecord> bulkBatch = bulkFiles.takePendingRecords();
+        long batchEndOffset = endOffset;
+        pendingRecords = new ArrayList<>();
+        context.loop()
+                .runInBackground(
+                        () -> {
+                            bulkWriter.writeDurably(bulkBatch);
+                            writer.writeDurably(batch);
+                            return batchEndOffset;
+                        },
+                        offset -> {
+                            durableOffset = offset;
+                            flush();
+                        });
+    }
+}

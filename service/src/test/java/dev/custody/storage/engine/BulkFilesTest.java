@@ -1,0 +1,177 @@
+package dev.custody.storage.engine;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.storage.engine.StoreFixture.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.simulation.InMemoryVolume;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import dev.custody.storage.Layers;
+import dev.custody.storage.LogEntry;
+import dev.custody.storage.StorageOptions;
+import dev.custody.storage.file.FileKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Checks entries whose blocks bypass the shared log. {@link StoreModelTest} crashes the store among them. */
+class BulkFilesTest {
+    private static final int CHECKPOINT_BYTES = 8 << 20;
+    private static final StorageOptions OPTIONS = new StorageOptions(
+            1 << 20,
+            CHECKPOINT_BYTES,
+            Duration.ofSeconds(15),
+            256,
+            8 << 20,
+            4 << 20,
+            1 << 20,
+            Duration.ofHours(1),
+            1 << 20);
+    private static final int CHUNK_BLOCK_COUNT = 256;
+    private static final long STAGING = 1;
+
+    private final InMemoryVolume volume = new InMemoryVolume();
+    private final StoreFixture fixture = new StoreFixture(volume, OPTIONS);
+
+    @BeforeEach
+    void createStagingLayer() {
+        fixture.createLayer(STAGING, ROOT);
+    }
+
+    @Test
+    void writesADeltaLongerThanTheLogOnce() {
+        int chunkCount = 64;
+        for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
+            commitChunk(chunkIndex);
+        }
+        fixture.finishBackgroundWork();
+        volume.crash(new SplittableRandom(1));
+        fixture.restart();
+
+        long blockCount = (long) chunkCount * CHUNK_BLOCK_COUNT;
+        assertThat(volume.getWrittenByteCount()).isLessThan(blockCount * BLOCK_BYTES * 102 / 100);
+        assertThat(fixture.listFiles(FileKind.SEGMENT)).isEmpty();
+        assertThat(fixture.readVersions(STAGING)).hasSize((int) blockCount);
+    }
+
+    @Test
+    void deletesTheFilesOfAnAbandonedLayer() {
+        commitChunk(0);
+        fixture.finishBackgroundWork();
+        assertThat(fixture.listFiles(FileKind.BULK)).hasSize(1);
+
+        fixture.retainLayers(ROOT);
+        fixture.finishBackgroundWork();
+
+        assertThat(volume.listFiles()).containsExactly(Manifest.FILE_NAME);
+    }
+
+    @Test
+    void keepsAnAbandonedFileForASlowRead() {
+        commitChunk(0);
+        fixture.finishBackgroundWork();
+        List<BlockBatch> results = new ArrayList<>();
+        fixture.getLoop().setMaxBackgroundDelay(Duration.ofMinutes(10));
+        fixture.getLayers()
+                .readChangesInBackground(
+                        new Layers.Query(ROOT, STAGING, 0, CHUNK_BLOCK_COUNT, CHUNK_BLOCK_COUNT, CHUNK_BLOCK_COUNT),
+                        _ -> {},
+                        slice -> results.add(slice.blocks()),
+                        fixture.reportedDamage::add);
+        fixture.getLoop().setMaxBackgroundDelay(Duration.ofMillis(1));
+
+        fixture.retainLayers(ROOT);
+        fixture.finishBackgroundWork();
+        assertThat(results).as("results before the slow read has run").isEmpty();
+        fixture.scheduler.runFor(Duration.ofMinutes(21));
+
+        assertThat(fixture.reportedDamage).isEmpty();
+        assertThat(results)
+                .extracting(BlockBatch::getBytes)
+                .containsExactly(createChunk(0).getBytes());
+        assertThat(fixture.listFiles(FileKind.BULK)).isEmpty();
+    }
+
+    @Test
+    void foldsTheFilesOnceTheirLayerIsTheRoot() {
+        commitChunk(0);
+        fixture.retainLayers(STAGING);
+        fixture.finishBackgroundWork();
+
+        assertThat(fixture.listFiles(FileKind.BULK)).isEmpty();
+        assertThat(fixture.readVersions(STAGING)).hasSize(CHUNK_BLOCK_COUNT);
+    }
+
+    @Test
+    void keepsTheHintOfARecoveredEntryForOtherReplicas() {
+        commitChunk(0);
+        volume.crash(new SplittableRandom(1));
+        fixture.restart();
+
+        LogEntry entry = fixture.getLog().readEntries(2, 1).getFirst();
+
+        assertThat(entry.isBulk()).isTrue();
+        assertThat(entry.blocks().getBytes()).isEqualTo(createChunk(0).getBytes());
+    }
+
+    @Test
+    void detectsAndRepairsAFlippedBit() {
+        commitChunk(0);
+        fixture.finishBackgroundWork();
+        volume.flipBit(fixture.getOnlyFile(FileKind.BULK), 10L * BLOCK_BYTES);
+
+        DamagedBlocks damaged = catchThrowableOfType(
+                        CorruptDataException.class, () -> fixture.read(STAGING, 0, CHUNK_BLOCK_COUNT))
+                .getDamagedBlocks();
+
+        assertThat(fixture.getGroup().repairBlocks(damaged, createChunk(0))).isTrue();
+        assertThat(fixture.read(STAGING, 0, CHUNK_BLOCK_COUNT).getBytes())
+                .isEqualTo(createChunk(0).getBytes());
+    }
+
+    private static BlockBatch createChunk(int chunkIndex) {
+        return TestBlocks.createData((long) chunkIndex * CHUNK_BLOCK_COUNT, CHUNK_BLOCK_COUNT, 1);
+    }
+
+    @Test
+    void foldsDuringLongSeedingOnlyBeyondLimitOfBulkData() {
+        var options = new StorageOptions(
+                1 << 20,
+                32 << 10,
+                Duration.ofSeconds(15),
+                256,
+                8 << 20,
+                4 << 20,
+                1 << 20,
+                Duration.ofHours(1),
+                1 << 20);
+        var seeded = new StoreFixture(new InMemoryVolume(), options);
+        byte[] command = LayerCommand.createWrite(ROOT).encode();
+        for (int chunkIndex = 0; chunkIndex < 40; chunkIndex++) {
+            seeded.getLog().append(new LogEntry(1, chunkIndex + 1, command, createChunk(chunkIndex), true));
+            seeded.sync();
+            seeded.applyAll();
+            seeded.scheduler.runFor(Duration.ofMillis(500));
+            if (chunkIndex == 12) {
+                assertThat(seeded.listFiles(FileKind.BASE_DATA)).isEmpty();
+            }
+        }
+
+        assertThat(seeded.listFiles(FileKind.BULK)).hasSizeLessThan(24);
+        assertThat(seeded.readVersions(ROOT)).hasSize(40 * CHUNK_BLOCK_COUNT);
+    }
+
+    private void commitChunk(int chunkIndex) {
+        byte[] command = LayerCommand.createWrite(STAGING).encode();
+        fixture.getLog()
+                .append(new LogEntry(1, fixture.getLog().getLastIndex() + 1, command, createChunk(chunkIndex), true));
+        fixture.sync();
+        fixture.applyAll();
+    }
+}

@@ -1,0 +1,215 @@
+package dev.custody.storage.engine;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.storage.engine.StoreFixture.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Extent;
+import dev.custody.simulation.InMemoryVolume;
+import dev.custody.storage.StorageOptions;
+import dev.custody.storage.file.FileKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Checks when and how blocks leave the log. */
+class LogReclaimTest {
+    private static final int CHECKPOINT_BYTES = 1 << 20;
+    private static final StorageOptions OPTIONS = new StorageOptions(
+            256 << 10,
+            CHECKPOINT_BYTES,
+            Duration.ofSeconds(15),
+            16,
+            8 << 20,
+            4 << 20,
+            1 << 20,
+            Duration.ofHours(1),
+            1 << 20);
+
+    private final InMemoryVolume volume = new InMemoryVolume();
+    private final StoreFixture fixture = new StoreFixture(volume, OPTIONS);
+
+    @Test
+    void copiesNoBlockThatIsOverwrittenWhileInTheLog() {
+        int writeCount = 400;
+        for (int version = 1; version <= writeCount; version++) {
+            fixture.write(ROOT, TestBlocks.createData(0, 16, version));
+        }
+
+        assertThat(volume.getWrittenByteCount()).isLessThan(writeCount * 16L * BLOCK_BYTES * 102 / 100);
+        assertThat(volume.getAllocatedBytes()).isLessThan(10L * CHECKPOINT_BYTES);
+        assertThat(fixture.readVersions(ROOT).values()).hasSize(16).containsOnly((long) writeCount);
+    }
+
+    @Test
+    void shortensLogInsteadOfRefusingOverwrites() {
+        volume.setCapacityBytes(8L * CHECKPOINT_BYTES);
+        for (int version = 1; version <= 300; version++) {
+            fixture.write(ROOT, TestBlocks.createData(0, 16, version));
+            fixture.scheduler.runFor(Duration.ofMillis(100));
+
+            assertThat(fixture.getStore().getAvailableBytes()).isPositive();
+        }
+    }
+
+    @Test
+    void reportsShortageOfSpaceAsBacklogThatNeverStopsWriters() {
+        volume.setCapacityBytes(8L * CHECKPOINT_BYTES);
+        List<Double> backlogs = new ArrayList<>();
+        for (int index = 0; fixture.getStore().getAvailableBytes() > 0; index++) {
+            fixture.write(ROOT, TestBlocks.createData(index * 16L, 16, 1));
+            fixture.finishBackgroundWork();
+            backlogs.add(fixture.getStore().measureBacklog());
+        }
+
+        assertThat(backlogs).isSorted().startsWith(0.0).anyMatch(backlog -> backlog > 0.3 && backlog < 0.7);
+        assertThat(backlogs.getLast()).isBetween(0.9, 0.99);
+    }
+
+    @Test
+    void writesNewSequentialBlocksTwice() {
+        int writeCount = 200;
+        for (int index = 0; index < writeCount; index++) {
+            fixture.write(ROOT, TestBlocks.createData(index * 16L, 16, 1));
+        }
+        fixture.finishBackgroundWork();
+
+        assertThat(volume.getWrittenByteCount()).isLessThan(writeCount * 16L * BLOCK_BYTES * 203 / 100);
+        assertThat(fixture.listFiles(FileKind.SEGMENT)).isEmpty();
+        assertThat(fixture.readVersions(ROOT)).hasSize(writeCount * 16);
+    }
+
+    @Test
+    void foldsScatteredBlocksOnlyAfterTheLoadHasEnded() {
+        int writeCount = 200;
+        for (int index = 0; index < writeCount; index++) {
+            writeScatteredBlocks(index);
+        }
+        assertThat(fixture.listFiles(FileKind.RUN)).isNotEmpty();
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).isEmpty();
+
+        fixture.finishBackgroundWork();
+
+        assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
+        assertThat(fixture.readVersions(ROOT)).hasSize(writeCount * 16);
+    }
+
+    @Test
+    void foldsSequentialBlocksWholeUnderScatteredOverwrites() {
+        for (int index = 0; index < 16; index++) {
+            fixture.write(ROOT, TestBlocks.createData(index * 1000L, 16, 1));
+        }
+        for (int index = 0; fixture.listFiles(FileKind.BASE_DATA).isEmpty(); index++) {
+            writeScatteredBlocks(index % 8);
+        }
+        fixture.scheduler.runFor(Duration.ofMillis(100));
+
+        assertThat(volume.findData(fixture.getOnlyFile(FileKind.BASE_DATA), 0)).isZero();
+    }
+
+    @Test
+    void boundsLogOfWriterThatOutrunsRewrites() {
+        fixture.getLoop().setMaxBackgroundDelay(Duration.ofMillis(20));
+        int backloggedCount = 0;
+        for (int index = 0; index < 60; index++) {
+            fixture.write(ROOT, TestBlocks.createData(index * 256L, 256, 1));
+            backloggedCount += fixture.getStore().isBacklogged() ? 1 : 0;
+            fixture.scheduler.runUntil(
+                    "the backlog ends", () -> !fixture.getStore().isBacklogged(), Duration.ofSeconds(5));
+
+            assertThat(fixture.listFiles(FileKind.SEGMENT)).hasSizeLessThan(20);
+        }
+        assertThat(backloggedCount).isPositive();
+    }
+
+    @Test
+    void overwritesObsoleteRunsUnderSustainedLoad() {
+        var random = new SplittableRandom(1);
+        Map<Long, Long> expectedVersions = new TreeMap<>();
+        Set<String> runNames = new HashSet<>();
+        for (int version = 1; version <= 8000; version++) {
+            BlockBatch blocks = TestBlocks.createData(4L * random.nextInt(1000), 2, version);
+            fixture.write(ROOT, blocks);
+            fixture.scheduler.runFor(Duration.ofMillis(10));
+            expectedVersions.putAll(TestBlocks.decodeVersions(blocks));
+            runNames.addAll(fixture.listFiles(FileKind.RUN));
+        }
+
+        assertThat(volume.countCreatedFiles(".run")).isLessThan(runNames.size() / 2);
+        assertThat(fixture.readVersions(ROOT)).isEqualTo(expectedVersions);
+        fixture.finishBackgroundWork();
+        assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
+    }
+
+    @Test
+    void doesNotHurryWhileAnotherShardWrites() {
+        fixture.write(ROOT, TestBlocks.createData(0, 512, 1));
+        for (int second = 0; second < 30; second++) {
+            fixture.activity.recordAppend(fixture.getLoop().getMonotonicMillis());
+            fixture.scheduler.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).isEmpty();
+
+        fixture.scheduler.runFor(Duration.ofSeconds(17));
+
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).hasSize(1);
+    }
+
+    @Test
+    void postponesIdleWorkWhileAnotherShardReceivesBulkData() {
+        fixture.write(ROOT, TestBlocks.createData(0, 16, 1));
+        for (int second = 0; second < 120; second++) {
+            fixture.activity.recordAppend(fixture.getLoop().getMonotonicMillis());
+            fixture.activity.recordBulkAppend(fixture.getLoop().getMonotonicMillis());
+            fixture.scheduler.runFor(Duration.ofMillis(900));
+        }
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).isEmpty();
+
+        fixture.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).hasSize(1);
+    }
+
+    @Test
+    void reclaimsLogOfEarlierProcess() {
+        for (int index = 0; index < 40; index++) {
+            writeScatteredBlocks(index);
+        }
+        assertThat(fixture.listFiles(FileKind.INDEX)).isNotEmpty();
+
+        volume.crash(new SplittableRandom(1));
+        fixture.restart();
+        fixture.applyAll();
+        fixture.finishBackgroundWork();
+
+        assertThat(volume.listFiles()).hasSize(3);
+        assertThat(fixture.readVersions(ROOT)).hasSize(40 * 16);
+    }
+
+    @Test
+    void checkpointsZeroExtentsByTheirCount() {
+        List<Extent> extents = LongStream.range(0, 2000)
+                .mapToObj(index -> new Extent(2 * index, 2 * index + 1, true))
+                .toList();
+        fixture.write(ROOT, TestBlocks.createBatch(extents, 1));
+        fixture.write(ROOT, TestBlocks.createBatch(extents, 2));
+        fixture.scheduler.runFor(Duration.ofMillis(100));
+
+        assertThat(fixture.listFiles(FileKind.INDEX)).isNotEmpty();
+    }
+
+    private void writeScatteredBlocks(int writeIndex) {
+        List<Extent> extents = LongStream.range(0, 16)
+                .map(index -> index * 1000 + 2L * writeIndex)
+                .mapToObj(address -> new Extent(address, address + 1, false))
+                .toList();
+        fixture.write(ROOT, TestBlocks.createBatch(extents, 1));
+    }
+}

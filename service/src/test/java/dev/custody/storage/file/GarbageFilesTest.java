@@ -1,0 +1,67 @@
+package dev.custody.storage.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.simulation.InMemoryVolume;
+import dev.custody.simulation.Scheduler;
+import dev.custody.simulation.SimulatedEventLoop;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GarbageFilesTest {
+    private static final long MIB = 1 << 20;
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final InMemoryVolume volume = new InMemoryVolume();
+    private final SpareRuns spareRuns = new SpareRuns(64 * MIB);
+    private final GarbageFiles garbage = new GarbageFiles(new SimulatedEventLoop(scheduler), volume, spareRuns);
+
+    @Test
+    void truncatesLargeFileInSteps() {
+        garbage.setPolicy(GarbageFiles.Policy.DELETE_SLOWLY);
+        discardFile("1.run", 20 * MIB);
+
+        scheduler.runUntil("the first step", () -> volume.getFileSize("1.run") < 20 * MIB, Duration.ofSeconds(1));
+        assertThat(volume.getFileSize("1.run")).isEqualTo(12 * MIB);
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(volume.listFiles()).isEmpty();
+    }
+
+    @Test
+    void deletesSparseAndMissingFilesWithoutSteps() {
+        garbage.setPolicy(GarbageFiles.Policy.DELETE_SLOWLY);
+        garbage.addFiles(List.of("1.run"));
+        discardFile("2.base", 1L << 40);
+
+        scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(volume.listFiles()).isEmpty();
+    }
+
+    @Test
+    void keepsNewestRunsWithinLimitUntilPolicyChanges() {
+        garbage.setPolicy(GarbageFiles.Policy.REUSE_RUNS);
+        discardFile("1.run", 30 * MIB);
+        discardFile("2.run", 30 * MIB);
+        discardFile("3.run", 10 * MIB);
+        discardFile("4.run", 65 * MIB);
+        discardFile("5.index", 10 * MIB);
+
+        scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(volume.listFiles()).containsExactly("2.run", "3.run");
+        assertThat(spareRuns.takeFile(9 * MIB)).isNull();
+        assertThat(spareRuns.takeFile(30 * MIB)).isEqualTo("2.run");
+
+        garbage.setPolicy(GarbageFiles.Policy.DELETE_AT_ONCE);
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(volume.listFiles()).containsExactly("2.run");
+    }
+
+    private void discardFile(String name, long sizeBytes) {
+        volume.createFile(name);
+        volume.write(name, sizeBytes - 1, ByteBuffer.allocate(1));
+        garbage.addFiles(List.of(name));
+    }
+}
