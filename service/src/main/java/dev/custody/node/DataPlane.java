@@ -83,7 +83,11 @@ final class DataPlane implements GroupClient, AttachmentLister {
         stores = IntStream.range(0, Shards.COUNT)
                 .mapToObj(index -> CompletableFuture.supplyAsync(
                         () -> ShardDirectory.openStore(
-                                loops.getLoop(index), directory.getShardPath(index), scrubInterval, writeActivity),
+                                loops.getLoop(index),
+                                directory.getShardPath(index),
+                                Runtime.getRuntime().maxMemory(),
+                                scrubInterval,
+                                writeActivity),
                         loops.getLoop(index)))
                 .toList();
         regionTransport = new Transport(

@@ -51,7 +51,7 @@ public record StorageOptions(
     private static final int HEAP_TO_STATE_RATIO = 16;
 
     /** Returns the default options, with checkpoints small enough for the reserve of a volume of {@code capacityBytes}. */
-    public static StorageOptions createForVolume(long capacityBytes, Duration scrubInterval) {
+    public static StorageOptions createForVolume(long capacityBytes, long heapBytes, Duration scrubInterval) {
         long checkpointBytes = DEFAULT.computeReservedBytes(capacityBytes) / RESERVE_TO_CHECKPOINT_RATIO;
         return new StorageOptions(
                 DEFAULT.segmentBytes,
@@ -62,7 +62,7 @@ public record StorageOptions(
                 DEFAULT.maxArchiveBytes,
                 DEFAULT.reservedBytes,
                 scrubInterval,
-                Runtime.getRuntime().maxMemory() / HEAP_TO_STATE_RATIO / Shards.COUNT);
+                heapBytes / HEAP_TO_STATE_RATIO / Shards.COUNT);
     }
 
     public StorageOptions withMaxStateBytes(long byteCount) {

@@ -27,7 +27,7 @@ public final class RequestTable {
     /** Ends the message of a takeover that the peer's failover caused. It is stored, and is that entry's only mark. */
     public static final String PEER_FAILOVER_SUFFIX = " after a planned failover";
 
-    /** @param action null if an abort arrived before any attempt; a reseed is recorded as a resync */
+    /** {@code action} is null if an abort arrived before any attempt. A reseed is recorded as a resync. */
     public record Entry(
             @Stored("requestId") String requestId,
             @Stored("action") @Nullable JobAction action,

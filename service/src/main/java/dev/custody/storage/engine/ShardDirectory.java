@@ -22,9 +22,10 @@ public final class ShardDirectory {
      * Blocks until the store has recovered. Replication treats an empty store like a wiped disk: its replicas count for
      * nothing until they have caught up. The damaged directory is kept, because it may hold the last copy of some data.
      */
-    public static ShardStore openStore(EventLoop loop, Path directory, Duration scrubInterval, WriteActivity activity) {
+    public static ShardStore openStore(
+            EventLoop loop, Path directory, long heapBytes, Duration scrubInterval, WriteActivity activity) {
         FileVolume volume = new FileVolume(directory);
-        StorageOptions options = StorageOptions.createForVolume(volume.getCapacityBytes(), scrubInterval);
+        StorageOptions options = StorageOptions.createForVolume(volume.getCapacityBytes(), heapBytes, scrubInterval);
         try {
             return DiskShardStore.open(loop, volume, options, activity);
         } catch (CorruptDataException damage) {

@@ -51,7 +51,7 @@ class ShardDirectoryTest {
 
     private static ShardStore openStore(Path directory) {
         return ShardDirectory.openStore(
-                new SimulatedEventLoop(new Scheduler(1)), directory, Duration.ofHours(1), new WriteActivity());
+                new SimulatedEventLoop(new Scheduler(1)), directory, 1 << 30, Duration.ofHours(1), new WriteActivity());
     }
 
     private List<Path> listDirectories() throws IOException {
