@@ -1,0 +1,70 @@
+# Checking the promises about late writes, releases and request IDs
+
+## Problem
+
+The [history checker](history-checker.md) passed release 0.1.0, although that let an abandoned connection overwrite newer data,
+reported a release as done during a cut, and answered a takeover with a failover's result. Its clients closed every connection
+that they left, and gave each request its own ID. A reviewer who had written none of the service listed the promises again, and
+extended it.
+
+## The promises
+
+The requirements have four, which [Guarantees](../docs/guarantees.md) divides as follows.
+
+| Requirement | Checked as | Left to other tests |
+|---|---|---|
+| Every acknowledged write survives a resync | `NO_LOST_WRITE`, `EXACT_BACKUP`, `BACKUP_LABEL` | Power loss |
+| No shared epoch, and no guessed resync | `UNIQUE_EPOCH`, `GUARDED_STAND_DOWN` | |
+| A resync is atomic, and a retry acts once | `REQUEST_ACTS_ONCE`, `SPLIT_FLAGGED` | That servers keep running |
+| Bounded lag, and no silent overwrite | `BOUNDED_LAG`, `HONEST_LAG`, `HONEST_PROTECTION`, `NO_SILENT_OVERWRITE` | An RPO of 60 s; the checker's is 6 s |
+
+The documents have since added these. The last column counts the violations in one run with the bug. The first seven bugs were
+planted together, since each breaks another promise; the strict policy's was in the same build.
+
+| Promise | Checked as | Planted bug | Violations |
+|---|---|---|---|
+| An abandoned connection's write replaces no newer one | `NO_LATE_WRITE` | `abandoned-connection-fences-newer-writer` | 186, of which 4 were held in a gateway |
+| A release is done only if the peer has its writes | `LOSSLESS_FAILOVER` | `release-done-without-final-snapshot` | 4 |
+| A reused ID never gets another request's result | `REQUEST_ACTS_ONCE` | `takeover-joins-peer-failover` | 13 |
+| A deleted group can be recovered | `NO_LOST_WRITE`, `EXACT_BACKUP` | `deletion-without-backup` | 2 |
+| No restore in place under an attached client | `GUARDED_RESTORE` | `restore-ignores-attached-clients` | 3 |
+| `require_peer_copy` keeps the last copy | `KEPT_BACKUP` | `last-copy-deleted` | 1, so a run may miss it |
+| A flagged region's lag is null, not 0 | `HONEST_LAG` | `flagged-region-reports-zero-lag` | 12 |
+| The strict policy holds during a cut | `BOUNDED_LAG` | `strict-policy-ends-at-cut` | 16 |
+| An old connection stays fenced when its node writes again | `NO_LATE_WRITE` | `regained-gateway-accepts-old-connection` | 12 |
+
+| Not checked | Why |
+|---|---|
+| One instance per disk | The groups have no managed servers |
+| A full replica | The nodes share one volume |
+| Bulk backup jobs, and the CLI's check of an ID in the other region | Each operator sends requests for one group, through the API |
+| That the peer has received a deletion that is done; the expiry of its backup | Only clones are deleted, and their requests are not recorded. A run is shorter than 24 hours |
+
+## Design
+
+| Option | Outcome |
+|---|---|
+| Let the existing writer keep its old connections | Not built. It moves only after a failure, a few times per fault, and a late write would show only as an inconsistent image |
+| A second client with a disk of its own, and one value to compare | Chosen. It connects to every node first, so a pause usually finds a connection there. It needs no knowledge of the faults: a node that does not answer a read in 300 ms gets the write at once |
+| Judge a release by the peer's next image | Kept, but the mirror often delivers the writes before the takeover. It found none of the four wrong answers |
+| Also judge it by the cut: no write sent during a cut can have arrived before its end | Chosen. It found all four |
+| Expect a conflict for every reused ID | Wrong, because each region has its own IDs. A request is now its ID, region and action, and each region's log must match its own requests, apart from the takeover of the peer's failover |
+
+The extra requests take the operator's time. A default run had 63 stand-downs in 153 s before, and 30 in 104 s after, with different seeds.
+
+## Runs on the unmodified product
+
+Each ran once, on 32 shared cores, and none violated a promise. The first three used the checker as it was.
+
+| Seed | Options | Seconds | Acknowledged writes | Abandoned writes: held, delayed | Answers with an ID conflict |
+|---|---|---|---|---|---|
+| 101 | | 153 | 66,529 | | |
+| 102 | `--operations` | 142 | 59,521 | | |
+| 103 | `--audit-rpo --faults kill,pause` | 70 | 6,238 | | |
+| 1 | | 104 | 58,124 | 15, 794 | 30 |
+| 201 | `--operations --groups 12 --faults pause,kill` | 64 | 36,842 | 9, 434 | 92 |
+| 203 | `--audit-rpo --strict-rpo --faults kill,region_kill` | 110 | 7,092 | 0, 202 | 0 |
+| 205 | `--operations --groups 16` | 147 | 133,497 | 58, 1,985 | 138 |
+| 206 | `--operations --groups 12 --faults isolate,isolate,pause --tls` | 70 | 31,561 | 39, 319 | 76 |
+| 207 | `--audit-rpo --faults kill,pause` | 67 | 6,404 | 0, 182 | 0 |
+| 208 | `--strict-rpo --nodes 4 --groups 16` | 116 | 103,585 | 27, 2,215 | 72 |
