@@ -54,7 +54,8 @@ class ArchitectureTest {
         "dev.custody.mirror..",
         "dev.custody.custody..",
         "dev.custody.replication..",
-        "dev.custody.storage.."
+        "dev.custody.storage..",
+        "dev.custody.runtime.flow"
     };
 
     private static final Pattern IMPURE_TYPES = Pattern.compile("""

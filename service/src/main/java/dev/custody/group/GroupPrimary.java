@@ -36,12 +36,12 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.rpc.RunningCalls;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.mirror.MirrorMessage;
-import dev.custody.mirror.link.SlidingSum;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.DeferredTasks.Priority;
+import dev.custody.runtime.flow.RateEstimator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -75,7 +75,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final GroupDescriber describer;
     private final RunningCalls runningCalls = new RunningCalls();
 
-    GroupPrimary(PrimaryContext context, WriteTimes writeTimes, SlidingSum resyncDataBytes, ShardServices shard) {
+    GroupPrimary(PrimaryContext context, WriteTimes writeTimes, RateEstimator resyncDataBytes, ShardServices shard) {
         this.context = context;
         this.shard = shard;
         var otherGroups = new OtherGroups(context, shard.groups());

@@ -10,11 +10,11 @@ import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StateSize;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
-import dev.custody.mirror.link.SlidingSum;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.replication.StateMachine;
 import dev.custody.runtime.Failpoint;
+import dev.custody.runtime.flow.RateEstimator;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import java.util.UUID;
@@ -29,7 +29,7 @@ final class GroupReplica implements StateMachine {
     private final ShardServices shard;
 
     /** Every replica counts, so that a resync's rate is known across a failover. */
-    private final SlidingSum resyncDataBytes = new SlidingSum(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
+    private final RateEstimator resyncDataBytes = new RateEstimator(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
 
     private @Nullable GroupPrimary primary;
 

@@ -1,5 +1,6 @@
 package dev.custody.mirror;
 
+import dev.custody.runtime.flow.TokenBucket;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,8 @@ public final class WriteThrottle {
     /** Each delta is then half of the one before, however large the backlog. */
     private static final double MIN_RATE_FACTOR = 0.5;
 
-    /** An unused balance carries over only this long, so that a pause does not earn a burst. */
-    private static final long MAX_BALANCE_MILLIS = 200;
+    /** Unused tokens carry over only this long, so that a pause does not earn a burst. */
+    private static final long BURST_MILLIS = 200;
 
     /**
      * The state of a group's mirror.
@@ -57,12 +58,11 @@ public final class WriteThrottle {
     private boolean isLimiting;
     private boolean hasDelayedWrite;
     private double allowedBytesPerMillisecond;
-
-    /** Negative after a write larger than the balance. */
-    private double balanceBytes;
+    private TokenBucket bucket;
 
     public WriteThrottle(long nowMillis) {
         this.sampleMillis = nowMillis;
+        this.bucket = new TokenBucket(nowMillis);
     }
 
     /** Runs {@code write} now or in a later {@link #advance}, in the order of these calls. */
@@ -114,7 +114,7 @@ public final class WriteThrottle {
                 double targetRate = Math.max(
                         minBytesPerSecond / 1000.0,
                         bytesPerMillisecond * Math.max(MIN_RATE_FACTOR, targetMillis / backlogMillis));
-                updateBalance(elapsedMillis, sample.rpoMillis(), targetRate, wasLimiting);
+                refillBucket(elapsedMillis, sample.rpoMillis(), targetRate, wasLimiting);
             }
         }
         runAllowedWrites();
@@ -128,19 +128,20 @@ public final class WriteThrottle {
         return sample.transferMillis() * congestionTimesPerRpo < sample.rpoMillis() ? 0 : drainMillis;
     }
 
-    private void updateBalance(long elapsedMillis, long rpoMillis, double targetRate, boolean wasLimiting) {
+    private void refillBucket(long elapsedMillis, long rpoMillis, double targetRate, boolean wasLimiting) {
         // Each acknowledged chunk is a step in both the delivery rate and the backlog, which writers should not feel.
         double decay = wasLimiting ? Math.exp(-(double) elapsedMillis * SMOOTHING_TIMES_PER_RPO / rpoMillis) : 0;
         allowedBytesPerMillisecond = targetRate + (allowedBytesPerMillisecond - targetRate) * decay;
-        balanceBytes = Math.min(
-                (wasLimiting ? balanceBytes : 0) + allowedBytesPerMillisecond * elapsedMillis,
-                allowedBytesPerMillisecond * Math.max(elapsedMillis, MAX_BALANCE_MILLIS));
+        if (!wasLimiting) {
+            bucket = new TokenBucket(sampleMillis - elapsedMillis);
+        }
+        bucket.refillTokens(sampleMillis, allowedBytesPerMillisecond, Math.max(elapsedMillis, BURST_MILLIS));
     }
 
     private void runAllowedWrites() {
-        while (!waitingWrites.isEmpty() && (!isLimiting || balanceBytes > 0)) {
+        while (!waitingWrites.isEmpty() && (!isLimiting || bucket.getTokenBytes() > 0)) {
             WaitingWrite next = waitingWrites.remove();
-            balanceBytes -= next.byteCount();
+            bucket.chargeTokens(next.byteCount());
             next.write().run();
         }
         hasDelayedWrite = isLimiting && (hasDelayedWrite || !waitingWrites.isEmpty());

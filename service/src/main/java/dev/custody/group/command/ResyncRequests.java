@@ -9,8 +9,8 @@ import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RequestTable;
 import dev.custody.mirror.link.RateHistory;
-import dev.custody.mirror.link.SlidingSum;
 import dev.custody.model.Reprotection;
+import dev.custody.runtime.flow.RateEstimator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +19,13 @@ public final class ResyncRequests {
     private final PrimaryContext context;
     private final TransferScheduler transfers;
     private final GroupMirror mirror;
-    private final SlidingSum resyncDataBytes;
+    private final RateEstimator resyncDataBytes;
 
     /** The last resync after which this primary has seen the group protected. The job's log records it durably. */
     private @Nullable String protectedRequestId;
 
     public ResyncRequests(
-            PrimaryContext context, GroupMirror mirror, SlidingSum resyncDataBytes, TransferScheduler transfers) {
+            PrimaryContext context, GroupMirror mirror, RateEstimator resyncDataBytes, TransferScheduler transfers) {
         this.context = context;
         this.transfers = transfers;
         this.mirror = mirror;
@@ -79,7 +79,7 @@ public final class ResyncRequests {
                 isComplete,
                 isComplete ? receivedBytes : Math.max(receivedBytes, mirror.getPeerUnmirroredBytes()),
                 receivedBytes,
-                resyncDataBytes.computeHistory(context.getLoop().getMonotonicMillis()),
+                RateHistory.fromEstimator(resyncDataBytes, context.getLoop().getMonotonicMillis()),
                 mirror.getReceiver().countResyncLinkBytes(request.intervalMillis()),
                 ceilingBytesPerSecond,
                 peerNodeCount,

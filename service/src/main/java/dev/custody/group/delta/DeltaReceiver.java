@@ -8,9 +8,9 @@ import dev.custody.group.state.GroupCommand;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.PeerChannel;
-import dev.custody.mirror.link.SlidingSum;
 import dev.custody.model.Blocks;
 import dev.custody.runtime.Failpoint;
+import dev.custody.runtime.flow.RateEstimator;
 
 /** Stages a delta's chunks in the standby's log. The disks stay at the previous snapshot until the last one commits. */
 public final class DeltaReceiver implements ChunkReceiver.Target {
@@ -18,7 +18,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     private final ScanQueue scans;
     private final PeerChannel channel;
     private final ChunkReceiver chunks;
-    private final SlidingSum resyncLinkBytes = new SlidingSum(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
+    private final RateEstimator resyncLinkBytes = new RateEstimator(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
 
     public DeltaReceiver(PrimaryContext context, PeerChannel channel, TransferScheduler transfers, ScanQueue scans) {
         this.context = context;

@@ -1,8 +1,8 @@
 package dev.custody.group.delta;
 
 import dev.custody.mirror.link.FlowScheduler;
-import dev.custody.mirror.link.SlidingSum;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.RateEstimator;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -40,8 +40,8 @@ final class SendWindow {
     private final PeerPath path;
     private final Deque<SentChunk> chunks = new ArrayDeque<>();
     private final Map<Long, SentChunk> unreceivedChunksByEndAddress = new HashMap<>();
-    private final SlidingSum acknowledgements = new SlidingSum(RATE_INTERVAL_MILLIS);
-    private final SlidingSum receipts = new SlidingSum(RECEIPT_INTERVAL_MILLIS);
+    private final RateEstimator acknowledgements = new RateEstimator(RATE_INTERVAL_MILLIS);
+    private final RateEstimator receipts = new RateEstimator(RECEIPT_INTERVAL_MILLIS);
     private long unacknowledgedBytes;
     private long unreceivedBytes;
     private long progressMillis;

@@ -1,6 +1,7 @@
 package dev.custody.group.primary;
 
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.TokenBucket;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.UUID;
@@ -20,19 +21,15 @@ public final class AdmissionQueue {
     private final WriteAdmission admission;
     private final UUID groupId;
     private final Queue<Runnable> waitingWrites = new ArrayDeque<>();
+    private final TokenBucket bucket;
     private long uncommittedBytes;
-
-    /** The logged bytes that the rate had not covered at {@link #debtMillis}; negative for unused rate. */
-    private double debtBytes;
-
-    private long debtMillis;
     private boolean closed;
 
     AdmissionQueue(EventLoop loop, WriteAdmission admission, UUID groupId) {
         this.loop = loop;
         this.admission = admission;
         this.groupId = groupId;
-        debtMillis = loop.getMonotonicMillis();
+        bucket = new TokenBucket(loop.getMonotonicMillis());
     }
 
     void runWhenAdmitted(Runnable write) {
@@ -49,7 +46,7 @@ public final class AdmissionQueue {
 
     /** Charges the blocks that an admitted write has logged to the group's rate. */
     void recordLoggedBytes(long byteCount) {
-        debtBytes += (double) byteCount;
+        bucket.chargeTokens(byteCount);
     }
 
     /** Counts a client's write until {@link #removeUncommittedBytes}. A delta has a window of its own. */
@@ -91,15 +88,11 @@ public final class AdmissionQueue {
     private boolean isWithinRate() {
         double bytesPerMillisecond = admission.computeGroupRate();
         if (bytesPerMillisecond == Double.POSITIVE_INFINITY) {
-            debtBytes = 0;
+            bucket.clearTokens();
             return true;
         }
-        long nowMillis = loop.getMonotonicMillis();
         // Unused rate carries over from one poll to the next, and no further.
-        debtBytes = Math.max(
-                debtBytes - bytesPerMillisecond * (double) (nowMillis - debtMillis),
-                -bytesPerMillisecond * (double) WriteAdmission.POLL_INTERVAL.toMillis());
-        debtMillis = nowMillis;
-        return bytesPerMillisecond > 0 && debtBytes <= BURST_BYTES;
+        bucket.refillTokens(loop.getMonotonicMillis(), bytesPerMillisecond, WriteAdmission.POLL_INTERVAL.toMillis());
+        return bytesPerMillisecond > 0 && bucket.getTokenBytes() >= -BURST_BYTES;
     }
 }

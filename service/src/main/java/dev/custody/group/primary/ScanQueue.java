@@ -1,6 +1,7 @@
 package dev.custody.group.primary;
 
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.DutyCycle;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -9,12 +10,10 @@ import java.util.function.BooleanSupplier;
 /** Runs a shard's long scans in turn, one bounded step per task, so that other work on the loop is not held up. */
 public final class ScanQueue {
     /** A step may wait for a cold disk, and the loop's time is what bounds a resync on a fast link. */
-    private static final int PAUSES_PER_STEP_DURING_RESYNC = 19;
+    private static final DutyCycle RESYNC_DUTY_CYCLE = new DutyCycle(5, 1_000);
 
     /** The node's other shards may still be receiving, and their commits wait behind a scan's reads on the same disk. */
     private static final long RESYNC_IDLE_MILLIS = 10_000;
-
-    private static final long MAX_PAUSE_MILLIS = 1_000;
 
     private final EventLoop loop;
     private final Deque<BooleanSupplier> scans = new ArrayDeque<>();
@@ -48,9 +47,9 @@ public final class ScanQueue {
         if (!scans.isEmpty()) {
             long nowMillis = loop.getMonotonicMillis();
             long pauseMillis =
-                    nowMillis < yieldUntilMillis ? PAUSES_PER_STEP_DURING_RESYNC * (nowMillis - startMillis) : 0;
+                    nowMillis < yieldUntilMillis ? RESYNC_DUTY_CYCLE.computePauseMillis(nowMillis - startMillis) : 0;
             // A timer runs after the sockets are polled. A chain of queued tasks would keep them waiting for a second.
-            loop.schedule(Duration.ofMillis(Math.min(pauseMillis, MAX_PAUSE_MILLIS)), this::runStep);
+            loop.schedule(Duration.ofMillis(pauseMillis), this::runStep);
         }
     }
 }

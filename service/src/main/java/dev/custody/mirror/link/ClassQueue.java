@@ -3,6 +3,7 @@ package dev.custody.mirror.link;
 import dev.custody.mirror.link.LinkMessage.CreditGrant;
 import dev.custody.mirror.link.LinkMessage.CreditRequest;
 import dev.custody.mirror.link.LinkMessage.Demand;
+import dev.custody.runtime.flow.RateEstimator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -20,7 +21,7 @@ final class ClassQueue {
     private final TrafficClass trafficClass;
     private final Collection<Flow> flows;
     private final FairSelector<Flow> selector = new FairSelector<>();
-    private final SlidingSum recentSends = new SlidingSum(CREDIT_MILLIS);
+    private final RateEstimator recentSends = new RateEstimator(CREDIT_MILLIS);
     private final Comparator<Flow> flowOrder =
             Comparator.<Flow>comparingInt(flow -> flow.getPrecedence().rank()).thenComparingLong(this::getSortKey);
     private long criticalBytes = Long.MAX_VALUE;

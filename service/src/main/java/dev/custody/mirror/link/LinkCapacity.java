@@ -1,5 +1,8 @@
 package dev.custody.mirror.link;
 
+import dev.custody.runtime.flow.RateEstimator;
+import dev.custody.runtime.flow.TokenBucket;
+
 /**
  * The two limits on a region's sending. A token bucket holds the configured rate. A window follows a link, or a standby,
  * that delivers less: it needs no loss signal, and it keeps the queue shorter than {@link #WINDOW_MILLIS} at any rate.
@@ -22,18 +25,17 @@ final class LinkCapacity {
 
     private static final long BURST_MILLIS = 50;
 
-    private final SlidingSum windowDeliveries = new SlidingSum(WINDOW_MILLIS);
-    private final SlidingSum recentDeliveries = new SlidingSum(1000);
+    private final RateEstimator windowDeliveries = new RateEstimator(WINDOW_MILLIS);
+    private final RateEstimator recentDeliveries = new RateEstimator(1000);
+    private final TokenBucket bucket;
     private long ceilingBytesPerSecond;
     private long minWindowBytes = MIN_WINDOW_BYTES;
     private long updateMillis;
     private double windowBytes = MIN_WINDOW_BYTES;
 
-    /** Negative after a grant or an overdraft larger than the balance. */
-    private double tokenBytes;
-
     LinkCapacity(long nowMillis) {
         this.updateMillis = nowMillis;
+        this.bucket = new TokenBucket(nowMillis);
     }
 
     void setCeiling(long bytesPerSecond) {
@@ -51,14 +53,13 @@ final class LinkCapacity {
 
     /** A negative {@code byteCount} is a refund. */
     void chargeTokens(long byteCount) {
-        tokenBytes -= byteCount;
+        bucket.chargeTokens(byteCount);
     }
 
     void advanceTime(long nowMillis) {
         long elapsedMillis = nowMillis - updateMillis;
         updateMillis = nowMillis;
-        double bytesPerMillisecond = ceilingBytesPerSecond / 1000.0;
-        tokenBytes = Math.min(tokenBytes + bytesPerMillisecond * elapsedMillis, bytesPerMillisecond * BURST_MILLIS);
+        bucket.refillTokens(nowMillis, ceilingBytesPerSecond / 1000.0, BURST_MILLIS);
         windowBytes = Math.max(
                 (double) (minWindowBytes + windowDeliveries.getBytes(nowMillis)),
                 windowBytes * StrictMath.pow(0.5, elapsedMillis / WINDOW_HALF_LIFE_MILLIS));
@@ -66,7 +67,7 @@ final class LinkCapacity {
 
     /** {@code outstandingBytes} is all the credit that is unspent or in flight. */
     boolean hasRoom(long outstandingBytes) {
-        return tokenBytes > 0 && outstandingBytes < windowBytes;
+        return bucket.getTokenBytes() > 0 && outstandingBytes < windowBytes;
     }
 
     /** A chunk occupies the link for about 15 ms, so that an urgent one never waits long behind another. */

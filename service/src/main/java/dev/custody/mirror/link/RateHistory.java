@@ -1,6 +1,7 @@
 package dev.custody.mirror.link;
 
 import dev.custody.model.Wire;
+import dev.custody.runtime.flow.RateEstimator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +17,10 @@ public record RateHistory(@Wire(1) List<Long> buckets) {
 
     public RateHistory {
         buckets = List.copyOf(buckets);
+    }
+
+    public static RateHistory fromEstimator(RateEstimator estimator, long nowMillis) {
+        return new RateHistory(estimator.sumBytesByPeriod(nowMillis, BUCKET_MILLIS));
     }
 
     public static RateHistory addHistories(List<RateHistory> histories) {

@@ -1,5 +1,6 @@
 package dev.custody.storage.compaction;
 
+import dev.custody.runtime.flow.DutyCycle;
 import dev.custody.storage.file.OutputFiles;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.log.WriteAheadLog;
@@ -18,13 +19,13 @@ import java.util.function.Function;
 final class RewriteQueue {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final int MAX_REWRITES_PER_STEP = 32;
-    private static final int PAUSE_TO_STEP_RATIO = 19;
+    private static final DutyCycle IDLE_DUTY_CYCLE = new DutyCycle(5, Long.MAX_VALUE);
 
     /** @param costBytes see {@link Rewrite#advance} */
     record Step(long startMillis, long endMillis, long startLogOffset, long costBytes) {
         /** Returns whether the pause since this step limits such steps to a twentieth of the time. */
         boolean hasPauseEnded(long nowMillis) {
-            return nowMillis >= endMillis + PAUSE_TO_STEP_RATIO * Math.max(1, endMillis - startMillis);
+            return nowMillis >= endMillis + IDLE_DUTY_CYCLE.computePauseMillis(Math.max(1, endMillis - startMillis));
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.custody.storage.file;
 
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.DutyCycle;
 import dev.custody.storage.CorruptDataException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,8 +20,7 @@ public final class GarbageFiles {
     /** Deleting a file costs at least as much as freeing this many bytes. */
     private static final long MIN_COST_BYTES = 32 << 10;
 
-    private static final int PAUSE_TO_STEP_RATIO = 3;
-    private static final long MAX_PAUSE_MILLIS = 100;
+    private static final DutyCycle DUTY_CYCLE = new DutyCycle(25, 100);
 
     public enum Policy {
         /** Space is short. */
@@ -77,9 +77,9 @@ public final class GarbageFiles {
         Policy stepPolicy = policy;
         long startMillis = loop.getMonotonicMillis();
         loop.runInBackground(() -> disposeFiles(newNames, stepPolicy), hasRemainingFiles -> {
-            long pauseMillis = PAUSE_TO_STEP_RATIO * (loop.getMonotonicMillis() - startMillis);
+            long pauseMillis = DUTY_CYCLE.computePauseMillis(loop.getMonotonicMillis() - startMillis);
             if (hasRemainingFiles) {
-                loop.schedule(Duration.ofMillis(Math.min(pauseMillis, MAX_PAUSE_MILLIS)), this::runNextStep);
+                loop.schedule(Duration.ofMillis(pauseMillis), this::runNextStep);
             } else {
                 runNextStep();
             }

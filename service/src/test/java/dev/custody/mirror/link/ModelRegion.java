@@ -2,6 +2,7 @@ package dev.custody.mirror.link;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Shards;
+import dev.custody.runtime.flow.RateEstimator;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
@@ -97,7 +98,7 @@ final class ModelRegion {
 
         private final SimulatedEventLoop loop;
         private final FlowScheduler shard;
-        private final SlidingSum deliveries = new SlidingSum(30_000);
+        private final RateEstimator deliveries = new RateEstimator(30_000);
         private long sentBytes;
         private long deliveredBytes;
         private long readyMicros;
@@ -111,7 +112,7 @@ final class ModelRegion {
 
         CompletionForecast.Transfer describeTransfer() {
             return new CompletionForecast.Transfer(
-                    totalBytes - deliveredBytes, deliveries.computeHistory(scheduler.getTimeMillis()));
+                    totalBytes - deliveredBytes, RateHistory.fromEstimator(deliveries, scheduler.getTimeMillis()));
         }
 
         boolean isDelivered() {

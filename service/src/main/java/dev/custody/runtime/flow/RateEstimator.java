@@ -1,12 +1,12 @@
-package dev.custody.mirror.link;
+package dev.custody.runtime.flow;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
-/** Sums the byte counts that were added during the last {@code intervalMillis}. */
-public final class SlidingSum {
+/** Measures a rate as the sum of the byte counts that were added during the last {@code intervalMillis}. */
+public final class RateEstimator {
     /** Bounds the memory, at the cost of dating a count this fraction of the interval too early. */
     private static final int MAX_SAMPLE_COUNT = 1000;
 
@@ -16,7 +16,7 @@ public final class SlidingSum {
     private final Deque<Sample> samples = new ArrayDeque<>(0);
     private long sumBytes;
 
-    public SlidingSum(long intervalMillis) {
+    public RateEstimator(long intervalMillis) {
         this.intervalMillis = intervalMillis;
     }
 
@@ -45,17 +45,18 @@ public final class SlidingSum {
                 .sum();
     }
 
-    public RateHistory computeHistory(long nowMillis) {
+    /** Returns the bytes of consecutive periods, newest first, up to the oldest that has any. */
+    public List<Long> sumBytesByPeriod(long nowMillis, long periodMillis) {
         removeExpiredSamples(nowMillis);
         List<Long> buckets = new ArrayList<>();
         for (Sample sample : samples.reversed()) {
-            int index = (int) ((nowMillis - sample.timeMillis()) / RateHistory.BUCKET_MILLIS);
+            int index = (int) ((nowMillis - sample.timeMillis()) / periodMillis);
             while (buckets.size() <= index) {
                 buckets.add(0L);
             }
             buckets.set(index, buckets.get(index) + sample.byteCount());
         }
-        return new RateHistory(buckets);
+        return buckets;
     }
 
     public long getBytesPerSecond(long nowMillis) {
