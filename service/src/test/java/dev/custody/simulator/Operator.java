@@ -166,7 +166,10 @@ final class Operator {
     }
 
     private boolean isOwnRequest(HistoryEvent event) {
-        return event.operator().equals(getName());
+        String peerOperator = region.getName().equals("north") ? "south-operator" : "north-operator";
+        boolean endsPeerFailover =
+                event.action().equals("takeover") && event.operator().equals(peerOperator);
+        return !event.requestId().isEmpty() && !endsPeerFailover;
     }
 
     private String getName() {

@@ -112,6 +112,14 @@ final class MessageCodecTest {
     }
 
     @Test
+    void refusesNullElement() {
+        var containers = new Containers(Arrays.asList((Scalars) null), Set.of(), Map.of());
+
+        assertThatThrownBy(() -> codec.encodeMessage(containers))
+                .hasMessageContaining("Containers.rows has a null element");
+    }
+
+    @Test
     void refusesEveryPrefixAndTrailingBytes() {
         byte[] body = codec.encodeMessage(SCALARS);
         for (int length = 0; length < body.length; length++) {
