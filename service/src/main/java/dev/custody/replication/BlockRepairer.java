@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,6 +78,13 @@ final class BlockRepairer {
     /** Returns whether every current peer has answered that it cannot supply the first block of {@code range}. */
     boolean isLost(DamagedBlocks range) {
         return lostBlocks.containsFirstBlock(range, listCurrentPeers());
+    }
+
+    /** Like {@link #isLost}, but false while a replica that may hold the block is down or out of sync. */
+    boolean isLostOnAllReplicas(DamagedBlocks range) {
+        List<NodeId> askedNodes = Stream.concat(Stream.of(context.localNode()), listCurrentPeers().stream())
+                .toList();
+        return isLost(range) && Placements.coversReplicas(replica.getPlacement(), askedNodes);
     }
 
     boolean isIdle() {

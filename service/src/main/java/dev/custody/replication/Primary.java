@@ -121,6 +121,11 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     @Override
+    public boolean isLostOnAllReplicas(CorruptDataException.DamagedBlocks range) {
+        return replica.getRepairer().isLostOnAllReplicas(range);
+    }
+
+    @Override
     public void reconcileState() {
         exclusive = exclusive || !context.leases().hasOutstandingGrant(getGroupId(), term);
         followers.reconcileState(exclusive);

@@ -55,4 +55,7 @@ public interface ReplicatedLog {
 
     /** Returns whether a repair of the first block of {@code range} has found it damaged on every running replica. */
     boolean isLost(CorruptDataException.DamagedBlocks range);
+
+    /** Like {@link #isLost}, and no replica is absent. Only such a block may be stored as lost in a copy. */
+    boolean isLostOnAllReplicas(CorruptDataException.DamagedBlocks range);
 }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 /** Two adjacent blocks of north's backup are damaged on its replicas. */
 final class LostBackupBlockTest {
     private static final String CLONE_NAME = "recovered";
+    private static final Duration OUTAGE_DURATION = Duration.ofSeconds(30);
     private static final int LOST_OFFSET = 5 * BLOCK_BYTES;
     private static final int LOST_BYTES = 2 * BLOCK_BYTES;
     private static final LostRange LOST_RANGE =
@@ -130,6 +131,39 @@ final class LostBackupBlockTest {
         new ModelDisk(north, GROUP_NAME, fixture.backupId, fixture.backupContent).checkAll();
         pair.scheduler.runFor(Duration.ofSeconds(1));
         assertThat(findLabel(north, fixture.backupId).lostRanges()).isEmpty();
+    }
+
+    @Test
+    void mirrorsRestoreInPlaceWithoutLossIfIntactReplicaIsDown() {
+        completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
+        pair.awaitMirrored();
+        SimulatedNode intactNode = crashOnlyIntactReplica();
+
+        completeJob(north, JobAction.RESTORE_IN_PLACE, fixture.selectBackup());
+        pair.scheduler.runFor(OUTAGE_DURATION);
+        intactNode.start();
+        pair.awaitMirrored();
+
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        new ModelDisk(south, GROUP_NAME, null, fixture.backupContent).checkAll();
+    }
+
+    @Test
+    void copiesWithoutLossIfIntactReplicaIsDown() {
+        pair.scheduler.schedule(OUTAGE_DURATION, crashOnlyIntactReplica()::start);
+
+        completeJob(north, JobAction.COPY_BACKUP, fixture.selectBackup());
+
+        new ModelDisk(south, GROUP_NAME, fixture.backupId, fixture.backupContent).checkAll();
+    }
+
+    private SimulatedNode crashOnlyIntactReplica() {
+        List<SimulatedNode> nodes = north.region().listNodes();
+        damageBlocks(nodes.subList(0, 2));
+        nodes.getLast().crash();
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+        return nodes.getLast();
     }
 
     private void damageBlocks(List<SimulatedNode> nodes) {

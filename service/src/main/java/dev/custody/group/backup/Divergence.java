@@ -60,7 +60,8 @@ public final class Divergence {
         return ChangeSize.estimateChanges(context.getLayers(), layers.forkLayerId(), layers.headLayerId());
     }
 
-    public Backup describeBackup(StoredBackup backup) {
+    public Backup describeBackup(StoredBackup storedBackup) {
+        StoredBackup backup = storedBackup.withValidComparison();
         return backup.label().differingBytes() != null
                 ? backup.label()
                 : backup.withSizes(

@@ -158,7 +158,7 @@ public final class BackupCopySender {
                     new Snapshot(copy.copyId(), copy.baseSnapshotId(), 0, 0, null),
                     peerNode);
             transfer = transfers.startTransfer(
-                    plan, startAddress, Precedence.BACKGROUND, context.getLayersWithLostBlocks(), damage -> {
+                    plan, startAddress, Precedence.BACKGROUND, context.getLayersForStoredCopy(), damage -> {
                         context.reportCorruption(damage);
                         return context.isRepairExpected();
                     });

@@ -48,7 +48,7 @@ final class SourceDamage {
     /** Returns whether {@code block} is lost, and the delta's target shares it with a backup or with restored content. */
     boolean isLostInBackup(DamagedBlocks block) {
         // The read may have outlasted its transfer, and the target's layer with it.
-        return context.getLog().isLost(block)
+        return context.getLog().isLostOnAllReplicas(block)
                 && context.getCommitted().listRetainedLayerIds().contains(block.layerId())
                 && context.getCommitted().listBackups().stream()
                         .flatMap(backup -> Stream.of(backup.layerId(), backup.forkLayerId()))

@@ -150,7 +150,7 @@ public final class DiskReader {
             respond.accept(new Allocation(DiskError.UNKNOWN_BACKUP, List.of(), 0));
         } else {
             listRanges(
-                    backup.forkLayerId(),
+                    backup.withValidComparison().forkLayerId(),
                     new GroupRequest.ListAllocation(
                             attachment, request.offset(), attachment.sizeBytes() - request.offset()),
                     respond);

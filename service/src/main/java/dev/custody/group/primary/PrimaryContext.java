@@ -102,6 +102,11 @@ public final class PrimaryContext {
         return layers.markLostBlocks(log::isLost);
     }
 
+    /** Returns the layers for a stored copy, whose markers are permanent, so it waits for every absent replica. */
+    public Layers getLayersForStoredCopy() {
+        return layers.markLostBlocks(log::isLostOnAllReplicas);
+    }
+
     /** Returns one backup ID for each deletion that awaits the peer's answer. Such a deletion ends with the term. */
     public List<String> getPendingDeletionIds() {
         return pendingDeletionIds;

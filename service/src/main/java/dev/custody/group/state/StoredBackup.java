@@ -91,6 +91,11 @@ public record StoredBackup(
                 && forkLayerId != Layers.EMPTY;
     }
 
+    /** Returns this backup as it is after the {@link GroupCommand.ResetComparison} that it still needs, if any. */
+    public StoredBackup withValidComparison() {
+        return needsNewComparison() ? withForkLayer(Layers.EMPTY).withSizes(0, null) : this;
+    }
+
     StoredBackup withLayout(Layout newLayout) {
         return new StoredBackup(label.withSpec(newLayout.spec()), newLayout, layerId, forkLayerId);
     }

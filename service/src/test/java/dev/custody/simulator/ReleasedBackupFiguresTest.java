@@ -1,0 +1,82 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.mirror.ChunkPayload;
+import dev.custody.mirror.Delta;
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.MirrorMessage.CopyOffer;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.Backup;
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Blocks;
+import dev.custody.model.Names;
+import dev.custody.model.NodeId;
+import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.transport.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Release 0.1.0 stored the backup of a restore in place with 0 B, which {@code backup delete --empty} would select. */
+final class ReleasedBackupFiguresTest {
+    private static final int DATA_BYTES = 3 * Blocks.BLOCK_BYTES;
+    private static final int BACKUP_COUNT = 3;
+    private static final Duration COMMIT_DURATION = Duration.ofMillis(150);
+
+    private final PairFixture pair = new PairFixture();
+
+    @Test
+    void showsAllDataOfEachBackupWhileAnotherAwaitsItsComparison() {
+        pair.writeBytes(pair.north, DATA_BYTES);
+        pair.awaitMirrored();
+        Network sender = pair.link.attachNode(
+                new NodeId("south-mock", 1),
+                new SimulatedEventLoop(pair.scheduler),
+                pair.north.region().listNodeNames());
+
+        for (int backupIndex = 0; backupIndex < BACKUP_COUNT; backupIndex++) {
+            copyReleasedBackup(sender, backupIndex);
+        }
+
+        assertThat(pair.north.awaitDetail(GROUP_NAME).backups())
+                .hasSize(BACKUP_COUNT)
+                .extracting(Backup::divergedBytes)
+                .containsOnly((long) DATA_BYTES);
+    }
+
+    /** Stores a backup of the mirrored snapshot in north, with the label that release 0.1.0 gave it. */
+    private void copyReleasedBackup(Network sender, int backupIndex) {
+        GroupReply.Detail detail = pair.north.awaitDetail(GROUP_NAME);
+        UUID baseId = detail.status().forkSnapshot();
+        UUID groupId = Names.deriveGroupId(GROUP_NAME);
+        var copyId = new UUID(1, backupIndex);
+        var label = new Backup(
+                Names.formatBackupId(GROUP_NAME, 1, backupIndex),
+                GROUP_NAME,
+                "south",
+                1,
+                List.of(1L),
+                baseId,
+                0,
+                0,
+                "restore",
+                "operator",
+                detail.spec(),
+                0,
+                0L,
+                Backup.Cause.RESTORE_IN_PLACE,
+                false);
+        String primaryName = pair.findPrimary(pair.north).getName();
+
+        sender.send(primaryName, new CopyOffer(groupId, copyId, baseId, label, Layout.create(detail.spec())));
+        pair.scheduler.runFor(COMMIT_DURATION);
+        Delta delta = Delta.identifyBackupCopy(baseId, copyId);
+        var payload = new ChunkPayload(BlockBatch.EMPTY, null);
+        sender.send(primaryName, new DeltaChunk(groupId, delta, 1, 0, 0, 0, Blocks.END_ADDRESS, payload, false, null));
+        pair.scheduler.runFor(COMMIT_DURATION);
+    }
+}
