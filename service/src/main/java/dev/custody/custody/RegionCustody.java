@@ -63,7 +63,11 @@ public record RegionCustody(
                 && peer.snapshotIds().getLast().equals(newestSnapshotId);
     }
 
+    /** A deleted group that was taken over without the peer stays flagged. */
     public RegionCustody create(long epoch, UUID takeoverId) {
+        if (current.isActive() && splitBrainRisk) {
+            return restart(epoch, takeoverId, "");
+        }
         return activate(new CustodyRecord(CustodyState.ACTIVE, epoch, takeoverId, null, ""), false);
     }
 

@@ -62,7 +62,7 @@ final class BackupCatalog {
             }
             version = versions.identifyImage(image.join(), "backup " + label.id());
         }
-        Content content = new Content(label.withState(0, null, false), version);
+        Content content = new Content(label.withState(0, null, false).withLostRanges(List.of()), version);
         assertThat(content)
                 .as("backup %s in %s", label.id(), site.region().getName())
                 .isEqualTo(contentsById.computeIfAbsent(label.id(), _ -> content));

@@ -117,9 +117,11 @@ final class DiskSet {
     }
 
     private void continueUnlessFailed(DiskError error, Runnable next) {
-        assertThat(error)
-                .as("failovers must be hidden from clients")
-                .isIn(null, DiskError.NOT_ACTIVE, DiskError.WRITER_FENCED);
+        if (error != DiskError.NO_SPACE || !process.region().hasLackedSpace()) {
+            assertThat(error)
+                    .as("failovers must be hidden from clients")
+                    .isIn(null, DiskError.NOT_ACTIVE, DiskError.WRITER_FENCED);
+        }
         continueIf(error == null, next);
     }
 

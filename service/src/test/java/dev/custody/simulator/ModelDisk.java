@@ -26,11 +26,14 @@ final class ModelDisk {
 
     /** Attaches the group's last disk through the region's first node. */
     ModelDisk(Site site, String groupName, String backupId, byte[] initialContent) {
+        this(site, new ExportName(groupName, GroupOracle.DISK_NAMES.getLast(), null, backupId), initialContent);
+    }
+
+    ModelDisk(Site site, ExportName export, byte[] initialContent) {
         scheduler = site.scheduler();
         expected = initialContent.clone();
         SimulatedNode.NodeProcess process = site.region().listNodes().getFirst().getProcess();
         loop = process.loop();
-        ExportName export = new ExportName(groupName, GroupOracle.DISK_NAMES.getLast(), null, backupId);
         AttachResult result = awaitCallback(callback -> process.gateway().attachDisk(export, "local", callback));
         assertThat(result).isInstanceOf(AttachResult.Attached.class);
         handle = ((AttachResult.Attached) result).handle();

@@ -26,8 +26,8 @@ import java.util.random.RandomGenerator;
  * faults and splits. A client writes to the group, to its restored clone and to its drill in each region.
  */
 final class OperationsSimulation implements SeededRun {
-    private static final String GROUP_NAME = "orders";
-    private static final String CLONE_NAME = "restored";
+    static final String GROUP_NAME = "orders";
+    static final String CLONE_NAME = "restored";
     private static final String DRILL_NAME = Names.formatDrillName(GROUP_NAME);
     private static final List<String> MIRRORED_NAMES = List.of(GROUP_NAME, CLONE_NAME);
     private static final long RPO_MILLIS = 6_000;
@@ -42,6 +42,7 @@ final class OperationsSimulation implements SeededRun {
     private final RandomGenerator random;
     private final List<Site> sites;
     private final GroupSpec spec;
+    private List<SilenceMonitor> monitors;
 
     OperationsSimulation(long seed) {
         deployment = new Deployment(seed, List.of());
@@ -65,17 +66,39 @@ final class OperationsSimulation implements SeededRun {
 
     @Override
     public void run() {
+        createGroupWithBackup();
+        runRandomOperations();
+        settleJobs();
+        checkGroups();
+        new PeerLossScenario(deployment, GROUP_NAME).run();
+    }
+
+    Deployment getDeployment() {
+        return deployment;
+    }
+
+    RandomOperations createOperations() {
+        return new RandomOperations(deployment, backups, spec, CLONE_NAME);
+    }
+
+    /** Leaves the group protected and active in south, with a backup in north. */
+    void createGroupWithBackup() {
         deployment.applySpec(deployment.north, spec);
-        List<SilenceMonitor> monitors =
+        monitors =
                 sites.stream().map(site -> new SilenceMonitor(site, GROUP_NAME)).toList();
         createFirstBackup();
-        runRandomOperations();
+    }
+
+    void settleJobs() {
 
         deployment.stopFaults();
         sites.forEach(site -> site.clients().values().forEach(DiskClient::stopWriting));
         MIRRORED_NAMES.forEach(this::resumeMirror);
         sites.forEach(Site::awaitJobs);
         sites.forEach(this::stopDrill);
+    }
+
+    void checkGroups() {
         for (String groupName : MIRRORED_NAMES) {
             if (isCreated(groupName)) {
                 checkProtection(groupName);
@@ -93,7 +116,6 @@ final class OperationsSimulation implements SeededRun {
             completedActions.add("AUTOMATIC_TAKEOVER");
         }
         sites.forEach(this::checkBackupsAreDeletable);
-        new PeerLossScenario(deployment, GROUP_NAME).run();
     }
 
     private void startClient(Site site, String groupName) {
@@ -120,7 +142,7 @@ final class OperationsSimulation implements SeededRun {
         sites.forEach(site -> site.faults().start(maxFaultInterval));
         var administrator = new Administrator(deployment.scheduler, sites, MIRRORED_NAMES);
         administrator.start();
-        var operations = new RandomOperations(deployment, backups, spec, CLONE_NAME);
+        RandomOperations operations = createOperations();
         for (int remaining = 20 + random.nextInt(50); remaining > 0; remaining--) {
             operations.runStep();
             deployment.runUpTo(random.nextBoolean() ? 100 : 2_500);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
@@ -16,6 +17,7 @@ import dev.custody.model.RegionPair;
 import dev.custody.transport.Message;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -44,6 +46,11 @@ final class PeerLossScenario {
     }
 
     void run() {
+        run(active -> startCustodyChange(active, deployment.getPeer(active)), false);
+    }
+
+    /** {@code startChange} receives the active region. With {@code replacesContent}, it may restore or delete the group. */
+    void run(Consumer<Site> startChange, boolean replacesContent) {
         deployment.healLink();
         deployment.resolveGroup(groupName);
         Site active = lost.awaitStatus(groupName).state() == CustodyState.ACTIVE ? lost : remaining;
@@ -53,7 +60,7 @@ final class PeerLossScenario {
         deployment.link.setDropFilter(this::countMessage);
         deployment.sites.forEach(site -> site.clients().get(groupName).resumeWriting());
 
-        startCustodyChange(active, deployment.getPeer(active));
+        startChange.accept(active);
         loseRegion();
 
         DiskClient client = remaining.clients().get(groupName);
@@ -64,8 +71,11 @@ final class PeerLossScenario {
             failBackFrom(replacement);
         }
         activateGroup();
+        if (replacesContent && remaining.awaitStatus(groupName).deleted()) {
+            recoverDeletedGroup();
+        }
         Version recovered = remaining.awaitVerifiedDisks(groupName);
-        assertThat(recovered.includes(expected))
+        assertThat(replacesContent || recovered.includes(expected))
                 .as("%s recovered %s, which lacks %s", groupName, recovered, expected)
                 .isTrue();
         checkReprotection(replacement == null ? replaceRegion() : replacement);
@@ -150,6 +160,22 @@ final class PeerLossScenario {
                     groupName, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(takeover.backupId()));
             assertThat(restore.outcome())
                     .as("restore without the peer: %s", restore)
+                    .isEqualTo(Outcome.DONE);
+        }
+    }
+
+    /** Only the region that deleted the group has its final state. */
+    private void recoverDeletedGroup() {
+        List<Backup> finalStates = remaining.awaitDetail(groupName).backups().stream()
+                .filter(backup -> backup.cause() == Backup.Cause.DELETE_GROUP)
+                .toList();
+        if (finalStates.isEmpty()) {
+            deployment.applySpec(remaining, Deployment.createSpec(groupName, 6_000, false));
+        } else {
+            var target = new JobTarget(finalStates.getLast().id(), groupName, false);
+            CommandResult restore = remaining.runJob(groupName, JobAction.RESTORE_AS_GROUP, false, target);
+            assertThat(restore.outcome())
+                    .as("recovery without the peer: %s", restore)
                     .isEqualTo(Outcome.DONE);
         }
     }

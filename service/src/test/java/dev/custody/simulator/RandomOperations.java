@@ -11,6 +11,8 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.PlannedCustody;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -82,11 +84,11 @@ final class RandomOperations {
                         .get(random.nextInt(4));
     }
 
-    private void submitInBothRegions(String groupName, JobAction action) {
+    void submitInBothRegions(String groupName, JobAction action) {
         deployment.sites.forEach(site -> submitJob(site, groupName, action));
     }
 
-    private void submitJob(Site site, String groupName, JobAction action) {
+    void submitJob(Site site, String groupName, JobAction action) {
         Status status = findStatus(site, groupName);
         if (status != null) {
             site.operator().submitJob(action, action == JobAction.TAKEOVER && random.nextBoolean(), status);
@@ -94,7 +96,7 @@ final class RandomOperations {
     }
 
     /** Other requests may act between the plan's two steps. */
-    private void applyPlan(Site survivor, String groupName) {
+    void applyPlan(Site survivor, String groupName) {
         Site loser = deployment.getPeer(survivor);
         Status kept = findStatus(survivor, groupName);
         Status lost = findStatus(loser, groupName);
@@ -160,6 +162,19 @@ final class RandomOperations {
                             detail.status(),
                             null);
             deployment.runUpTo(50);
+        }
+    }
+
+    /** Submits a job for the region's newest backup, if the region answers and has one. */
+    void useNewestBackup(Site site, JobAction action, boolean force, JobTarget target) {
+        Detail detail = site.tryCall(spec.name(), new GroupRequest.GetDetail(null));
+        if (detail == null || detail.backups().isEmpty()) {
+            return;
+        }
+        Backup backup = Collections.max(detail.backups(), Comparator.comparingLong(Backup::epoch));
+        if (backups.tryReadOnce(site, backup)) {
+            var parameters = new JobParameters(action, force, spec.name(), target.withBackup(backup.id()));
+            site.operator().submitJob(parameters, detail.status(), null);
         }
     }
 

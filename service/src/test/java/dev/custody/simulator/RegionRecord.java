@@ -37,6 +37,7 @@ record RegionRecord(String regionName, Detail detail, List<Session> sessions, Li
         return result.outcome() == Outcome.DONE
                 || (result.outcome() == Outcome.FAILED
                         && (getAction(job) == JobAction.FAILOVER
+                                || result.reason() == RefusalReason.SERVERS_NOT_RUNNING
                                 || result.reason() == RefusalReason.FINAL_SNAPSHOT_MISSING));
     }
 

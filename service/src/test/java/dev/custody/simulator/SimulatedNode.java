@@ -22,7 +22,13 @@ final class SimulatedNode {
     private static final long LINK_BYTES_PER_SECOND = 100_000_000;
 
     /** What dies with the process. */
-    record NodeProcess(NodeId id, SimulatedEventLoop loop, GroupClient client, Gateway gateway, JobController jobs) {}
+    record NodeProcess(
+            NodeId id,
+            SimulatedEventLoop loop,
+            GroupClient client,
+            Gateway gateway,
+            JobController jobs,
+            SimulatedRegion region) {}
 
     private final String name;
     private final SimulatedRegion region;
@@ -30,6 +36,7 @@ final class SimulatedNode {
     private InMemoryVolume volume;
     private InMemoryVolume savedVolume;
     private NodeProcess process;
+    private boolean hasBeenFull;
     private long maxStateBytes = StorageOptions.SMALL.maxStateBytes();
 
     SimulatedNode(String name, SimulatedRegion region, Scheduler scheduler) {
@@ -76,7 +83,8 @@ final class SimulatedNode {
                 loop,
                 shard.getClient(),
                 new Gateway(loop, shard.getClient(), context.catalog(), shard.getLocalClients()),
-                new JobController(region.getJobStore(), shard.getClient(), loop));
+                new JobController(region.getJobStore(), shard.getClient(), loop),
+                region);
     }
 
     /** Cuts the power, which drops or tears whatever was not synced. */
@@ -85,7 +93,12 @@ final class SimulatedNode {
         volume.crash(scheduler.getRandom());
     }
 
+    boolean hasBeenFull() {
+        return hasBeenFull;
+    }
+
     void fillVolume() {
+        hasBeenFull = true;
         volume.setCapacityBytes(0);
     }
 

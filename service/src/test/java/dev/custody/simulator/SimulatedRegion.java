@@ -128,6 +128,11 @@ final class SimulatedRegion {
                                         .contains(node.getProcess().id())));
     }
 
+    /** Returns whether two nodes have been full, without which no write may fail for lack of space. */
+    boolean hasLackedSpace() {
+        return nodes.stream().filter(SimulatedNode::hasBeenFull).count() >= 2;
+    }
+
     /** Sends a request through a random node. The future never completes if that node is or gets killed. */
     <R extends GroupReply> CompletableFuture<R> callGroup(String groupName, GroupRequest<R> request) {
         return chooseNode().getProcess().client().call(Names.deriveGroupId(groupName), request, Duration.ofSeconds(30));

@@ -217,7 +217,7 @@ public final class GroupMirror {
 
     /** Returns whether any node of the peer region is reachable, whatever the state of this group there. */
     public boolean isLinkUp() {
-        return link.listNodes().stream().anyMatch(link::isReachable);
+        return context.isLinkUp();
     }
 
     /** Like {@link #isLinkUp}, but also true while a process that has just started or resumed awaits its first heartbeats. */

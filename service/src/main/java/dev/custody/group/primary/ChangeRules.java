@@ -27,7 +27,8 @@ public record ChangeRules(PrimaryContext context) {
                 || custody.peer().custody().isStandby()
                 || custody.holdsFinalSnapshot(
                         state.getChain().getNewest().snapshot().id());
-        if (isNew || (state.isDeleted() && isFreeInPeer && !custody.splitBrainRisk() && custody.demotion() == null)) {
+        boolean isFree = (isFreeInPeer && !custody.splitBrainRisk()) || hasTakenOverFromLostPeer();
+        if (isNew || (state.isDeleted() && isFree && custody.demotion() == null)) {
             return null;
         }
         return refuse(
@@ -35,6 +36,14 @@ public record ChangeRules(PrimaryContext context) {
                 Names.isDrillName(context.getGroupName())
                         ? "drill {group} is running. Next: custody drill stop {group}"
                         : "group {group} exists. Next: choose another name, or custody group delete {group}");
+    }
+
+    /** A lost peer never confirms a takeover, so neither its last record nor the flag would ever change. */
+    private boolean hasTakenOverFromLostPeer() {
+        RegionCustody custody = context.getProposed().getCustody();
+        return custody.current().isActive()
+                && custody.current().epoch() > custody.getPeerEpoch()
+                && !context.isLinkUp();
     }
 
     /** A clone's disks are incomplete, so they must not become a final snapshot or a backup. */

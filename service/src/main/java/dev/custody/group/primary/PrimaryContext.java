@@ -190,6 +190,11 @@ public final class PrimaryContext {
         return isRepairExpected;
     }
 
+    /** Returns whether any node of the peer region is reachable, whatever the state of this group there. */
+    public boolean isLinkUp() {
+        return shard.linkNetwork().listNodes().stream().anyMatch(shard.linkNetwork()::isReachable);
+    }
+
     public boolean isStopped() {
         return stopped;
     }
