@@ -75,7 +75,12 @@ public final class Names {
         return jobRequestId + ROW_SEPARATOR + rowIndex;
     }
 
-    /** Reverses {@link #formatRowRequestId}, and returns any other ID unchanged. */
+    /** Returns the ID under which a group logs that the request's managed servers did not start. */
+    public static String formatServerFailureId(String jobRequestId) {
+        return jobRequestId + ROW_SEPARATOR + "servers";
+    }
+
+    /** Reverses {@link #formatRowRequestId} and {@link #formatServerFailureId}, and returns any other ID unchanged. */
     public static String parseJobRequestId(String requestId) {
         return requestId.split(ROW_SEPARATOR, 2)[0];
     }

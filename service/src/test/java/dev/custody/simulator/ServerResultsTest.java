@@ -4,6 +4,7 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.AuditEvent;
 import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
@@ -13,6 +14,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +44,13 @@ class ServerResultsTest {
         assertThat(result.reason()).isEqualTo(RefusalReason.SERVERS_NOT_RUNNING);
         assertThat(result.message()).endsWith("not running: db on south-2: failed (unknown driver=absent)");
         assertThat(listConditions(action)).map(ServerCondition::state).containsExactly(ServerCondition.State.FAILED);
+        pair.scheduler.runFor(Duration.ofSeconds(3));
+        assertThat((action == JobAction.FAILOVER ? pair.north : pair.south)
+                        .region()
+                        .listAuditEvents(GROUP_NAME)
+                        .getLast())
+                .extracting(AuditEvent::requestId, AuditEvent::actor, AuditEvent::outcome, AuditEvent::detail)
+                .containsExactly("request", "ann", "failed", "servers_not_running: " + result.message());
     }
 
     private CommandResult runCommand(JobAction action, String driverName) {

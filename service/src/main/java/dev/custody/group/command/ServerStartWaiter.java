@@ -7,6 +7,8 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.RequestTable;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
@@ -42,15 +44,18 @@ public record ServerStartWaiter(
         return switch (request) {
             case GroupRequest.TakeOver takeOver
             when !takeOver.attempt().dryRun() && takeOver.planned() == null ->
-                wrapResponder(JobAction.TAKEOVER, JobTarget.NONE, respond);
+                wrapResponder(takeOver.attempt().requestId(), JobAction.TAKEOVER, JobTarget.NONE, respond);
             case GroupRequest.Change change
-            when !change.attempt().dryRun() -> wrapResponder(change.action(), change.target(), respond);
-            case GroupRequest.AbortAttempt abort -> wrapResponder(abort.action(), abort.target(), respond);
+            when !change.attempt().dryRun() ->
+                wrapResponder(change.attempt().requestId(), change.action(), change.target(), respond);
+            case GroupRequest.AbortAttempt abort ->
+                wrapResponder(abort.requestId(), abort.action(), abort.target(), respond);
             default -> respond;
         };
     }
 
-    private Consumer<GroupReply> wrapResponder(JobAction action, JobTarget target, Consumer<GroupReply> respond) {
+    private Consumer<GroupReply> wrapResponder(
+            String requestId, JobAction action, JobTarget target, Consumer<GroupReply> respond) {
         return reply -> {
             CommandResult result = ((GroupReply.Command) reply).result();
             ServerQuery query = result.outcome() == Outcome.DONE ? findQuery(action, target, result.epoch()) : null;
@@ -61,9 +66,27 @@ public record ServerStartWaiter(
                 pollServers(
                         query,
                         deadlineMillis,
-                        conditions -> respond.accept(new GroupReply.Command(addConditions(result, conditions))));
+                        conditions -> auditAndRespond(requestId, addConditions(result, conditions), respond));
             }
         };
+    }
+
+    /** A failure is an entry of its own. The request's stays done, so a retry checks the servers without acting again. */
+    private void auditAndRespond(String requestId, CommandResult result, Consumer<GroupReply> respond) {
+        Runnable sendResult = () -> respond.accept(new GroupReply.Command(result));
+        RequestTable.Entry entry = context.getProposed().getRequests().findEntry(requestId);
+        if (result.outcome() == Outcome.DONE || entry == null) {
+            sendResult.run();
+        } else if (!context.isStopped()) {
+            context.propose(new GroupCommand.CloseAttempt(new RequestTable.Entry(
+                    Names.formatServerFailureId(requestId),
+                    entry.action(),
+                    entry.attemptNumber(),
+                    entry.operator(),
+                    context.getLoop().getWallClockMillis(),
+                    result)));
+            context.getLog().runAfterCommit(sendResult);
+        }
     }
 
     /** Returns null if the command, which ended at {@code epoch}, starts no server. */
