@@ -157,7 +157,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 log.runUnderLease(() -> reader.listBackupChanges(list, respond));
             case GroupRequest.ReadAllocated read -> log.runUnderLease(() -> reader.readAllocated(read, respond));
             case GroupRequest.GetStatus _ ->
-                sendDescription(respond, () -> describer.buildStatus(divergence.countDivergence()));
+                divergence.countDivergenceForPlan(
+                        size -> sendDescription(respond, () -> describer.buildStatus(size.get())));
             case GroupRequest.GetQuickStatus _ ->
                 sendDescription(respond, () -> describer.buildStatus(divergence.estimateDivergence()));
             case GroupRequest.GetDetail detail ->

@@ -8,6 +8,7 @@ import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.ChangeEstimate;
 import dev.custody.storage.Layers.ExtentSlice;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -28,7 +29,7 @@ public record ChangeSize(long changedBytes, long dataBytes) {
     public static ChangeSize countChanges(
             Layers layers, long baseLayerId, long layerId, Consumer<CorruptDataException> onDamage) {
         ChangeEstimate estimate = layers.estimateChanges(baseLayerId, layerId);
-        if (estimate.extentCount() == 0 || estimate.extentCount() > MAX_COUNTED_EXTENTS) {
+        if (estimate.extentCount() == 0 || exceedsCountLimit(estimate)) {
             return convertEstimate(estimate);
         }
         try {
@@ -48,19 +49,30 @@ public record ChangeSize(long changedBytes, long dataBytes) {
                 : countChanges(layers, baseLayerId, layerId, _ -> {}).dataBytes();
     }
 
-    private static ChangeSize sumExtents(Layers layers, long baseLayerId, long layerId) {
+    /** Returns whether {@link #countChanges} would return upper bounds. */
+    public static boolean exceedsCountLimit(ChangeEstimate estimate) {
+        return estimate.extentCount() > MAX_COUNTED_EXTENTS;
+    }
+
+    public ChangeSize addExtents(List<Extent> extents) {
         long blockCount = 0;
         long dataBlockCount = 0;
+        for (Extent extent : extents) {
+            blockCount += extent.countBlocks();
+            dataBlockCount += extent.zero() ? 0 : extent.countBlocks();
+        }
+        return new ChangeSize(changedBytes + blockCount * BLOCK_BYTES, dataBytes + dataBlockCount * BLOCK_BYTES);
+    }
+
+    private static ChangeSize sumExtents(Layers layers, long baseLayerId, long layerId) {
+        ChangeSize size = new ChangeSize(0, 0);
         for (long address = 0; address < Blocks.END_ADDRESS; ) {
             ExtentSlice slice =
                     layers.listChanges(baseLayerId, layerId, address, Blocks.END_ADDRESS, MAX_COUNTED_EXTENTS);
-            for (Extent extent : slice.extents()) {
-                blockCount += extent.countBlocks();
-                dataBlockCount += extent.zero() ? 0 : extent.countBlocks();
-            }
+            size = size.addExtents(slice.extents());
             address = slice.endAddress();
         }
-        return new ChangeSize(blockCount * BLOCK_BYTES, dataBlockCount * BLOCK_BYTES);
+        return size;
     }
 
     private static ChangeSize convertEstimate(ChangeEstimate estimate) {

@@ -1,5 +1,6 @@
 package dev.custody.group.backup;
 
+import dev.custody.group.primary.ChangeCounter;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
@@ -15,6 +16,7 @@ import dev.custody.storage.Layers;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Measures how the live disks and the backups differ from their fork, reading only the ranges written since. */
@@ -24,11 +26,15 @@ public final class Divergence {
     /** Lets the other stand-downs of a storm, and its small deltas, go first. */
     private static final long COMPARISON_DELAY_MILLIS = 2_000;
 
+    /** Leaves time for the rest of a status within the API's timeout. */
+    private static final Duration COUNT_TIMEOUT = Duration.ofMillis(750);
+
     private static final long NOT_SCHEDULED = Long.MIN_VALUE;
 
     private record LayerPair(long forkLayerId, long headLayerId) {}
 
     private final PrimaryContext context;
+    private final ChangeCounter counter;
     private boolean isComparingBackup;
     private long comparisonStartMillis = NOT_SCHEDULED;
 
@@ -39,6 +45,7 @@ public final class Divergence {
 
     public Divergence(PrimaryContext context) {
         this.context = context;
+        this.counter = new ChangeCounter(context, () -> getDivergedLayers().forkLayerId());
     }
 
     public void handleWriteCommit() {
@@ -52,6 +59,28 @@ public final class Divergence {
             countedSize = countChanges(layers.forkLayerId(), layers.headLayerId());
         }
         return countedSize;
+    }
+
+    /** Like {@link #countDivergence}, but scans any number of ranges if a plan may need them and some may be trimmed. */
+    public void countDivergenceForPlan(Consumer<Supplier<ChangeSize>> callback) {
+        if (needsScan()) {
+            counter.countChanges(
+                    COUNT_TIMEOUT, size -> callback.accept(size == null ? this::countDivergence : () -> size));
+        } else {
+            callback.accept(this::countDivergence);
+        }
+    }
+
+    /** An estimate against {@link Layers#EMPTY} does not show whether there are zeroes. */
+    private boolean needsScan() {
+        if (!context.getCommitted().getCustody().isSplit()) {
+            return false;
+        }
+        LayerPair layers = getDivergedLayers();
+        Layers.ChangeEstimate estimate =
+                context.getLayers().estimateChanges(layers.forkLayerId(), layers.headLayerId());
+        return ChangeSize.exceedsCountLimit(estimate)
+                && (layers.forkLayerId() == Layers.EMPTY || estimate.dataBlockCount() < estimate.blockCount());
     }
 
     /** Returns upper bounds, in time independent of the divergence. */
