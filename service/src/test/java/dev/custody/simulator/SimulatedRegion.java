@@ -41,6 +41,7 @@ final class SimulatedRegion {
     private final JobStore jobStore = new InMemoryJobStore();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private SimulatedNode.NodeProcess controller;
+    private Duration auditDelay = AUDIT_DELAY;
     private BiFunction<SimulatedEventLoop, Network, ServerSupervisor> supervisorFactory =
             (loop, _) -> new SimulatedServers(loop);
 
@@ -95,6 +96,10 @@ final class SimulatedRegion {
         supervisorFactory = factory;
     }
 
+    void setAuditDelay(Duration delay) {
+        auditDelay = delay;
+    }
+
     ShardContext connectNode(NodeId id, SimulatedEventLoop loop) {
         Network regionNetwork = network.attachNode(id, loop, listNodeNames());
         return new ShardContext(
@@ -105,7 +110,7 @@ final class SimulatedRegion {
                 supervisorFactory.apply(loop, regionNetwork),
                 UnaryOperator.identity(),
                 () -> pair,
-                (events, onDurable) -> loop.schedule(AUDIT_DELAY, () -> {
+                (events, onDurable) -> loop.schedule(auditDelay, () -> {
                     auditEvents.addAll(events);
                     onDurable.run();
                 }));

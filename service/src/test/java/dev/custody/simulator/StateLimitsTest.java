@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,6 +148,65 @@ final class StateLimitsTest {
         pair.link.healPartitions();
         pair.awaitMirrored();
         completeJob(north, JobAction.RELEASE, JobTarget.NONE);
+    }
+
+    @Test
+    void limitsSnapshotsOfFlappingLinkAndStillMirrorsEveryWrite() {
+        var maxSnapshotCount = new AtomicInteger();
+        pair.link.setDropFilter(message -> {
+            if (message instanceof MirrorMessage.CustodyQuery query) {
+                maxSnapshotCount.accumulateAndGet(
+                        query.report().record().snapshotIds().size(), Math::max);
+            }
+            return message instanceof MirrorMessage.DeltaChunk;
+        });
+        for (int index = 0; index < 40; index++) {
+            pair.cutLink();
+            pair.awaitStatus(north, status -> status.protection() == Protection.PEER_UNREACHABLE);
+            pair.writeBytes(north, 512);
+            pair.link.healPartitions();
+            pair.scheduler.runFor(Duration.ofSeconds(6));
+        }
+        assertThat(maxSnapshotCount).hasValue(32);
+
+        pair.link.setDropFilter(_ -> false);
+        pair.awaitMirrored();
+        south.forceTakeover(GROUP_NAME);
+        assertThat(south.readImage(GROUP_NAME, null)).isEqualTo(north.readImage(GROUP_NAME, null));
+    }
+
+    @Test
+    void limitsClonesThatReadFromOneGroup() {
+        // A clone cannot finish its copy without space.
+        north.region().listNodes().forEach(SimulatedNode::fillVolume);
+        IntFunction<CommandResult> restore = index -> north.runJob(
+                GROUP_NAME,
+                JobAction.RESTORE_AS_GROUP,
+                false,
+                new JobTarget(fixture.backupId, "clone-" + index, false));
+
+        assertThat(repeatUntilRefused(20, restore)).isEqualTo(16);
+
+        north.region().listNodes().forEach(SimulatedNode::freeVolume);
+        pair.awaitMirrored(north, "clone-0");
+        assertThat(restore.apply(20).outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void limitsChangesThatAuditTrailHasNotStored() {
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        Duration outage = Duration.ofMinutes(5);
+        north.region().setAuditDelay(outage);
+        IntFunction<CommandResult> hold = index -> north.awaitReply(
+                        GROUP_NAME, createChange("hold-" + index, JobAction.HOLD_BACKUP, north.awaitStatus(GROUP_NAME)))
+                .result();
+
+        assertThat(repeatUntilRefused(300, hold)).isEqualTo(256);
+        completeJob(north, JobAction.TAKEOVER, JobTarget.NONE);
+
+        north.region().setAuditDelay(Duration.ofMillis(1));
+        pair.scheduler.runFor(outage.plusSeconds(10));
+        assertThat(hold.apply(300).outcome()).isEqualTo(Outcome.DONE);
     }
 
     @Test
