@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.jobs.Job;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.Delta;
+import dev.custody.mirror.MirrorMessage;
+import dev.custody.mirror.PeerReport;
 import dev.custody.model.Blocks;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
@@ -12,6 +15,8 @@ import dev.custody.model.Protection;
 import dev.custody.model.Reprotection;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +72,50 @@ class ReprotectionTest {
         awaitSettledJob();
 
         assertThat(getResyncJob().unprotectedGroups()).isEmpty();
+    }
+
+    @Test
+    void newPrimaryReportsTotalBytesWithoutPeerReport() {
+        pair.cutLink();
+        pair.restartRegion(pair.north, _ -> {});
+
+        var request = new GroupRequest.GetResyncProgress(getResyncJob().getRequestId());
+        assertThat(pair.north.awaitReply(GROUP_NAME, request).totalBytes()).isEqualTo(Blocks.BLOCK_BYTES);
+    }
+
+    @Test
+    void reportsPriorityChangeAfterFirstDeltaUntilGroupIsProtected() {
+        var lastReport = new AtomicReference<PeerReport>();
+        var firstDelta = new AtomicReference<Delta>();
+        var deliverableDeltaCount = new AtomicInteger();
+        pair.link.setDropFilter(message -> {
+            if (message instanceof MirrorMessage.CustodyQuery query
+                    && query.report().record().custody().isStandby()) {
+                lastReport.set(query.report());
+            }
+            if (message instanceof MirrorMessage.DeltaChunk chunk) {
+                firstDelta.compareAndSet(null, chunk.delta());
+                return deliverableDeltaCount.get() < (chunk.delta().equals(firstDelta.get()) ? 1 : 2);
+            }
+            return false;
+        });
+        pair.runJob(pair.south, JobAction.RESUME_MIRROR);
+        pair.scheduler.runUntil("the first delta starts", () -> firstDelta.get() != null, Site.RECOVERY_TIMEOUT);
+        pair.writeBytes(pair.south, Blocks.BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(70));
+        deliverableDeltaCount.set(1);
+        pair.scheduler.runFor(OBSERVATION_TIME);
+        assertThat(readReprotection()).isEqualTo(Reprotection.CATCHING_UP);
+
+        pair.north.awaitReply(
+                GROUP_NAME, new GroupRequest.PrioritizeResync(getResyncJob().getRequestId(), 1, 1));
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(lastReport.get().resyncPriority()).isEqualTo(1);
+
+        deliverableDeltaCount.set(2);
+        awaitSettledJob();
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(lastReport.get().resyncPriority()).isNull();
     }
 
     private void awaitSettledJob() {

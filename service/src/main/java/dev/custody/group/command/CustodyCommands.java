@@ -216,7 +216,7 @@ public final class CustodyCommands {
             hasReservation = true;
             reservations.reserveSpace(context.getGroupId(), requiredBytes);
         }
-        run.finish(result, entry -> new GroupCommand.BeginStandDown(entry, demotion));
+        run.finish(result, entry -> new GroupCommand.BeginStandDown(entry, demotion, requiredBytes));
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.custody.group.command;
 
+import dev.custody.custody.RegionCustody;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.PrimaryContext;
@@ -32,11 +33,18 @@ public final class ResyncRequests {
         this.resyncDataBytes = resyncDataBytes;
     }
 
-    /** Notices protection that ends again before the job's next poll. */
+    /** Notices protection that ends again before the job's next poll, and removes an ended resync's priority. */
     public void advance() {
         String requestId = context.getCommitted().getResync().findRequestId();
         if (requestId != null && computeReprotection(requestId) == Reprotection.PROTECTED) {
             protectedRequestId = requestId;
+        }
+        GroupState state = context.getProposed();
+        if (requestId != null
+                && state.getResync().findPriority() != null
+                && state.getResync().isLatest(requestId)
+                && !isAwaitingProtection(requestId)) {
+            context.propose(new GroupCommand.SetResyncPriority(requestId, null, Integer.MAX_VALUE));
         }
     }
 
@@ -46,9 +54,9 @@ public final class ResyncRequests {
         RequestTable.Entry entry = state.getRequests().findEntry(request.requestId());
         // The group keeps one priority, which a job that has ended or has yet to begin must not take from a running
         // one.
-        boolean isApplicable = state.getCustody().isResyncing()
-                ? state.getResync().isLatest(request.requestId())
-                : entry == null || !entry.hasActed();
+        boolean isApplicable = state.getResync().isLatest(request.requestId())
+                ? isAwaitingProtection(request.requestId())
+                : !state.getCustody().isResyncing() && (entry == null || !entry.hasActed());
         if (isApplicable && !state.getResync().hasPriority(request.requestId(), request.version())) {
             context.propose(
                     new GroupCommand.SetResyncPriority(request.requestId(), request.priority(), request.version()));
@@ -64,7 +72,7 @@ public final class ResyncRequests {
             return new GroupReply.ResyncProgress(
                     false,
                     false,
-                    mirror.getPeerUnmirroredBytes(),
+                    mirror.getPeerUnmirroredBytes(0),
                     0,
                     RateHistory.EMPTY,
                     0,
@@ -74,16 +82,23 @@ public final class ResyncRequests {
         }
         boolean isComplete = !state.getCustody().isResyncing();
         long receivedBytes = state.getResync().getReceivedBytes();
+        long expectedBytes = mirror.getPeerUnmirroredBytes(state.getResync().getExpectedBytes());
         return new GroupReply.ResyncProgress(
                 true,
                 isComplete,
-                isComplete ? receivedBytes : Math.max(receivedBytes, mirror.getPeerUnmirroredBytes()),
+                isComplete ? receivedBytes : Math.max(receivedBytes, expectedBytes),
                 receivedBytes,
                 RateHistory.fromEstimator(resyncDataBytes, context.getLoop().getMonotonicMillis()),
                 mirror.getReceiver().countResyncLinkBytes(request.intervalMillis()),
                 ceilingBytesPerSecond,
                 peerNodeCount,
                 computeReprotection(request.requestId()));
+    }
+
+    private boolean isAwaitingProtection(String latestRequestId) {
+        RegionCustody custody = context.getProposed().getCustody();
+        return custody.isResyncing()
+                || (custody.current().isStandby() && computeReprotection(latestRequestId) != Reprotection.PROTECTED);
     }
 
     /** Only the survivor can judge protection, so this follows its last report. */

@@ -55,9 +55,6 @@ public final class DeltaSender {
     /** The snapshot taken for the next transfer. */
     private @Nullable UUID preparedSnapshotId;
 
-    /** Also applies to the deltas that follow the resync's own, until the group is protected. */
-    private @Nullable Integer resyncPriority;
-
     private long transferStartMillis;
     private long transferBytes;
 
@@ -166,9 +163,7 @@ public final class DeltaSender {
             forgetPreviousTransfer();
             return;
         }
-        if (report.record().atFork() || (resyncPriority != null && isProtected(report))) {
-            resyncPriority = report.resyncPriority();
-        }
+
         Retained staged = context.getCommitted().getChain().findSnapshot(report.stagedTargetId());
         if (transfer != null) {
             // The standby refuses a delta older than the one it is staging, which an earlier primary may have begun.
@@ -331,7 +326,7 @@ public final class DeltaSender {
         return isProtected(report)
                 ? Precedence.createProtected(getSpec().rpoMillis() - ageMillis.getAsLong())
                 : Precedence.createUnprotected(
-                        requireNonNullElse(resyncPriority, getSpec().priority()),
+                        requireNonNullElse(report.resyncPriority(), getSpec().priority()),
                         report.record().atFork());
     }
 

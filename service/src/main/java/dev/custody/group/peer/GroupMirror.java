@@ -142,9 +142,9 @@ public final class GroupMirror {
         return receiver;
     }
 
-    /** Returns an upper bound on what the peer would have to send to this region, by its last report. */
-    public long getPeerUnmirroredBytes() {
-        return peerReport == null ? 0 : peerReport.unmirroredBytes();
+    /** Returns an upper bound on what the peer would have to send to this region, by its last report if there is one. */
+    public long getPeerUnmirroredBytes(long defaultBytes) {
+        return peerReport == null ? defaultBytes : peerReport.unmirroredBytes();
     }
 
     public boolean canSendDeltas() {
@@ -394,6 +394,6 @@ public final class GroupMirror {
 
     private @Nullable Integer findResyncPriority() {
         GroupState state = context.getCommitted();
-        return state.getCustody().isResyncing() ? state.getResync().findPriority() : null;
+        return state.getCustody().current().isStandby() ? state.getResync().findPriority() : null;
     }
 }

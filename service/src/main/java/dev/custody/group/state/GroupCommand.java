@@ -186,7 +186,9 @@ public sealed interface GroupCommand {
     @Stored("BeginStandDown")
     record BeginStandDown(
             @Stored("request") RequestTable.Entry request,
-            @Stored("demotion") Demotion demotion) implements GroupCommand {}
+            @Stored("demotion") Demotion demotion,
+            @Stored("expectedBytes") long expectedBytes)
+            implements GroupCommand {}
 
     /** Fences writes, labels everything after the fork as the backup, and makes the region standby at the fork. */
     @Stored("Seal")

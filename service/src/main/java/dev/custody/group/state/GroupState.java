@@ -346,9 +346,9 @@ public final class GroupState {
                 // A handover needs the final snapshot.
                 paused = false;
             }
-            case GroupCommand.BeginStandDown(RequestTable.Entry request, Demotion demotion) -> {
+            case GroupCommand.BeginStandDown(RequestTable.Entry request, Demotion demotion, long expectedBytes) -> {
                 requests.putEntry(request);
-                resync.beginResync(demotion.requestId(), custody.atFork());
+                resync.beginResync(demotion.requestId(), custody.atFork(), expectedBytes);
                 custody = custody.beginDemotion(demotion);
             }
             case GroupCommand.Seal seal -> {

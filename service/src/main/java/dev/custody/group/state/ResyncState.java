@@ -18,6 +18,10 @@ public final class ResyncState {
     @Stored("receivedBytes")
     private long receivedBytes;
 
+    /** The survivor's upper bound on that data at the stand-down. */
+    @Stored("expectedBytes")
+    private long expectedBytes;
+
     /** It can arrive before its job reaches the group, and applies only to that job's resync. */
     @Stored("priority")
     private GroupCommand.@Nullable SetResyncPriority priority;
@@ -28,6 +32,10 @@ public final class ResyncState {
 
     public boolean isLatest(String otherRequestId) {
         return otherRequestId.equals(requestId);
+    }
+
+    public long getExpectedBytes() {
+        return expectedBytes;
     }
 
     public long getReceivedBytes() {
@@ -54,9 +62,10 @@ public final class ResyncState {
         return findBackup(backups, getFirstRequestId());
     }
 
-    void beginResync(String newRequestId, boolean isAtFork) {
+    void beginResync(String newRequestId, boolean isAtFork, long newExpectedBytes) {
         incompleteRequestId = isAtFork ? getFirstRequestId() : null;
         requestId = newRequestId;
+        expectedBytes = newExpectedBytes;
         receivedBytes = 0;
     }
 
