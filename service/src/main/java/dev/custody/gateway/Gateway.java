@@ -36,11 +36,12 @@ public final class Gateway {
 
     private final Map<WriterKey, DiskWriter> writers = new HashMap<>();
 
-    /** A handle from an earlier custody or of a fenced instance must not fail the writes of a current one. */
+    /** A handle from an earlier custody, from before a recovery or of a fenced instance must not fail the writes of a current one. */
     private record WriterKey(
             UUID groupId,
             int diskNumber,
             long activeSinceEpoch,
+            long recoveryTerm,
             @Nullable UUID instanceId) {}
 
     public Gateway(EventLoop loop, GroupClient client, Catalog catalog, LocalClients clients) {
@@ -115,7 +116,11 @@ public final class Gateway {
             return;
         }
         var key = new WriterKey(
-                group.groupId(), attachment.diskNumber(), attachment.activeSinceEpoch(), export.instanceId());
+                group.groupId(),
+                attachment.diskNumber(),
+                attachment.activeSinceEpoch(),
+                attachment.recoveryTerm(),
+                export.instanceId());
         DiskWriter existing = writers.get(key);
         if (existing != null && existing.isSuperseded(reply.writerSessionId(), attachment.logIndex())) {
             existing.handleFence();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicas the nodes that should hold the group, preferred primary first; only the controller changes it
  * @param term 0 until the first primary is chosen; only replication changes it, {@code primary} and {@code inSync}
  * @param failoverTerm the latest term that did not begin with a handover by the running primary
+ * @param recoveryTerm the term of the latest recovery that may have lost committed entries, or 0
  */
 public record Placement(
         @Stored("groupId") UUID groupId,
@@ -22,13 +23,42 @@ public record Placement(
         @Stored("term") long term,
         @Stored("failoverTerm") long failoverTerm,
         @Stored("primary") @Nullable NodeId primary,
-        @Stored("inSync") List<NodeId> inSync) {
+        @Stored("inSync") List<NodeId> inSync,
+        @Stored("recoveryTerm") long recoveryTerm) {
+    public Placement(
+            UUID groupId,
+            String groupName,
+            int version,
+            String homeNode,
+            List<String> replicas,
+            long term,
+            long failoverTerm,
+            @Nullable NodeId primary,
+            List<NodeId> inSync) {
+        this(groupId, groupName, version, homeNode, replicas, term, failoverTerm, primary, inSync, 0);
+    }
+
+    public Placement markLossyRecovery() {
+        return new Placement(
+                groupId, groupName, version, homeNode, replicas, term, failoverTerm, primary, inSync, term);
+    }
+
     public Placement withVersion(int newVersion) {
-        return new Placement(groupId, groupName, newVersion, homeNode, replicas, term, failoverTerm, primary, inSync);
+        return new Placement(
+                groupId, groupName, newVersion, homeNode, replicas, term, failoverTerm, primary, inSync, recoveryTerm);
     }
 
     public Placement withReplicas(String newHomeNode, List<String> newReplicas) {
         return new Placement(
-                groupId, groupName, version, newHomeNode, newReplicas, term, failoverTerm, primary, inSync);
+                groupId,
+                groupName,
+                version,
+                newHomeNode,
+                newReplicas,
+                term,
+                failoverTerm,
+                primary,
+                inSync,
+                recoveryTerm);
     }
 }

@@ -61,6 +61,10 @@ public final class GroupRecovery {
         }
         // The new term fences a primary that is still running. Without a primary, a comparison accepts any copy.
         List<NodeId> members = Placements.createUnverifiedMembers(sources);
-        return new Plan.Accepted(Placements.replaceTerm(placement, placement.term() + 1, null, members), true, risk);
+        return new Plan.Accepted(
+                Placements.replaceTerm(placement, placement.term() + 1, null, members)
+                        .markLossyRecovery(),
+                true,
+                risk);
     }
 }

@@ -74,6 +74,7 @@ final class Placements {
                 term,
                 failoverTerm,
                 primary,
-                inSync.stream().sorted(orderByPreference(placement)).toList());
+                inSync.stream().sorted(orderByPreference(placement)).toList(),
+                placement.recoveryTerm());
     }
 }

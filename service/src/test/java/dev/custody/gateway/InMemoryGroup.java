@@ -93,7 +93,7 @@ public final class InMemoryGroup {
     }
 
     public synchronized void openSessionOfAnotherGateway() {
-        var attachment = new Attachment(0, content.length, activeSinceEpoch, null, null, logIndex);
+        var attachment = new Attachment(0, content.length, activeSinceEpoch, null, null, logIndex, 0);
         openWriter(new GroupRequest.OpenWriter(attachment, gatewayId + 1, sessionId + 1, sessionId));
     }
 
@@ -123,7 +123,7 @@ public final class InMemoryGroup {
         if (attach.epoch() != null && attach.epoch() != activeSinceEpoch) {
             return new GroupReply.Attached(DiskError.NOT_ACTIVE, "not active since " + attach.epoch(), null, 0);
         }
-        var attachment = new Attachment(0, content.length, activeSinceEpoch, attach.backupId(), null, logIndex);
+        var attachment = new Attachment(0, content.length, activeSinceEpoch, attach.backupId(), null, logIndex, 0);
         return new GroupReply.Attached(null, "", attachment, sessionId);
     }
 

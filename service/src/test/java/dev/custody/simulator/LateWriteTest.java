@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.gateway.AttachResult;
 import dev.custody.gateway.DiskHandle;
 import dev.custody.gateway.ExportName;
+import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.Names;
+import dev.custody.replication.GroupRecovery;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -91,5 +96,50 @@ final class LateWriteTest {
         primary.crash();
 
         assertThat(idle.writeByte(3)).isNull();
+    }
+
+    @Test
+    void rejectsAConnectionThatAttachedBeforeARecoveryShortenedTheLog() {
+        List<SimulatedNode> nodes = pair.north.region().listNodes();
+        SimulatedNode outdated = gateways.get(1);
+        Set<String> lostNodes = Set.of(primary.getName(), gateways.getFirst().getName());
+        pair.north
+                .region()
+                .getNetwork()
+                .partitionNodes(
+                        List.of(outdated.getName()), lostNodes.stream().sorted().toList());
+        var earlier = new Connection(0);
+        for (int index = 0; index < 100; index++) {
+            assertThat(earlier.writeByte(1)).isNull();
+        }
+        var attach = new GroupRequest.Attach("data", null, null);
+        Attachment abandoned =
+                pair.north.awaitReply(PairFixture.GROUP_NAME, attach).attachment();
+
+        // The attachment stands for a gateway on a node without replicas, which outlives the recovery.
+        nodes.forEach(SimulatedNode::crash);
+        primary.wipeDisk();
+        gateways.getFirst().wipeDisk();
+        pair.north.region().getNetwork().healPartitions();
+        var catalog = pair.north.region().getCatalog();
+        var plan = (GroupRecovery.Plan.Accepted) GroupRecovery.planRecovery(
+                catalog.getPlacement(Names.deriveGroupId(PairFixture.GROUP_NAME)), lostNodes, true);
+        assertThat(catalog.compareAndSet(plan.proposal())).isTrue();
+        nodes.forEach(SimulatedNode::start);
+        pair.north.awaitFullReplication();
+        pair.restartRegion(pair.north, _ -> {});
+        var current = new Connection(1);
+        assertThat(current.writeByte(2)).isNull();
+        GroupReply.Attached recovered = pair.north.awaitReply(PairFixture.GROUP_NAME, attach);
+        assertThat(recovered.attachment().logIndex()).isLessThan(abandoned.logIndex());
+
+        var lateOpen = new GroupRequest.OpenWriter(abandoned, 7, 8, recovered.writerSessionId());
+        assertThat(pair.north.awaitReply(PairFixture.GROUP_NAME, lateOpen).error())
+                .isEqualTo(DiskError.WRITER_FENCED);
+        var lateWrite = new GroupRequest.Write(abandoned, 8, 1, 0, 1, new byte[] {1});
+        assertThat(pair.north.awaitReply(PairFixture.GROUP_NAME, lateWrite).error())
+                .isEqualTo(DiskError.WRITER_FENCED);
+        assertThat(current.readByte()).isEqualTo(2);
+        assertThat(current.writeByte(3)).isNull();
     }
 }

@@ -103,7 +103,8 @@ public final class DiskReader {
                 custody.activeSinceEpoch(),
                 request.backupId(),
                 request.epoch() == null ? null : new Attachment.ServerIdentity(request.instanceId()),
-                state.getLogIndex());
+                state.getLogIndex(),
+                context.getRecoveryTerm());
         if (request.instanceId() != null && state.getOwners().isFenced(attachment)) {
             return refuseAttach(
                     DiskError.WRITER_FENCED,

@@ -110,7 +110,9 @@ public final class DiskWriter {
         }
         GroupState state = context.getProposed();
         DiskError error = DiskReader.checkAccess(state, attachment, offset, length);
-        return error == null && state.getOwners().isFenced(attachment) ? DiskError.WRITER_FENCED : error;
+        boolean isFenced = attachment.recoveryTerm() != context.getRecoveryTerm()
+                || state.getOwners().isFenced(attachment);
+        return error == null && isFenced ? DiskError.WRITER_FENCED : error;
     }
 
     private @Nullable DiskError checkWrite(GroupRequest.Write request, WriterState writer) {

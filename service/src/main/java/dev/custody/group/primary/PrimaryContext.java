@@ -81,6 +81,10 @@ public final class PrimaryContext {
         return placement.failoverTerm() <= term && term <= log.getTerm();
     }
 
+    public long getRecoveryTerm() {
+        return placement.recoveryTerm();
+    }
+
     public ReplicatedLog getLog() {
         return log;
     }

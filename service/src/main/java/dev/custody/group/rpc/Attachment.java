@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param backupId the backup that holds the disk, which is then read-only; null for a live disk
  * @param server null for a tool, whose export name has no epoch
  * @param logIndex the last committed entry at the attach; a later write through another gateway ends the right to write
+ * @param recoveryTerm the placement's at the attach; {@code logIndex} is comparable only while it is unchanged
  */
 public record Attachment(
         @Wire(1) int diskNumber,
@@ -18,11 +19,12 @@ public record Attachment(
         @Wire(3) long activeSinceEpoch,
         @Wire(4) @Nullable String backupId,
         @Wire(5) @Nullable ServerIdentity server,
-        @Wire(6) long logIndex) {
+        @Wire(6) long logIndex,
+        @Wire(7) long recoveryTerm) {
     /** {@code instanceId} is null if the export name has none. */
     public record ServerIdentity(@Wire(1) @Nullable UUID instanceId) {}
 
     public Attachment(int diskNumber, long sizeBytes, long activeSinceEpoch, @Nullable String backupId) {
-        this(diskNumber, sizeBytes, activeSinceEpoch, backupId, null, 0);
+        this(diskNumber, sizeBytes, activeSinceEpoch, backupId, null, 0, 0);
     }
 }
