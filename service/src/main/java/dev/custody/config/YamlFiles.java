@@ -3,10 +3,12 @@ package dev.custody.config;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Map;
 
 /**
  * Reads and writes records as YAML or, for a file name ending in {@code .json}, as JSON. Keys are the record's
@@ -21,7 +23,13 @@ public final class YamlFiles {
 
     /** Throws {@link InvalidFileException} if the file cannot be read or does not hold a valid {@code type}. */
     public static <T> T read(Path file, Class<T> type) {
+        return read(file, type, Map.of());
+    }
+
+    /** The file's first top-level key that is in {@code typeByKey} selects the type. */
+    public static <T> T read(Path file, Class<? extends T> defaultType, Map<String, Class<? extends T>> typeByKey) {
         Document document = new Document(file.toString(), TextFiles.readBytes(file, MAX_FILE_BYTES));
+        Class<? extends T> type = typeByKey.isEmpty() ? defaultType : selectType(document, defaultType, typeByKey);
         try (JsonParser parser = document.createParser()) {
             T value = parser.nextToken() == null ? null : document.getMapper().readValue(parser, type);
             if (value == null) {
@@ -66,6 +74,25 @@ public final class YamlFiles {
             TextFiles.replaceFile(file, Mappers.selectMapper(file.toString()).writeValueAsBytes(value));
         } catch (JsonProcessingException exception) {
             throw new UncheckedIOException("cannot encode " + file + ": " + exception, exception);
+        }
+    }
+
+    private static <T> Class<? extends T> selectType(
+            Document document, Class<? extends T> defaultType, Map<String, Class<? extends T>> typeByKey) {
+        try (JsonParser parser = document.createParser()) {
+            parser.nextToken();
+            while (parser.nextToken() == JsonToken.FIELD_NAME) {
+                Class<? extends T> type = typeByKey.get(parser.currentName());
+                if (type != null) {
+                    return type;
+                }
+                parser.nextToken();
+                parser.skipChildren();
+            }
+            return defaultType;
+        } catch (IOException exception) {
+            // The read that follows reports the same error with its location.
+            return defaultType;
         }
     }
 }

@@ -9,6 +9,7 @@ import dev.custody.model.LostRange;
 import dev.custody.model.Names;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * Exports a backup as sparse raw files and a manifest. The files are written in a hidden staging directory and get their
@@ -24,6 +26,7 @@ import java.util.function.LongConsumer;
  */
 public final class BackupExporter {
     public static final String MANIFEST_FILE_NAME = "manifest.json";
+    private static final String STAGING_PREFIX = ".partial-export-";
 
     private final ClusterClient cluster;
     private final Consumer<String> warningListener;
@@ -41,28 +44,54 @@ public final class BackupExporter {
     public ExportManifest exportBackup(String backupId, Path outputDirectory) throws IOException {
         Map.Entry<String, BackupView> location = cluster.locateBackup(backupId);
         BackupView backup = location.getValue();
-        List<String> fileNames = new ArrayList<>();
-        backup.spec().listDisks().forEach(disk -> fileNames.add(formatFileName(disk)));
-        fileNames.add(MANIFEST_FILE_NAME);
+        List<String> fileNames = listFileNames(backup);
         for (String fileName : fileNames) {
             if (Files.exists(outputDirectory.resolve(fileName), LinkOption.NOFOLLOW_LINKS)) {
                 throw new IOException(outputDirectory.resolve(fileName)
                         + " already exists; choose another --output-directory or remove the file");
             }
         }
-        Path stagingDirectory = Files.createTempDirectory(Files.createDirectories(outputDirectory), ".partial-export-");
+        Path stagingDirectory = Files.createTempDirectory(Files.createDirectories(outputDirectory), STAGING_PREFIX);
+        List<Path> uncommittedFiles = new ArrayList<>();
         try {
             ExportManifest manifest = writeFiles(cluster.getRegion(location.getKey()), backup, stagingDirectory);
             for (String fileName : fileNames) {
-                Files.move(stagingDirectory.resolve(fileName), outputDirectory.resolve(fileName));
+                uncommittedFiles.add(Files.move(stagingDirectory.resolve(fileName), outputDirectory.resolve(fileName)));
                 syncPath(outputDirectory);
             }
+            uncommittedFiles.clear();
             return manifest;
         } finally {
+            for (Path file : uncommittedFiles.reversed()) {
+                Files.delete(file);
+            }
             for (String fileName : fileNames) {
                 Files.deleteIfExists(stagingDirectory.resolve(fileName));
             }
             Files.delete(stagingDirectory);
+        }
+    }
+
+    /** Renames the remaining files of an export that was killed after its first rename, when all were durable. */
+    public static void finishRenames(BackupView backup, Path directory) throws IOException {
+        List<String> fileNames = listFileNames(backup);
+        if (!Files.exists(directory.resolve(fileNames.getFirst()))
+                || Files.exists(directory.resolve(MANIFEST_FILE_NAME))) {
+            return;
+        }
+        try (DirectoryStream<Path> stagingDirectories = Files.newDirectoryStream(directory, STAGING_PREFIX + "*")) {
+            for (Path stagingDirectory : stagingDirectories) {
+                List<String> stagedNames = fileNames.stream()
+                        .filter(name -> Files.exists(stagingDirectory.resolve(name)))
+                        .toList();
+                if (stagedNames.contains(MANIFEST_FILE_NAME) && !stagedNames.contains(fileNames.getFirst())) {
+                    for (String fileName : stagedNames) {
+                        Files.move(stagingDirectory.resolve(fileName), directory.resolve(fileName));
+                        syncPath(directory);
+                    }
+                    Files.delete(stagingDirectory);
+                }
+            }
         }
     }
 
@@ -108,6 +137,13 @@ public final class BackupExporter {
             receivedBytes += chunk.data().length;
             progressListener.accept(receivedBytes);
         }
+    }
+
+    private static List<String> listFileNames(BackupView backup) {
+        return Stream.concat(
+                        backup.spec().listDisks().stream().map(BackupExporter::formatFileName),
+                        Stream.of(MANIFEST_FILE_NAME))
+                .toList();
     }
 
     private static String formatFileName(DiskSpec disk) {

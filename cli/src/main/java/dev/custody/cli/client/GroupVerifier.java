@@ -22,8 +22,8 @@ public final class GroupVerifier {
     /** {@code equalDataBytes} is the allocated data found equal. */
     public record Result(String group, UUID snapshot, long equalDataBytes, List<Range> differingRanges) {}
 
-    /** Bytes that differ between the regions, or that one of them cannot read. */
-    public record Range(String disk, long offsetBytes, long lengthBytes) {}
+    /** Bytes that differ between the regions, or that {@code unreadableIn} cannot read on any replica. */
+    public record Range(String disk, long offsetBytes, long lengthBytes, List<String> unreadableIn) {}
 
     private final String groupName;
     private final ApiClient firstRegion;
@@ -68,14 +68,22 @@ public final class GroupVerifier {
         for (long offset = range.offset(); offset < range.endOffset(); ) {
             RangeDigest first = firstRegion.digestRange(groupName, narrowRange(range, offset, range.endOffset()));
             DigestRequest part = narrowRange(range, offset, first.endOffset());
-            boolean isEqual = first.sha256() != null && first.equals(secondRegion.digestRange(groupName, part));
-            dataBytes += isEqual ? first.dataBytes() : locateDifferences(part);
+            RangeDigest second = secondRegion.digestRange(groupName, part);
+            List<String> unreadableIn = new ArrayList<>();
+            if (first.sha256() == null) {
+                unreadableIn.add(firstRegion.getRegionName());
+            }
+            if (second.sha256() == null) {
+                unreadableIn.add(secondRegion.getRegionName());
+            }
+            boolean isEqual = unreadableIn.isEmpty() && first.equals(second);
+            dataBytes += isEqual ? first.dataBytes() : locateDifferences(part, unreadableIn);
             offset = first.endOffset();
         }
         return dataBytes;
     }
 
-    private long locateDifferences(DigestRequest range) {
+    private long locateDifferences(DigestRequest range, List<String> unreadableIn) {
         long blockCount = Math.ceilDiv(range.endOffset() - range.offset(), BLOCK_BYTES);
         if (blockCount > 1 && bisectionCount++ < MAX_BISECTION_COUNT) {
             long middleOffset = range.offset() + blockCount / 2 * BLOCK_BYTES;
@@ -86,10 +94,11 @@ public final class GroupVerifier {
         Range previous = differingRanges.isEmpty() ? null : differingRanges.getLast();
         if (previous != null
                 && previous.disk().equals(range.disk())
+                && previous.unreadableIn().equals(unreadableIn)
                 && previous.offsetBytes() + previous.lengthBytes() == startOffset) {
             startOffset = differingRanges.removeLast().offsetBytes();
         }
-        differingRanges.add(new Range(range.disk(), startOffset, range.endOffset() - startOffset));
+        differingRanges.add(new Range(range.disk(), startOffset, range.endOffset() - startOffset, unreadableIn));
         return 0;
     }
 

@@ -70,6 +70,7 @@ final class BackupExportCommand extends BackupReadCommand {
     private String exportToSubdirectory(ClusterClient cluster, BackupView backup, LongConsumer progressListener)
             throws IOException {
         Path directory = outputDirectory.resolve(Names.checkId("backup", backup.id()));
+        BackupExporter.finishRenames(backup, directory);
         if (BackupExporter.hasIntactExport(backup, directory)) {
             return "already in " + directory;
         }

@@ -10,13 +10,18 @@ import dev.custody.cli.client.BackupInspector;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.LostRange;
+import dev.custody.model.Names;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "verify",
@@ -32,14 +37,21 @@ final class BackupVerifyCommand extends BackupReadCommand {
             @Nullable String error,
             List<LostRange> lostRanges) {}
 
+    @Option(
+            names = "--checkpoint-directory",
+            paramLabel = "DIR",
+            description =
+                    "Record each intact copy in DIR and skip those recorded there, so that repeating the command resumes it.")
+    private @Nullable Path checkpointDirectory;
+
     @Override
     int runCommand(ClusterClient cluster) {
-        if (!selectionOptions.isSingleId()) {
+        if (!selectionOptions.isSingleId() || checkpointDirectory != null) {
             BackupListing listing = listSelectedBackups(cluster);
             return readBackups(
                     listing.backups(),
                     listing.isComplete(),
-                    (backup, progressListener) -> summarizeDisks(verifyDisks(cluster, backup, progressListener)));
+                    (backup, progressListener) -> verifyCopy(cluster, backup, progressListener));
         }
         String backupId = selectionOptions.ids.getFirst();
         ProgressPrinter progress = new ProgressPrinter(output);
@@ -62,6 +74,29 @@ final class BackupVerifyCommand extends BackupReadCommand {
                 Objects.requireNonNullElse(disk.error(), "intact")));
         output.printResult(new Document(backupId, intact, disks), table::formatRows);
         return intact ? ExitCode.DONE : ExitCode.ERROR;
+    }
+
+    private String verifyCopy(ClusterClient cluster, BackupView backup, LongConsumer progressListener)
+            throws IOException {
+        Path checkpointFile = checkpointDirectory == null
+                ? null
+                : Files.createDirectories(checkpointDirectory)
+                        .resolve("%s.%s.verified"
+                                .formatted(
+                                        Names.checkId("backup", backup.id()),
+                                        Names.checkName("region", backup.storedIn())));
+        if (checkpointFile != null && Files.exists(checkpointFile)) {
+            if (backup.lostRanges().isEmpty()) {
+                return "skipped, verified at "
+                        + Files.getLastModifiedTime(checkpointFile).toInstant().truncatedTo(ChronoUnit.SECONDS);
+            }
+            Files.delete(checkpointFile);
+        }
+        String summary = summarizeDisks(verifyDisks(cluster, backup, progressListener));
+        if (checkpointFile != null) {
+            Files.writeString(checkpointFile, summary + "\n");
+        }
+        return summary;
     }
 
     /** Throws the errors of the disks that are not intact. */

@@ -23,6 +23,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.ServerCondition;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,7 +42,7 @@ final class GroupApplyCommand extends ClusterCommand {
             names = {"-f", "--file"},
             required = true,
             paramLabel = "FILE",
-            description = "The group file, in YAML or JSON.")
+            description = "The group file or one group's spec, in YAML or JSON.")
     private Path groupFile;
 
     @Option(names = "--region", paramLabel = "REGION", description = "Change only this region's side of a split group.")
@@ -108,12 +109,17 @@ final class GroupApplyCommand extends ClusterCommand {
     }
 
     private GroupFile readValidFile(ClusterClient cluster) {
-        GroupFile file = YamlFiles.read(groupFile, GroupFile.class);
+        Record content = YamlFiles.<Record>read(
+                groupFile, GroupFile.class, Map.of("groups", GroupFile.class, "servers", GroupFile.Group.class));
+        GroupFile file = content instanceof GroupFile.Group group ? new GroupFile(List.of(group)) : (GroupFile) content;
         try {
             new GroupFileValidator(cluster.listRegionNames()).validateFile(file);
             return file;
         } catch (InvalidValueException exception) {
-            throw YamlFiles.createValueError(groupFile, exception.getPointer(), exception.getProblem());
+            String pointer = content instanceof GroupFile
+                    ? exception.getPointer()
+                    : exception.getPointer().replaceFirst("^/groups/0", "");
+            throw YamlFiles.createValueError(groupFile, pointer, exception.getProblem());
         } catch (IllegalArgumentException exception) {
             throw new InvalidFileException(groupFile + ": " + exception.getMessage(), exception);
         }

@@ -33,10 +33,30 @@ final class GroupVerifyCommand extends ClusterCommand {
                     .formatted(result.group(), result.snapshot(), formatBytes(result.equalDataBytes()));
         }
         String ranges = result.differingRanges().stream()
-                .map(range -> "  %s: %d bytes at offset %d%n"
-                        .formatted(range.disk(), range.lengthBytes(), range.offsetBytes()))
+                .map(range -> "  %s: %d bytes at offset %d%s%n"
+                        .formatted(
+                                range.disk(),
+                                range.lengthBytes(),
+                                range.offsetBytes(),
+                                range.unreadableIn().isEmpty()
+                                        ? ""
+                                        : ", unreadable in " + String.join(" and ", range.unreadableIn())))
                 .collect(Collectors.joining());
-        return "%s: differs or is unreadable at snapshot %s%n%sTo replace the bad copy: custody resync %s --stand-down REGION --reseed"
-                .formatted(result.group(), result.snapshot(), ranges, result.group());
+        return "%s: differs or is unreadable at snapshot %s%n%s%s"
+                .formatted(result.group(), result.snapshot(), ranges, formatRemedy(result));
+    }
+
+    /** A reseed needs a source that can read every block. */
+    private static String formatRemedy(GroupVerifier.Result result) {
+        List<String> damagedRegions = result.differingRanges().stream()
+                .flatMap(range -> range.unreadableIn().stream())
+                .distinct()
+                .toList();
+        if (damagedRegions.size() > 1) {
+            return "Neither region has a complete copy, so a reseed cannot repair this. Overwrite or trim the ranges in the active region, or restore an intact backup: custody backup list "
+                    + result.group();
+        }
+        return "To replace the bad copy, if it is the standby: custody resync %s --stand-down %s --reseed%nIf it is active, overwrite or trim the ranges, or first take over in the other region."
+                .formatted(result.group(), damagedRegions.isEmpty() ? "REGION" : damagedRegions.getFirst());
     }
 }

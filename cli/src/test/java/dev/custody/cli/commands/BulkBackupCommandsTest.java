@@ -18,6 +18,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.ServerSpec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,35 @@ class BulkBackupCommandsTest {
             assertThat(result.parseJson().required("complete").asBoolean()).isFalse();
         }
         assertThat(directory.resolve(GOOD_ID, "data.raw")).hasBinaryContent(new byte[Blocks.BLOCK_BYTES]);
+    }
+
+    @Test
+    void resumesVerificationAndRereadsOnlyTheDamagedBackup() throws IOException {
+        for (int index = 0; index < 2; index++) {
+            FakeCluster.Result result = cluster.runCommand(
+                    "backup verify --created-by incident --json --checkpoint-directory",
+                    directory.resolve("checkpoints"));
+
+            assertThat(result.parseJson().findValuesAsText("outcome")).containsExactly("failed", "done");
+        }
+        assertThat(cluster.north.listRequests("/v1/backups/" + GOOD_ID + "/disks/data/content"))
+                .hasSize(1);
+        assertThat(cluster.north.listRequests("/v1/backups/" + DAMAGED_ID + "/disks/data/content"))
+                .hasSize(2);
+    }
+
+    @Test
+    void resumesExportThatWasKilledBeforeRenamingItsManifest() throws IOException {
+        String command = "backup export --created-by incident --json --output-directory " + directory;
+        cluster.runCommand(command);
+        Path manifest = directory.resolve(GOOD_ID, "manifest.json");
+        Path stagingDirectory = Files.createDirectory(directory.resolve(GOOD_ID, ".partial-export-1"));
+        Files.move(manifest, stagingDirectory.resolve("manifest.json"));
+
+        assertThat(cluster.runCommand(command).parseJson().findValuesAsText("outcome"))
+                .containsExactly("failed", "done");
+        assertThat(manifest).exists();
+        assertThat(stagingDirectory).doesNotExist();
     }
 
     @Test

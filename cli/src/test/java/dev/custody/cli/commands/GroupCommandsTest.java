@@ -7,14 +7,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ApplyResult.Change;
 import dev.custody.api.model.ApplyResult.GroupChange;
+import dev.custody.api.model.PinnedSnapshot;
+import dev.custody.api.model.RangeDigest;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
 import dev.custody.model.CustodyState;
+import dev.custody.model.DiskSpec;
 import dev.custody.model.Protection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,6 +61,52 @@ class GroupCommandsTest {
         assertThat(groups).hasSize(1);
         assertThat(groups.requiredAt("/0/protection").asText()).isEqualTo("split");
         assertThat(groups.requiredAt("/0/regions/north/state").asText()).isEqualTo("active");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"512, 0, ''", "511, 1, 'spec.json:2'"})
+    void appliesSpecWithoutGroupList(int sizeBytes, int expectedExitCode, String expectedError) throws IOException {
+        Path file = Files.writeString(directory.resolve("spec.json"), """
+                {"name": "a", "rpo_millis": 60000, "labels": {"groups": "x"}, "auto_takeover_millis": null,
+                 "servers": [{"name": "db", "disks": [{"name": "data", "size_bytes": %d}]}]}
+                """.formatted(sizeBytes));
+        cluster.north.setHandler(
+                "/v1/groups/apply",
+                _ -> new ApplyResult("north", false, List.of(new GroupChange("a", Change.UPDATED, null, ""))));
+        cluster.south.setHandler(
+                "/v1/groups/apply",
+                _ -> new ApplyResult("south", false, List.of(new GroupChange("a", Change.SKIPPED, null, ""))));
+
+        FakeCluster.Result result = cluster.runCommand("group apply -f", file);
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedExitCode);
+        assertThat(result.stderr()).contains(expectedError);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # northDigest, southDigest, expectedAdvice, suggestsReseed
+            aa, bb, --stand-down REGION, true
+            aa,   , --stand-down south,  true
+              , bb, --stand-down north,  true
+              ,   , Overwrite or trim,   false
+            """)
+    void suggestsReseedOnlyFromReadableCopy(
+            String northDigest, String southDigest, String expectedAdvice, boolean suggestsReseed) {
+        cluster.setGroups(
+                List.of(createView("a", CustodyState.ACTIVE, 1, Protection.PROTECTED, 0.0)),
+                List.of(createView("a", CustodyState.STANDBY, 1, Protection.UNKNOWN, null)));
+        var pinned = new PinnedSnapshot(new UUID(0, 1), List.of(new DiskSpec("data", 4096)));
+        cluster.north.setHandler("/v1/groups/a/pins", _ -> pinned);
+        cluster.south.setHandler("/v1/groups/a/pins", _ -> pinned);
+        cluster.north.setHandler("/v1/groups/a/digest", _ -> new RangeDigest(northDigest, 4096, 0));
+        cluster.south.setHandler("/v1/groups/a/digest", _ -> new RangeDigest(southDigest, 4096, 0));
+
+        FakeCluster.Result result = cluster.runCommand("group verify a");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(result.stdout()).contains(expectedAdvice);
+        assertThat(result.stdout().contains("--reseed")).isEqualTo(suggestsReseed);
     }
 
     @Test
