@@ -122,3 +122,48 @@ no real processes, and the history checker the 11 of its 18 that touch a changed
 
 A power loss among bulk files was tested only on the in-memory volume, and a file system that refuses to open a file with
 `O_DIRECT` not at all; `FileVolumeTest` covers a refused write.
+
+## Independent review of the changes since 0.1.0
+
+The changes to fencing, custody, backups, replication and the wire format were written in parallel. A reader who wrote none of them
+compared the service's code and every changed test with release 0.1.0. The API, CLI and console were read only where a question led there.
+
+### Faults found
+
+| Fault | Reproduction | Fix |
+|---|---|---|
+| A block was damaged on two replicas, and the intact third was down. A restore as a group, a copy, and the mirror of a restore in place stored it as lost for good. After the node returned, the group was `protected` although its standby answered `EIO` | The three `...IfIntactReplicaIsDown` tests of `LostBackupBlockTest` | A marker is stored only after every replica of the placement has refused the block |
+| The backups of restores in place by 0.1.0 were recounted one at a time, behind every other comparison. The rest still showed 0 B, which is what `backup delete --empty` selects | `ReleasedBackupFiguresTest`: 12,288, 0 and 0 bytes for three equal backups | The label and the list of changes do not depend on the recount having been logged |
+
+For the first fault, making exports wait too would have needed no new request field. It was rejected: an export is how an operator
+rescues data from a degraded region, its manifest lists the ranges, and it can be repeated. The cost of the fix is that a restore
+waits at such a block, and so does a client's request that needs it, until the absent replica returns or is replaced.
+
+### Failpoints
+
+All 16 steps of `ResyncStep`, and the holds in `FlappingLinkIT`, `ResyncReportsIT` and `ResyncCrash`, stop at the same durable state as
+the debugger's breakpoints did. Several conditions are narrower, because they name the request or group. The handler is read once from
+a JVM property, its only implementation is a test class, and no code sets a property from a request.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `Operator.isOwnRequest` | Weaker: it ignored a custody change by any other operator. It again exempts only the takeover of the peer's failover |
+| `MessageCodecTest` | It had lost the null element, which is restored. An absent collection is now an empty one by definition |
+| `CrashedResyncIT` | Equal: the two ignored fields are new, and every field of 0.1.0 is compared |
+| `SpaceShortageTest`, `FullReplicaTest`, `FullDiskIT` | They fill two or three nodes, because one full node must no longer refuse writes. That case has new assertions |
+| `GatewayTest` | Stricter: a late write is rejected after any delay |
+| `TransportFaultTest`, `Site.checkAuditTrail`, `flows.test.js` | Equal or stricter |
+| `NodeProbes` | A wait also tolerates subclasses of `IOException`. Its condition is unchanged |
+| `ProtectionContinuityTest` | It accepts `unknown` just after a failover, as now required, and still never `protected` |
+| `Simulation`, `RandomOperations` | The same seeds draw from more operations, so each is another schedule than in 0.1.0 |
+
+### Suspicions that reading refuted
+
+- Trimming the request table cannot make a request act twice: every dropped entry is at or below `trimmedRecordCount`, so its request has expired.
+- A release that failed with `final_snapshot_missing` does not count as having acted in the request table, but no job retries a failed row.
+- Restores and the filter of unchanged blocks carry checksums over, so a marker never becomes readable data.
+- A takeover entry of 0.1.0 cannot replay as a recovery from a backup, because 0.1.0 refused a takeover without a snapshot.
+- A delayed `DiscardCopy` cannot erase a replica that has rejoined, because its session ID is lower.
+- Labels are normalized outside `GroupSpec`, so decoding cannot merge two specs and shift the numbers of `SharedValues`.

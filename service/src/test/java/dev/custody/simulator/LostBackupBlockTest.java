@@ -134,6 +134,18 @@ final class LostBackupBlockTest {
     }
 
     @Test
+    void restoresAsGroupWithoutLossIfIntactReplicaIsDown() {
+        SimulatedNode intactNode = crashOnlyIntactReplica();
+
+        completeJob(north, JobAction.RESTORE_AS_GROUP, new JobTarget(fixture.backupId, CLONE_NAME, false));
+        pair.scheduler.runFor(OUTAGE_DURATION);
+        intactNode.start();
+        pair.awaitMirrored(north, CLONE_NAME);
+
+        new ModelDisk(north, CLONE_NAME, null, fixture.backupContent).checkAll();
+    }
+
+    @Test
     void mirrorsRestoreInPlaceWithoutLossIfIntactReplicaIsDown() {
         completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
         pair.awaitMirrored();

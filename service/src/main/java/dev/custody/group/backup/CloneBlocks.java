@@ -100,7 +100,7 @@ public final class CloneBlocks {
      */
     void copyBlocks(CloneOrigin origin, int diskNumber, long startAddress, LongConsumer onCopied) {
         var request = new GroupRequest.ReadAllocated(
-                origin.attachDisk(diskNumber), Blocks.toOffset(diskNumber, startAddress));
+                origin.attachDisk(diskNumber), Blocks.toOffset(diskNumber, startAddress), /* isForStoredCopy= */ true);
         otherGroups.callUntilAnswered(
                 origin.groupName(),
                 request,

@@ -188,20 +188,21 @@ public final class DiskReader {
             return;
         }
         Layers.Query query = createQuery(Layers.EMPTY, attachment, request.offset(), attachment.sizeBytes());
-        context.getLayersWithLostBlocks()
-                .readChangesInBackground(
-                        query,
-                        _ -> {},
-                        slice -> {
-                            BackupLosses.recordRead(context, attachment, query.startAddress(), slice);
-                            respond.accept(new AllocatedData(
-                                    null,
-                                    slice.blocks(),
-                                    Math.min(
-                                            attachment.sizeBytes(),
-                                            Blocks.toOffset(attachment.diskNumber(), slice.endAddress()))));
-                        },
-                        damage -> reportDamage(damage, fail));
+        Layers layers =
+                request.isForStoredCopy() ? context.getLayersForStoredCopy() : context.getLayersWithLostBlocks();
+        layers.readChangesInBackground(
+                query,
+                _ -> {},
+                slice -> {
+                    BackupLosses.recordRead(context, attachment, query.startAddress(), slice);
+                    respond.accept(new AllocatedData(
+                            null,
+                            slice.blocks(),
+                            Math.min(
+                                    attachment.sizeBytes(),
+                                    Blocks.toOffset(attachment.diskNumber(), slice.endAddress()))));
+                },
+                damage -> reportDamage(damage, fail));
     }
 
     private static Allocation toAllocation(GroupRequest.ListAllocation request, ExtentSlice slice) {

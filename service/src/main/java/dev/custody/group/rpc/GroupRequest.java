@@ -226,8 +226,18 @@ public sealed interface GroupRequest<R extends GroupReply> {
     record ListBackupChanges(
             @Wire(1) Attachment attachment, @Wire(2) long offset) implements GroupRequest<GroupReply.Allocation> {}
 
-    /** Reads about 1 MiB of the data blocks at or after the block-aligned {@code offset}, skipping holes. */
+    /**
+     * Reads about 1 MiB of the data blocks at or after the block-aligned {@code offset}, skipping holes.
+     *
+     * @param isForStoredCopy whether a damaged block that an absent replica may hold fails the read, and is not marked as lost
+     */
     @Wire(23)
     record ReadAllocated(
-            @Wire(1) Attachment attachment, @Wire(2) long offset) implements GroupRequest<GroupReply.AllocatedData> {}
+            @Wire(1) Attachment attachment,
+            @Wire(2) long offset,
+            @Wire(3) boolean isForStoredCopy) implements GroupRequest<GroupReply.AllocatedData> {
+        public ReadAllocated(Attachment attachment, long offset) {
+            this(attachment, offset, false);
+        }
+    }
 }
