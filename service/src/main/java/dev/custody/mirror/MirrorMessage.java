@@ -16,6 +16,7 @@ public sealed interface MirrorMessage extends Message {
      * Gives the sender's report and asks for the receiver's. It may be sent to any node, which forwards it.
      *
      * @param confirmTerm whether the receiver must confirm its term with its replicas before it answers
+     * @param countedForkId if not null, the receiver counts its data since that snapshot instead of estimating it
      */
     @Wire(6)
     record CustodyQuery(
@@ -23,7 +24,8 @@ public sealed interface MirrorMessage extends Message {
             @Wire(2) String groupName,
             @Wire(3) long queryId,
             @Wire(4) boolean confirmTerm,
-            @Wire(5) PeerReport report)
+            @Wire(5) PeerReport report,
+            @Wire(6) @Nullable UUID countedForkId)
             implements MirrorMessage {}
 
     /** {@code queryId} is 0 when the report answers a chunk, as the acknowledgement of a complete delta does. */

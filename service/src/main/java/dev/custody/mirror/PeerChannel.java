@@ -25,7 +25,8 @@ public final class PeerChannel {
     private static final long MAX_RESEND_MILLIS = 2_000;
     private static final long ANSWER_TIMEOUT_MILLIS = 5_000;
 
-    private record FreshQuery(long deadlineMillis, Consumer<@Nullable PeerReport> callback) {}
+    private record FreshQuery(
+            long deadlineMillis, @Nullable UUID countedForkId, Consumer<@Nullable PeerReport> callback) {}
 
     private final UUID groupId;
     private final String groupName;
@@ -101,7 +102,15 @@ public final class PeerChannel {
 
     /** Calls back with a report that the peer made after this call and under a confirmed term, or null on timeout. */
     public void readFreshReport(Duration timeout, Consumer<@Nullable PeerReport> callback) {
-        freshQueries.put(generateQueryId(), new FreshQuery(loop.getMonotonicMillis() + timeout.toMillis(), callback));
+        readFreshReport(timeout, null, callback);
+    }
+
+    /** See {@link CustodyQuery} for {@code countedForkId}. */
+    public void readFreshReport(
+            Duration timeout, @Nullable UUID countedForkId, Consumer<@Nullable PeerReport> callback) {
+        freshQueries.put(
+                generateQueryId(),
+                new FreshQuery(loop.getMonotonicMillis() + timeout.toMillis(), countedForkId, callback));
         sendCount = 0;
         sendPendingQueries();
     }
@@ -203,11 +212,10 @@ public final class PeerChannel {
                 + (freshQueries.isEmpty() ? Math.min(MAX_RESEND_MILLIS, sendCount * RESEND_MILLIS) : RESEND_MILLIS);
         PeerReport report = localReport.get();
         if (pendingQueryId != 0) {
-            link.send(destination, new CustodyQuery(groupId, groupName, pendingQueryId, false, report));
+            link.send(destination, new CustodyQuery(groupId, groupName, pendingQueryId, false, report, null));
         }
-        for (long queryId : freshQueries.keySet()) {
-            link.send(destination, new CustodyQuery(groupId, groupName, queryId, true, report));
-        }
+        freshQueries.forEach((queryId, query) -> link.send(
+                destination, new CustodyQuery(groupId, groupName, queryId, true, report, query.countedForkId())));
     }
 
     /** Tries the last known primary first, then random nodes, which forward to the current one. */

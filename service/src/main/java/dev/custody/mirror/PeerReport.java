@@ -32,4 +32,21 @@ public record PeerReport(
         @Wire(9) long unmirroredBytes,
         @Wire(10) long storedBytes,
         @Wire(11) List<ServerCondition> serversNotRunning,
-        @Wire(12) List<String> keptBackupIds) {}
+        @Wire(12) List<String> keptBackupIds) {
+    /** Replaces the estimates by a count. That of a full copy also bounds a delta. */
+    public PeerReport withCountedBytes(boolean isFullCopy, long dataBytes) {
+        return new PeerReport(
+                record,
+                protection,
+                stagedTargetId,
+                stagedAddress,
+                stagedBytes,
+                resyncPriority,
+                hasSpace,
+                ageMillis,
+                Math.min(unmirroredBytes, dataBytes),
+                isFullCopy ? dataBytes : storedBytes,
+                serversNotRunning,
+                keptBackupIds);
+    }
+}

@@ -6,6 +6,7 @@ import dev.custody.custody.CustodyRules;
 import dev.custody.custody.Demotion;
 import dev.custody.custody.PeerRecord;
 import dev.custody.custody.PlanRules;
+import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
@@ -91,16 +92,19 @@ public final class CustodyCommands {
         if (!isStandDownAllowedLocally(run, request)) {
             return;
         }
-        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
-            if (!isStandDownAllowedLocally(run, request)) {
-                return;
-            }
-            if (report == null) {
-                run.refuseIfPresent(context.getRules().refuseUnreachablePeer(), null);
-            } else {
-                decideStandDown(run, request, report);
-            }
-        });
+        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> handlePeerReport(run, request, report, false));
+    }
+
+    private void handlePeerReport(
+            AttemptRun run, GroupRequest.StandDown request, @Nullable PeerReport report, boolean isCounted) {
+        if (!isStandDownAllowedLocally(run, request)) {
+            return;
+        }
+        if (report == null) {
+            run.refuseIfPresent(context.getRules().refuseUnreachablePeer(), null);
+        } else {
+            decideStandDown(run, request, report, isCounted);
+        }
     }
 
     public void abortAttempt(GroupRequest.AbortAttempt request, Consumer<GroupReply> respond) {
@@ -170,7 +174,7 @@ public final class CustodyCommands {
                 && !run.refuseIfPresent(new StateLimits(context).checkStandDown(), null);
     }
 
-    private void decideStandDown(AttemptRun run, GroupRequest.StandDown request, PeerReport report) {
+    private void decideStandDown(AttemptRun run, GroupRequest.StandDown request, PeerReport report, boolean isCounted) {
         Failpoint.BEFORE_POINT_OF_NO_RETURN.notifyHandler(context.getGroupId());
         CustodyRules rules = context.getRules();
         PlanRules plan = findPlanRules(request);
@@ -186,10 +190,18 @@ public final class CustodyCommands {
                 : peer.findFork(context.getProposed().getChain().listSnapshotIds());
         long requiredBytes = request.reseed() ? report.storedBytes() : report.unmirroredBytes();
         if (run.refuseIfPresent(
-                        rules.checkStandDownAgainstPeer(
-                                getCustody(), forkSnapshotId, peer, request.expectedPeerTakeoverId()),
-                        peerTakeoverId)
-                || run.refuseIfPresent(rules.checkSpace(requiredBytes, countUnreservedBytes()), peerTakeoverId)) {
+                rules.checkStandDownAgainstPeer(getCustody(), forkSnapshotId, peer, request.expectedPeerTakeoverId()),
+                peerTakeoverId)) {
+            return;
+        }
+        Refusal spaceRefusal = rules.checkSpace(requiredBytes, countUnreservedBytes());
+        if (spaceRefusal != null && !isCounted) {
+            // The peer's estimate includes data that was overwritten or trimmed later.
+            mirror.readCountedReport(
+                    requireNonNull(forkSnapshotId), counted -> handlePeerReport(run, request, counted, true));
+            return;
+        }
+        if (run.refuseIfPresent(spaceRefusal, peerTakeoverId)) {
             return;
         }
         Attempt attempt = run.attempt();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.custody.PeerRecord;
+import dev.custody.group.primary.ChangeCounter;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
@@ -19,12 +20,18 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.WriteThrottle;
 import dev.custody.mirror.link.Precedence;
 import dev.custody.model.GroupSpec;
+import dev.custody.storage.Layers;
+import java.time.Duration;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when to take a snapshot and which delta to send. Seeding, catch-up and reverse resync are all this path. */
 public final class DeltaSender {
+    public static final Duration COUNT_TIMEOUT = Duration.ofSeconds(4);
+
     private static final long MAX_SNAPSHOT_INTERVAL_MILLIS = 5_000;
     private static final int SNAPSHOTS_PER_RPO = 6;
     /** Each short heal of a flapping link adds a snapshot, which is retained until a delta completes. */
@@ -50,6 +57,8 @@ public final class DeltaSender {
     private final PeerChannel channel;
     private final LongSupplier ageMillis;
     private final SourceDamage damage;
+    private final ChangeCounter deltaCounter;
+    private final ChangeCounter fullCopyCounter;
     private @Nullable DeltaTransfer transfer;
 
     /** The snapshot taken for the next transfer. */
@@ -71,6 +80,9 @@ public final class DeltaSender {
         this.channel = channel;
         this.damage = new SourceDamage(context);
         this.ageMillis = ageMillis;
+        this.deltaCounter = new ChangeCounter(
+                context, () -> context.getCommitted().getChain().getOldest().layerId());
+        this.fullCopyCounter = new ChangeCounter(context, () -> Layers.EMPTY);
     }
 
     public long getRemainingBytes() {
@@ -95,6 +107,20 @@ public final class DeltaSender {
                 ? ChangeSize.computeDataBytes(context.getLayers(), baseLayerId, headLayerId)
                 : ChangeSize.estimateChanges(context.getLayers(), baseLayerId, headLayerId)
                         .dataBytes();
+    }
+
+    /** Counts the data since {@code forkSnapshotId}, unless that is null. {@code callback} receives a report's correction. */
+    public void countData(@Nullable UUID forkSnapshotId, Consumer<UnaryOperator<PeerReport>> callback) {
+        if (forkSnapshotId == null) {
+            callback.accept(UnaryOperator.identity());
+            return;
+        }
+        boolean isFullCopy = forkSnapshotId.equals(Snapshot.INITIAL.id());
+        (isFullCopy ? fullCopyCounter : deltaCounter)
+                .countChanges(
+                        COUNT_TIMEOUT,
+                        size -> callback.accept(report ->
+                                size == null ? report : report.withCountedBytes(isFullCopy, size.dataBytes())));
     }
 
     /** Returns whether the current delta or the next is no smaller than the one before it. */

@@ -29,7 +29,9 @@ import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's dealings with the peer region: exchanges custody records, routes deltas, and judges protection. */
@@ -211,6 +213,11 @@ public final class GroupMirror {
         channel.readFreshReport(timeout, callback);
     }
 
+    /** The peer counts its data since {@code forkSnapshotId} for this report. */
+    public void readCountedReport(UUID forkSnapshotId, Consumer<@Nullable PeerReport> callback) {
+        channel.readFreshReport(PEER_CHECK_TIMEOUT.plus(DeltaSender.COUNT_TIMEOUT), forkSnapshotId, callback);
+    }
+
     public boolean isPeerReachable() {
         return channel.findReachablePeer() != null;
     }
@@ -336,9 +343,13 @@ public final class GroupMirror {
             return;
         }
         unansweredQueryCount++;
+        sender.countData(query.countedForkId(), applyCount -> sendAnswer(peerNode, query, applyCount));
+    }
+
+    private void sendAnswer(String peerNode, CustodyQuery query, UnaryOperator<PeerReport> applyCount) {
         Runnable answer = () -> {
             unansweredQueryCount--;
-            channel.sendAnswer(peerNode, query.queryId());
+            link.send(peerNode, new CustodyAnswer(query.groupId(), query.queryId(), applyCount.apply(buildReport())));
         };
         if (query.confirmTerm()) {
             context.getLog().runAfterCommit(() -> context.getLog().confirmTerm(answer));
