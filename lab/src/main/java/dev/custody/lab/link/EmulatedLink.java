@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,15 +32,18 @@ final class EmulatedLink implements Closeable {
     private final LinkDirection southToNorth;
     private final List<ServerSocketChannel> listeners = new ArrayList<>();
     private final ExecutorService connectors = Executors.newVirtualThreadPerTaskExecutor();
+    private final Semaphore connectionPermits;
     private LinkSettings settings;
     private boolean cut;
 
-    EmulatedLink(LinkSettings settings) throws IOException {
+    /** Connections beyond {@code maxConnectionCount} wait, unanswered, until others have closed. */
+    EmulatedLink(LinkSettings settings, int maxConnectionCount) throws IOException {
+        connectionPermits = new Semaphore(maxConnectionCount, true);
         this.settings = settings;
         northToSouth = new LinkDirection(settings);
         southToNorth = new LinkDirection(settings);
-        northToSouth.startThread("north-to-south");
-        southToNorth.startThread("south-to-north");
+        northToSouth.startThreads("to-south");
+        southToNorth.startThreads("to-north");
     }
 
     void openRoute(LinkConfiguration.Route route) throws IOException {
@@ -97,6 +101,7 @@ final class EmulatedLink implements Closeable {
         try {
             while (true) {
                 waitUntilHealed();
+                connectionPermits.acquire();
                 SocketChannel client = listener.accept();
                 connectors.execute(() -> relayConnection(client, route));
             }
@@ -117,12 +122,13 @@ final class EmulatedLink implements Closeable {
             for (SocketChannel socket : List.of(client, target)) {
                 socket.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
             }
-            RelayedConnection connection = new RelayedConnection(client, target);
+            RelayedConnection connection = new RelayedConnection(client, target, connectionPermits::release);
             (route.targetInNorth() ? southToNorth : northToSouth).addStream(connection, client, target);
             (route.targetInNorth() ? northToSouth : southToNorth).addStream(connection, target, client);
         } catch (IOException | InterruptedException exception) {
             LOG.debug("cannot reach targetPort={}", route.targetPort(), exception);
             RelayedConnection.closeSocket(client);
+            connectionPermits.release();
         }
     }
 

@@ -7,6 +7,7 @@ import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.sun.management.UnixOperatingSystemMXBean;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.custody.api.model.Json;
@@ -14,6 +15,7 @@ import dev.custody.config.Tokens;
 import dev.custody.config.YamlFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Objects;
@@ -26,9 +28,9 @@ public final class LinkEmulator implements Closeable {
     private final byte[] expectedAuthorization;
     private final HttpServer controlServer;
 
-    LinkEmulator(LinkConfiguration configuration) throws IOException {
+    LinkEmulator(LinkConfiguration configuration, int maxConnectionCount) throws IOException {
         expectedAuthorization = ("Bearer " + Tokens.readToken(configuration.tokenFile())).getBytes(UTF_8);
-        link = new EmulatedLink(configuration.settings());
+        link = new EmulatedLink(configuration.settings(), maxConnectionCount);
         for (LinkConfiguration.Route route : configuration.routes()) {
             link.openRoute(route);
         }
@@ -44,13 +46,23 @@ public final class LinkEmulator implements Closeable {
             failure.printStackTrace();
             Runtime.getRuntime().halt(1);
         });
-        var _ = new LinkEmulator(YamlFiles.read(Path.of(arguments[0]), LinkConfiguration.class));
+        var _ = new LinkEmulator(
+                YamlFiles.read(Path.of(arguments[0]), LinkConfiguration.class), computeMaxConnectionCount());
     }
 
     @Override
     public void close() throws IOException {
         controlServer.stop(0);
         link.close();
+    }
+
+    /**
+     * A heal releases every connection attempt that was abandoned during the cut, which can exceed the descriptor limit.
+     * A connection has two sockets, and a tenth of the limit is reserved for listeners, selectors and files.
+     */
+    private static int computeMaxConnectionCount() {
+        var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        return (int) (system.getMaxFileDescriptorCount() * 0.9 / 2);
     }
 
     private void handleRequest(HttpExchange exchange) throws IOException {

@@ -12,9 +12,11 @@ final class RelayedConnection {
 
     private final SocketChannel client;
     private final SocketChannel target;
+    private final Runnable closeListener;
     private final AtomicInteger openStreamCount = new AtomicInteger(2);
 
-    RelayedConnection(SocketChannel client, SocketChannel target) {
+    RelayedConnection(SocketChannel client, SocketChannel target, Runnable closeListener) {
+        this.closeListener = closeListener;
         this.client = client;
         this.target = target;
     }
@@ -24,6 +26,7 @@ final class RelayedConnection {
         if (openStreamCount.decrementAndGet() == 0) {
             closeSocket(client);
             closeSocket(target);
+            closeListener.run();
         }
     }
 

@@ -5,14 +5,16 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** One direction of a connection: the socket I/O on both ends of the link. Confined to its {@link LinkDirection}. */
+/**
+ * One direction of a connection. Its {@link LinkDirection} reads the source, and its {@link DelayLine} writes the
+ * destination. The monitor guards the keys and flags that both threads use, and is not held while reading or writing.
+ */
 final class RelayedStream extends FairQueue.Flow {
     /** Five times the bytes in flight at 10 Gb/s with an 80 ms round trip. */
     private static final long MAX_DIRECTION_BUFFER_BYTES = 256L << 20;
@@ -23,8 +25,13 @@ final class RelayedStream extends FairQueue.Flow {
     private final SelectionKey sourceKey;
     private final SelectionKey destinationKey;
     private final AtomicLong directionBufferedBytes;
+    private final DelayLine delayLine;
+    private final AtomicLong bufferedBytes = new AtomicLong();
+
+    /** Confined to the thread of {@link #delayLine}. */
     private final Queue<ByteBuf> arrivedPackets = new ArrayDeque<>();
-    private long bufferedBytes;
+
+    private boolean destinationFull;
     private boolean readingSuspended;
     private boolean closed;
 
@@ -32,15 +39,27 @@ final class RelayedStream extends FairQueue.Flow {
             RelayedConnection connection,
             SocketChannel source,
             SocketChannel destination,
-            Selector selector,
+            LinkDirection direction,
+            DelayLine delayLine,
             AtomicLong directionBufferedBytes)
             throws IOException {
         this.connection = connection;
         this.source = source;
         this.destination = destination;
         this.directionBufferedBytes = directionBufferedBytes;
-        this.sourceKey = source.register(selector, SelectionKey.OP_READ, this);
-        this.destinationKey = destination.register(selector, 0, this);
+        this.delayLine = delayLine;
+        this.sourceKey = direction.registerSocket(source, this);
+        this.destinationKey = delayLine.registerSocket(destination, this);
+    }
+
+    DelayLine getDelayLine() {
+        return delayLine;
+    }
+
+    synchronized void setReadInterest(boolean interested) {
+        if (!closed) {
+            sourceKey.interestOps(interested ? SelectionKey.OP_READ : 0);
+        }
     }
 
     /**
@@ -49,11 +68,7 @@ final class RelayedStream extends FairQueue.Flow {
      */
     @Nullable
     ByteBuf readPacket(int maxBytes) {
-        if (closed) {
-            return null;
-        }
-        if (isBufferFull()) {
-            readingSuspended = true;
+        if (suspendReadingIfFull()) {
             return null;
         }
         ByteBuf packet = PooledByteBufAllocator.DEFAULT.directBuffer(maxBytes);
@@ -66,14 +81,14 @@ final class RelayedStream extends FairQueue.Flow {
         if (byteCount < 0) {
             return Unpooled.EMPTY_BUFFER;
         }
-        sourceKey.interestOps(SelectionKey.OP_READ);
+        setReadInterest(true);
         return null;
     }
 
     /** Takes ownership of a packet that has crossed the link. */
     void deliverPacket(ByteBuf packet) {
         arrivedPackets.add(packet);
-        if (closed) {
+        if (isClosed()) {
             discardArrivedPackets();
         } else if (arrivedPackets.size() == 1) {
             writeArrivedPackets();
@@ -86,11 +101,12 @@ final class RelayedStream extends FairQueue.Flow {
                 if (!packet.isReadable()) {
                     destination.shutdownOutput();
                     closeStream();
+                    discardArrivedPackets();
                     return;
                 }
                 addBufferedBytes(-packet.readBytes(destination, packet.readableBytes()));
                 if (packet.isReadable()) {
-                    destinationKey.interestOps(SelectionKey.OP_WRITE);
+                    setDestinationFull(true);
                     return;
                 }
                 arrivedPackets.remove().release();
@@ -98,18 +114,50 @@ final class RelayedStream extends FairQueue.Flow {
         } catch (IOException _) {
             // The destination has closed. The opposite stream reads that from the same socket and tells the source.
             closeStream();
+            discardArrivedPackets();
             return;
         }
+        setDestinationFull(false);
+    }
+
+    synchronized void closeStream() {
+        if (!closed) {
+            closed = true;
+            sourceKey.cancel();
+            destinationKey.cancel();
+            // A closed socket keeps its descriptor until each selector has removed the cancelled key.
+            sourceKey.selector().wakeup();
+            connection.releaseStream();
+        }
+    }
+
+    private synchronized boolean isClosed() {
+        return closed;
+    }
+
+    /** Returns whether the source must not be read now. */
+    private synchronized boolean suspendReadingIfFull() {
+        readingSuspended = closed || isBufferFull();
+        return readingSuspended;
+    }
+
+    private synchronized void setDestinationFull(boolean full) {
+        if (closed) {
+            return;
+        }
+        destinationFull = full;
+        destinationKey.interestOps(full ? SelectionKey.OP_WRITE : 0);
         if (readingSuspended && !isBufferFull()) {
             readingSuspended = false;
-            sourceKey.interestOps(SelectionKey.OP_READ);
+            setReadInterest(true);
+            sourceKey.selector().wakeup();
         }
     }
 
     /** A stream with nothing buffered may always send, so that stalled streams never block a heartbeat. */
     private boolean isBufferFull() {
-        return !arrivedPackets.isEmpty()
-                || (bufferedBytes > 0 && directionBufferedBytes.get() >= MAX_DIRECTION_BUFFER_BYTES);
+        return destinationFull
+                || (bufferedBytes.get() > 0 && directionBufferedBytes.get() >= MAX_DIRECTION_BUFFER_BYTES);
     }
 
     private int readSource(ByteBuf packet, int maxBytes) {
@@ -118,14 +166,6 @@ final class RelayedStream extends FairQueue.Flow {
         } catch (IOException _) {
             return -1;
         }
-    }
-
-    private void closeStream() {
-        closed = true;
-        sourceKey.cancel();
-        destinationKey.cancel();
-        discardArrivedPackets();
-        connection.releaseStream();
     }
 
     private void discardArrivedPackets() {
@@ -137,7 +177,7 @@ final class RelayedStream extends FairQueue.Flow {
     }
 
     private void addBufferedBytes(long byteCount) {
-        bufferedBytes += byteCount;
+        bufferedBytes.addAndGet(byteCount);
         directionBufferedBytes.addAndGet(byteCount);
     }
 }

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LinkEmulatorTest {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     private static final int SILENCE_MILLIS = 200;
+    private static final int MAX_CONNECTION_COUNT = 8;
 
     private record Connection(Socket north, Socket south) {}
 
@@ -47,11 +48,13 @@ class LinkEmulatorTest {
         southListener = registerResource(new ServerSocket(ports.allocatePort(), 50, LOOPBACK));
         routePort = ports.allocatePort();
         int controlPort = ports.allocatePort();
-        registerResource(new LinkEmulator(new LinkConfiguration(
-                controlPort,
-                Files.writeString(directory.resolve("token"), "secret\n"),
-                new LinkSettings(2, 10_000_000_000L),
-                List.of(new LinkConfiguration.Route(routePort, southListener.getLocalPort(), false)))));
+        registerResource(new LinkEmulator(
+                new LinkConfiguration(
+                        controlPort,
+                        Files.writeString(directory.resolve("token"), "secret\n"),
+                        new LinkSettings(2, 10_000_000_000L),
+                        List.of(new LinkConfiguration.Route(routePort, southListener.getLocalPort(), false))),
+                MAX_CONNECTION_COUNT));
         controlUrl = URI.create("http://127.0.0.1:" + controlPort);
         control = new LinkControl(controlUrl, "secret");
     }
@@ -168,6 +171,23 @@ class LinkEmulatorTest {
                         .getInputStream()
                         .read())
                 .isEqualTo(-1);
+    }
+
+    @Test
+    void defersAConnectionBeyondTheLimitUntilAnotherCloses() throws IOException {
+        List<Connection> connections = new ArrayList<>();
+        while (connections.size() < MAX_CONNECTION_COUNT) {
+            connections.add(openConnection());
+        }
+
+        Socket deferredClient = registerResource(new Socket(LOOPBACK, routePort));
+        southListener.setSoTimeout(SILENCE_MILLIS);
+        assertThatExceptionOfType(SocketTimeoutException.class).isThrownBy(southListener::accept);
+
+        connections.getFirst().north().close();
+        connections.getFirst().south().close();
+        southListener.setSoTimeout(0);
+        exchangeByte(new Connection(deferredClient, registerResource(southListener.accept())));
     }
 
     @Test
