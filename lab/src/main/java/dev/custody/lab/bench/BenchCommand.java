@@ -2,6 +2,7 @@ package dev.custody.lab.bench;
 
 import dev.custody.lab.bench.fleet.FleetCommand;
 import dev.custody.lab.bench.overload.OverloadCommand;
+import dev.custody.lab.bench.probe.ProbeCommand;
 import dev.custody.lab.bench.storm.StormCommand;
 import dev.custody.lab.bench.write.CopyCommand;
 import dev.custody.lab.bench.write.WriteCommand;
@@ -10,12 +11,13 @@ import picocli.CommandLine.Command;
 /** {@code custody bench}. */
 @Command(
         name = "bench",
-        description = "Run a benchmark on its own local cluster.",
+        description = "Run a benchmark.",
         subcommands = {
             StormCommand.class,
             FleetCommand.class,
             OverloadCommand.class,
             WriteCommand.class,
-            CopyCommand.class
+            CopyCommand.class,
+            ProbeCommand.class
         })
 final class BenchCommand {}

@@ -37,8 +37,17 @@ public final class ParallelTasks {
 
     /** Returns when {@code task} has run for every item. The first failure interrupts the rest and is rethrown. */
     public static <T> void runForEach(Collection<T> items, int concurrency, Task<T> task) throws IOException {
-        try (ExecutorService executor =
-                Executors.newFixedThreadPool(concurrency, Thread.ofVirtual().factory())) {
+        runTasks(items, concurrency, Thread.ofVirtual(), task);
+    }
+
+    /** Like {@link #runForEach}, with one platform thread for each item: file I/O blocks a virtual thread's carrier. */
+    public static <T> void runOnPlatformThreads(Collection<T> items, Task<T> task) throws IOException {
+        runTasks(items, items.size(), Thread.ofPlatform(), task);
+    }
+
+    private static <T> void runTasks(Collection<T> items, int concurrency, Thread.Builder threads, Task<T> task)
+            throws IOException {
+        try (ExecutorService executor = Executors.newFixedThreadPool(concurrency, threads.factory())) {
             CompletionService<T> completions = new ExecutorCompletionService<>(executor);
             for (T item : items) {
                 completions.submit(() -> {

@@ -9,7 +9,10 @@ import dev.custody.lab.bench.storm.workload.StormGroup;
 import dev.custody.lab.bench.storm.workload.StormParameters;
 import dev.custody.lab.bench.storm.workload.WorkloadGenerator;
 import dev.custody.lab.local.LocalCluster;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** What a storm had to send, derived from the model and from the times at which writes were acknowledged. */
@@ -19,6 +22,7 @@ final class LinkDemand {
     private final StormRecord record;
     private final List<LinkLimit.Transfer> unsplitTransfers;
     private final List<LinkLimit.Direction> resyncDirections;
+    private final Map<String, Long> payloadBytesByGroup = new HashMap<>();
 
     LinkDemand(WorkloadGenerator generator, StormRecord record) {
         this.generator = generator;
@@ -53,6 +57,10 @@ final class LinkDemand {
         return LinkLimit.computeLimit(List.of(new LinkLimit.Direction(unsplitTransfers, 0, 0)), parameters.link());
     }
 
+    long getPayloadBytes(String splitGroupName) {
+        return Objects.requireNonNull(payloadBytesByGroup.get(splitGroupName), splitGroupName);
+    }
+
     /** Sums the scheduled writes that the surviving sides of {@code groups} acknowledged, overwrites included. */
     long countScheduledBytes(List<StormGroup> groups) {
         return groups.parallelStream()
@@ -66,6 +74,10 @@ final class LinkDemand {
     private LinkLimit.Direction describeResyncDirection(String survivorRegion, List<StormGroup> groups) {
         TimedResync resync = record.resync();
         List<LinkLimit.Transfer> transfers = listTransfers(groups, resync.commandNanos());
+        for (int index = 0; index < groups.size(); index++) {
+            payloadBytesByGroup.put(
+                    groups.get(index).getName(), transfers.get(index).payloadBytes());
+        }
         if (!survivorRegion.equals(LocalCluster.NORTH)) {
             return new LinkLimit.Direction(transfers, 0, 0);
         }

@@ -1,10 +1,12 @@
 package dev.custody.lab.bench.storm;
 
+import dev.custody.lab.bench.Distribution;
 import dev.custody.lab.bench.storm.workload.Side;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 
@@ -28,13 +30,16 @@ record ServerLogs(Map<Integer, WriteLog> survivorLogs, Map<Integer, WriteLog> lo
                 partitions.stream().mapToLong(ServerLogs::stopNanos).max().orElseThrow());
     }
 
-    /** Returns the longest latency among the survivors' writes sent in each second of the interval; 0 if there was none. */
-    List<Double> listMaxLatencySeconds(long startNanos, long endNanos) {
-        long secondNanos = Duration.ofSeconds(1).toNanos();
-        return LongStream.iterate(startNanos, nanos -> nanos < endNanos, nanos -> nanos + secondNanos)
-                .mapToObj(nanos -> streamLatencySeconds(nanos, Math.min(nanos + secondNanos, endNanos))
-                        .max()
-                        .orElse(0))
+    /** Returns a statistic of the latencies of the survivors' writes sent in each window; 0 if there was none. */
+    List<Double> listLatencySecondsByWindow(
+            long startNanos, long endNanos, Duration window, ToDoubleFunction<Distribution> getStatistic) {
+        long windowNanos = window.toNanos();
+        return LongStream.iterate(startNanos, nanos -> nanos < endNanos, nanos -> nanos + windowNanos)
+                .mapToObj(nanos -> streamLatencySeconds(nanos, Math.min(nanos + windowNanos, endNanos))
+                        .toArray())
+                .map(seconds -> seconds.length == 0
+                        ? 0
+                        : getStatistic.applyAsDouble(Distribution.summarizeValues(DoubleStream.of(seconds))))
                 .toList();
     }
 

@@ -8,6 +8,7 @@ import dev.custody.lab.bench.storm.ProtectionSampler.Sample;
 import dev.custody.lab.bench.storm.workload.StormGroup;
 import dev.custody.lab.bench.storm.workload.StormParameters;
 import dev.custody.lab.bench.storm.workload.WorkloadGenerator;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The figures of a verified run; docs/performance.md defines each. Times count from the resync command. A component is
+ * The figures of a verified run; docs/storm-benchmark.md defines each. Times count from the resync command. A component is
  * null if the run did not measure it.
  */
 record StormScore(
@@ -31,14 +32,18 @@ record StormScore(
         double meanToLimitRatio,
         double lastToLimitRatio,
         LinkLimit sharedLinkLimit,
+        BusiestNodes busiestNodes,
         @Nullable Unsplit unsplit,
         @Nullable Distribution estimateErrorRatio,
         long ongoingWriteBytes,
         @Nullable Distribution writeLatencySeconds,
         @Nullable List<Double> maxWriteLatencyBySecond,
+        @Nullable List<Double> p99WriteLatencyByWindow,
         @Nullable Distribution referenceWriteLatencySeconds,
         RecoveryAudit audit,
         @JsonUnwrapped MachineMeter.@Nullable Readings machine) {
+    static final Duration LATENCY_WINDOW = Duration.ofSeconds(10);
+
     /** Closer to the end, the sampling error alone would be a large part of the remaining time. */
     private static final double MIN_ESTIMATED_SECONDS = 5;
 
@@ -75,13 +80,24 @@ record StormScore(
                 protection.mean() / limit.meanSeconds(),
                 protection.max() / limit.lastSeconds(),
                 demand.computeSharedLimit(),
+                BusiestNodes.findBusiestNodes(resync.placements(), demand::getPayloadBytes),
                 measureUnsplit(StormGroup.listUnsplitGroups(parameters), resync, demand),
                 measureEstimateErrors(groups, resync),
                 demand.countScheduledBytes(groups),
                 writeLatency,
                 writeLatency == null
                         ? null
-                        : record.servers().listMaxLatencySeconds(resync.commandNanos(), resync.endNanos()),
+                        : record.servers()
+                                .listLatencySecondsByWindow(
+                                        resync.commandNanos(),
+                                        resync.endNanos(),
+                                        Duration.ofSeconds(1),
+                                        Distribution::max),
+                writeLatency == null
+                        ? null
+                        : record.servers()
+                                .listLatencySecondsByWindow(
+                                        resync.commandNanos(), resync.endNanos(), LATENCY_WINDOW, Distribution::p99),
                 summarizeIfPresent(record.referenceLatencySeconds()),
                 audit,
                 record.machine());

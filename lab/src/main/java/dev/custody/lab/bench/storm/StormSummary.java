@@ -76,6 +76,17 @@ final class StormSummary {
                 "mean %.2f s, last %.2f s",
                 score.sharedLinkLimit().meanSeconds(),
                 score.sharedLinkLimit().lastSeconds());
+        BusiestNodes busiest = score.busiestNodes();
+        addRow(
+                "Busiest source",
+                "%s reads %d bytes",
+                busiest.source().node(),
+                busiest.source().payloadBytes());
+        addRow(
+                "Busiest replica",
+                "%s stores %d bytes",
+                busiest.replica().node(),
+                busiest.replica().payloadBytes());
         StormScore.Unsplit unsplit = score.unsplit();
         if (unsplit != null) {
             addRow(
@@ -97,6 +108,15 @@ final class StormSummary {
                     fencing.lastRefusedSeconds());
         }
         addLatencyRow("Writes in the storm", score.writeLatencySeconds());
+        if (score.p99WriteLatencyByWindow() != null) {
+            addRow(
+                    "Their p99 by window",
+                    "%s ms, for each %d s",
+                    score.p99WriteLatencyByWindow().stream()
+                            .map(seconds -> String.format(Locale.ROOT, "%.1f", seconds * 1e3))
+                            .collect(Collectors.joining(", ")),
+                    StormScore.LATENCY_WINDOW.toSeconds());
+        }
         addLatencyRow("Writes without it", score.referenceWriteLatencySeconds());
     }
 

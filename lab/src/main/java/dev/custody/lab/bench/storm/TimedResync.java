@@ -20,6 +20,7 @@ import java.util.UUID;
  *
  * @param stoodDownNanos when the answer arrived that every losing side is sealed
  * @param samplesByGroupIndex of every written group
+ * @param placements of the split groups, just before the command
  */
 record TimedResync(
         long healNanos,
@@ -27,7 +28,8 @@ record TimedResync(
         long stoodDownNanos,
         long endNanos,
         Map<Integer, ProtectionSampler.Sample> samplesByGroupIndex,
-        List<EstimateSampler.Estimate> estimates) {
+        List<EstimateSampler.Estimate> estimates,
+        List<TransferPlacement> placements) {
     private static final Duration END_POLL_INTERVAL = Duration.ofMillis(5);
 
     /** Called just before the resync command, and as soon as every group is protected. */
@@ -46,6 +48,7 @@ record TimedResync(
         List<StormGroup> splitGroups = StormGroup.listSplitGroups(parameters);
         try (var unsplitSampler = new ProtectionSampler(cluster, StormGroup.listUnsplitGroups(parameters), healNanos)) {
             cluster.awaitSplits(splitGroups);
+            List<TransferPlacement> placements = TransferPlacement.queryPlacements(cluster, splitGroups);
             timer.finishPhase("detect_split");
             String requestId = UUID.randomUUID().toString();
             listener.startMeasurement();
@@ -61,7 +64,13 @@ record TimedResync(
                 samples.putAll(unsplitSampler.getSamples());
                 timer.finishPhase("resync");
                 return new TimedResync(
-                        healNanos, commandNanos, stoodDownNanos, endNanos, samples, estimateSampler.listEstimates());
+                        healNanos,
+                        commandNanos,
+                        stoodDownNanos,
+                        endNanos,
+                        samples,
+                        estimateSampler.listEstimates(),
+                        placements);
             }
         }
     }

@@ -58,6 +58,7 @@ class StormReportTest {
                 .as("of the only write after the command")
                 .isEqualTo(3);
         assertThat(score.maxWriteLatencyBySecond()).containsExactly(0.0, 0.0, 3.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0);
+        assertThat(score.p99WriteLatencyByWindow()).containsExactly(3.0);
         assertThat(report.targets())
                 .contains(
                         new StormTarget("last_fence_seconds", 3, 2, false),
@@ -71,7 +72,8 @@ class StormReportTest {
         var sample = new ProtectionSampler.Sample(109 * SECOND, 110 * SECOND, false, 0);
         var record = new StormRecord(
                 new double[] {2},
-                new TimedResync(99 * SECOND, 100 * SECOND, 101 * SECOND, 110 * SECOND, Map.of(0, sample), ESTIMATES),
+                new TimedResync(
+                        99 * SECOND, 100 * SECOND, 101 * SECOND, 110 * SECOND, Map.of(0, sample), ESTIMATES, List.of()),
                 new ServerLogs(Map.of(0, survivorLog), Map.of(0, loserLog), 110 * SECOND),
                 new Verification(List.of(), Map.of(0, standbyWriteCount), 6),
                 null);
