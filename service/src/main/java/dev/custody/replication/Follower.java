@@ -3,6 +3,7 @@ package dev.custody.replication;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendAck;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
+import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.replication.ReplicationMessage.DiscardCopy;
@@ -24,6 +25,7 @@ final class Follower implements Role {
     private final long term;
     private final CoalescedTask ackTask;
     private final CoalescedTask applyTask;
+    private final PayloadJoiner joiner;
     private long sessionId;
 
     /** The local log is known to equal the primary's up to this index. */
@@ -48,6 +50,7 @@ final class Follower implements Role {
         ackedPlacementVersion = replica.getPlacement().version();
         ackTask = new CoalescedTask(context.loop(), this::sendAck);
         applyTask = new CoalescedTask(context.loop(), this::applyEntries);
+        joiner = new PayloadJoiner(context::getTickCount);
     }
 
     NodeId getPrimaryNode() {
@@ -60,6 +63,7 @@ final class Follower implements Role {
         }
         if (message.sessionId() > sessionId) {
             abortImport();
+            joiner.discardMessages();
             sessionId = message.sessionId();
             // An aborted import never resumes within its session, so delayed chunks cannot replace the copy.
             if (message instanceof CopyOffer offer) {
@@ -70,7 +74,8 @@ final class Follower implements Role {
             }
         }
         if (message instanceof AppendEntries append) {
-            receiveEntries(append);
+            joiner.addAppend(append);
+            receiveJoinedEntries();
         } else if (copyReceiver == null) {
             rejectSession(log.getLastIndex(), false);
         } else if (message instanceof CopyChunk chunk) {
@@ -80,8 +85,21 @@ final class Follower implements Role {
         }
     }
 
+    void receivePayload(BulkPayload payload) {
+        if (payload.term() == term && payload.primaryBootId() == primaryNode.bootId()) {
+            joiner.addPayload(payload.index(), payload.blocks());
+            receiveJoinedEntries();
+        }
+    }
+
     @Override
     public void reconcileState() {
+        if (joiner.hasTimedOut()) {
+            if (joiner.isWaitingForPayload()) {
+                rejectSession(log.getLastIndex(), false);
+            }
+            joiner.discardMessages();
+        }
         if (copyReceiver != null && copyReceiver.isAbandoned()) {
             abortImport();
         }
@@ -98,7 +116,7 @@ final class Follower implements Role {
 
     @Override
     public boolean isSettled() {
-        return copyReceiver == null;
+        return copyReceiver == null && joiner.isEmpty();
     }
 
     void abortImport() {
@@ -113,6 +131,14 @@ final class Follower implements Role {
         abortImport();
         ackTask.close();
         applyTask.close();
+    }
+
+    private void receiveJoinedEntries() {
+        for (AppendEntries append = joiner.pollAppend(matchIndex);
+                append != null;
+                append = joiner.pollAppend(matchIndex)) {
+            receiveEntries(append);
+        }
     }
 
     private void receiveEntries(AppendEntries append) {

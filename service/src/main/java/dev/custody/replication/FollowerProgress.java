@@ -1,6 +1,7 @@
 package dev.custody.replication;
 
 import dev.custody.model.NodeId;
+import dev.custody.replication.PayloadTracker.Delivery;
 import dev.custody.replication.ReplicationMessage.AppendAck;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.replication.ReplicationMessage.CopyProgress;
@@ -26,6 +27,7 @@ final class FollowerProgress {
     private final GroupLog log;
     private final NodeId node;
     private final long startTick;
+    private final PayloadTracker payloads;
     private long sessionId;
     private @Nullable LogSender logSender;
     private @Nullable CopySender copySender;
@@ -43,6 +45,7 @@ final class FollowerProgress {
         this.node = node;
         log = primary.getCopy().getLog();
         startTick = context.getTickCount();
+        payloads = new PayloadTracker(context, node);
         startLogSession(log.getLastIndex());
     }
 
@@ -112,6 +115,11 @@ final class FollowerProgress {
         }
     }
 
+    /** See {@link PayloadTracker#assignDelivery}. Only the window bounds a follower that commits do not wait for. */
+    Delivery assignDelivery(long index, int byteCount) {
+        return isNearlyCaughtUp() ? payloads.assignDelivery(index, byteCount) : Delivery.INLINE;
+    }
+
     void sendUpdates() {
         if (logSender != null) {
             logSender.sendUpdates();
@@ -174,6 +182,7 @@ final class FollowerProgress {
     }
 
     private void handleRejection(RejectSession rejection) {
+        payloads.recordRejection();
         long previousIndex = Math.min(rejection.hintIndex(), log.getLastIndex());
         while (previousIndex >= log.getFirstIndex() - 1 && log.getTerm(previousIndex) > rejection.hintTerm()) {
             previousIndex--;
@@ -190,7 +199,7 @@ final class FollowerProgress {
     private void startLogSession(long previousIndex) {
         endSession();
         sessionId = primary.createSessionId();
-        logSender = new LogSender(context, primary, node, sessionId, previousIndex);
+        logSender = new LogSender(context, primary, node, payloads, sessionId, previousIndex);
     }
 
     private void startCopy() {

@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
@@ -113,6 +114,10 @@ final class FollowerSet {
         }
         follower.receive(message);
         return !isRequired(sender);
+    }
+
+    void distributePayload(BlockBatch blocks) {
+        context.payloadRouter().distributePayload(primary, blocks, followers.values());
     }
 
     void sendUpdates() {

@@ -21,6 +21,7 @@ final class LogSender {
     private final Primary primary;
     private final GroupLog log;
     private final NodeId followerNode;
+    private final PayloadTracker payloads;
     private final long sessionId;
     private long nextIndex;
     private long sentCommitIndex;
@@ -38,10 +39,17 @@ final class LogSender {
     private boolean closed;
 
     /** Probes whether the follower holds the entry at {@code previousIndex}, which is in the retained log. */
-    LogSender(ReplicationContext context, Primary primary, NodeId followerNode, long sessionId, long previousIndex) {
+    LogSender(
+            ReplicationContext context,
+            Primary primary,
+            NodeId followerNode,
+            PayloadTracker payloads,
+            long sessionId,
+            long previousIndex) {
         this.context = context;
         this.primary = primary;
         this.followerNode = followerNode;
+        this.payloads = payloads;
         this.sessionId = sessionId;
         log = primary.getCopy().getLog();
         nextIndex = previousIndex + 1;
@@ -92,6 +100,7 @@ final class LogSender {
         ackedConfirmationRound = Math.max(ackedConfirmationRound, ack.confirmationRound());
         nextIndex = Math.max(nextIndex, matchIndex + 1);
         streaming |= matchIndex + 1 == nextIndex;
+        payloads.releasePayloads(matchIndex);
     }
 
     /** Sends the entries, commit index and confirmation round that the follower has not been sent. */
@@ -123,6 +132,7 @@ final class LogSender {
 
     void close() {
         closed = true;
+        payloads.releasePayloads(Long.MAX_VALUE);
         releaseReadPermit();
     }
 
@@ -191,7 +201,7 @@ final class LogSender {
     private void sendEntries(List<LogEntry> entries) {
         failed = entries.isEmpty();
         if (!failed) {
-            sendAppend(entries, true);
+            sendAppend(payloads.replaceWithReferences(entries), true);
             requestWindow();
         }
     }

@@ -56,7 +56,13 @@ final class Outbox {
         if (message.isBulk()) {
             network.send(
                     destination.name(),
-                    new ReplicationBatch(destination.bootId(), 0, 0, store.getAvailableBytes(), List.of(message)));
+                    new ReplicationBatch(
+                            destination.bootId(),
+                            0,
+                            0,
+                            store.getAvailableBytes(),
+                            List.of(message),
+                            getChannel(destination).creditWithheld));
         } else {
             Channel channel = getChannel(destination);
             channel.addMessage(message);
@@ -90,6 +96,7 @@ final class Outbox {
     void recordBatch(NodeId sender, ReplicationBatch batch) {
         Channel channel = getChannel(sender);
         channel.availableBytes = batch.availableBytes();
+        channel.creditWithheldByDestination = batch.creditWithheld();
         channel.creditedByteCount = Math.max(channel.creditedByteCount, batch.creditedByteCount());
         channel.runSenders();
         if (batch.sentByteCount() > 0) {
@@ -101,10 +108,19 @@ final class Outbox {
         getChannel(sender).availableBytes = availableBytes;
     }
 
-    /** Returns the space that {@code destination} last reported, less the entries on their way to it. */
+    /** Returns the space that {@code destination} last reported, less the entries and payloads on their way to it. */
     long getAvailableBytes(NodeId destination) {
         Channel channel = getChannel(destination);
-        return Math.max(0, channel.availableBytes - channel.countUncreditedBytes());
+        return Math.max(0, channel.availableBytes - channel.countUncreditedBytes() - channel.payloadByteCount);
+    }
+
+    /** Counts a payload, which is outside the window, against the space. {@code byteCount} is negative for its release. */
+    void addPayloadBytes(NodeId destination, long byteCount) {
+        getChannel(destination).payloadByteCount += byteCount;
+    }
+
+    boolean isCreditWithheldBy(NodeId destination) {
+        return getChannel(destination).creditWithheldByDestination;
     }
 
     void handleTick() {
@@ -122,6 +138,8 @@ final class Outbox {
         final PermitQueue readPermits = new PermitQueue(loop, MAX_BACKGROUND_READ_COUNT);
         final CoalescedTask flushTask = new CoalescedTask(loop, this::flushBatch);
         long creditedByteCount;
+        long payloadByteCount;
+        boolean creditWithheldByDestination;
 
         /** Unlimited until the first report, which precedes the first acknowledgement. */
         long availableBytes = Long.MAX_VALUE;
@@ -221,7 +239,8 @@ final class Outbox {
                     creditNeeded ? sentByteCount : 0,
                     returnedByteCount,
                     store.getAvailableBytes(),
-                    messages);
+                    messages,
+                    creditWithheld);
             messages = new ArrayList<>();
             batchByteCount = 0;
             creditNeeded = false;

@@ -83,6 +83,7 @@ final class Primary implements Role, ReplicatedLog {
     @Override
     public void appendBulk(byte[] command, BlockBatch blocks) {
         appendEntry(new LogEntry(term, log.getLastIndex() + 1, command, blocks, true));
+        followers.distributePayload(blocks);
     }
 
     @Override

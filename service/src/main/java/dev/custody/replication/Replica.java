@@ -2,6 +2,7 @@ package dev.custody.replication;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.replication.ReplicationMessage.LogReport;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
@@ -127,6 +128,12 @@ final class Replica {
         }
         if (role instanceof Follower follower && follower.getPrimaryNode().equals(sender)) {
             follower.receive(message);
+        }
+    }
+
+    void receivePayload(BulkPayload payload) {
+        if (role instanceof Follower follower) {
+            follower.receivePayload(payload);
         }
     }
 

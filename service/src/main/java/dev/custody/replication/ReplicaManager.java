@@ -2,6 +2,7 @@ package dev.custody.replication;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.replication.ReplicationMessage.LeaseReply;
 import dev.custody.replication.ReplicationMessage.LeaseRequest;
@@ -66,6 +67,7 @@ public final class ReplicaManager {
                 detector,
                 new LeaseTable(loop, detector, outbox),
                 outbox,
+                new PayloadRouter(network),
                 new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT),
                 new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT),
                 new HandoverPacer(loop),
@@ -170,6 +172,9 @@ public final class ReplicaManager {
         } else if (message instanceof ReplicationBatch batch && batch.receiverBootId() == bootId) {
             batch.messages().forEach(replicaMessage -> receiveReplicaMessage(sender, replicaMessage));
             context.outbox().recordBatch(sender, batch);
+        } else if (message instanceof BulkPayload payload) {
+            context.payloadRouter().forwardPayload(payload);
+            runOnReplica(payload.groupId(), replica -> replica.receivePayload(payload));
         }
     }
 

@@ -27,7 +27,7 @@ public interface ReplicatedLog {
     /** Appends and replicates an entry at {@code getLastIndex() + 1}. It is never applied inside this call. */
     void append(byte[] command, @Nullable BlockBatch blocks);
 
-    /** Like {@link #append}, for an entry that {@link LogEntry#isBulk}. */
+    /** Like {@link #append}, for an entry that {@link LogEntry#isBulk}. The caller must bound their uncommitted bytes. */
     void appendBulk(byte[] command, BlockBatch blocks);
 
     /**

@@ -19,6 +19,7 @@ record ReplicationContext(
         FailureDetector detector,
         LeaseTable leases,
         Outbox outbox,
+        PayloadRouter payloadRouter,
         PermitQueue importPermits,
         PermitQueue exportPermits,
         HandoverPacer handovers,

@@ -37,6 +37,7 @@ public sealed interface ReplicationMessage extends Message {
      *
      * @param sentByteCount the entry bytes sent to this boot so far; 0 if the sender needs no credit
      * @param creditedByteCount the highest {@code sentByteCount} of the opposite direction that has been synced
+     * @param creditWithheld the sender's store is backlogged, so it must be sent no {@link BulkPayload}
      */
     @Wire(17)
     record ReplicationBatch(
@@ -44,11 +45,45 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(2) long sentByteCount,
             @Wire(3) long creditedByteCount,
             @Wire(4) long availableBytes,
-            @Wire(5) List<ReplicaMessage> messages)
+            @Wire(5) List<ReplicaMessage> messages,
+            @Wire(6) boolean creditWithheld)
             implements ReplicationMessage {
         @Override
         public boolean isBulk() {
             return messages.stream().anyMatch(Message::isBulk);
+        }
+    }
+
+    /**
+     * The blocks of the bulk entry at {@code index}, whose {@link AppendEntries} carries only a reference.
+     *
+     * @param term that of both the entry and its primary
+     * @param remainingNodes the followers to which the receiver forwards it, in order
+     */
+    @Wire(35)
+    record BulkPayload(
+            @Wire(1) UUID groupId,
+            @Wire(2) long term,
+            @Wire(3) long index,
+            @Wire(4) long primaryBootId,
+            @Wire(5) List<String> remainingNodes,
+            @Wire(6) int stripeIndex,
+            @Wire(7) BlockBatch blocks)
+            implements ReplicationMessage {
+        @Override
+        public boolean isBulk() {
+            return true;
+        }
+
+        @Override
+        public int getStripeIndex() {
+            return stripeIndex;
+        }
+
+        /** Returns the message for the first of {@code remainingNodes}. */
+        BulkPayload createNextHop(int nextStripeIndex) {
+            List<String> laterNodes = List.copyOf(remainingNodes.subList(1, remainingNodes.size()));
+            return new BulkPayload(groupId, term, index, primaryBootId, laterNodes, nextStripeIndex, blocks);
         }
     }
 
@@ -122,7 +157,20 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(7) long commitIndex,
             @Wire(8) long confirmationRound,
             @Wire(9) boolean ackRequested)
-            implements PrimaryMessage {}
+            implements PrimaryMessage {
+        AppendEntries withEntries(List<LogEntry> newEntries) {
+            return new AppendEntries(
+                    groupId,
+                    term,
+                    sessionId,
+                    previousIndex,
+                    previousTerm,
+                    newEntries,
+                    commitIndex,
+                    confirmationRound,
+                    ackRequested);
+        }
+    }
 
     /**
      * The follower's log durably equals the primary's up to {@code matchIndex}.

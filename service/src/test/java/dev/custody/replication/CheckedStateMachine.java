@@ -2,6 +2,7 @@ package dev.custody.replication;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
@@ -12,6 +13,7 @@ import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Applies a sequence of values, each stamped into blocks, and checks all that it observes against the history. */
 final class CheckedStateMachine implements StateMachine {
@@ -32,6 +34,11 @@ final class CheckedStateMachine implements StateMachine {
     @Override
     public void apply(LogEntry entry) {
         history.recordApplied(valueCount++, ByteBuffer.wrap(entry.command()).getLong(), entry.index());
+        assertEquals(
+                ByteBuffer.wrap(entry.command()).getLong(),
+                ByteBuffer.wrap(entry.blocks().getBytes())
+                        .getLong(entry.blocks().getDataOffset(0)),
+                "the blocks belong to another entry");
         layers.writeBlocks(Layers.INITIAL_LAYER_ID, entry);
     }
 
@@ -66,9 +73,17 @@ final class CheckedStateMachine implements StateMachine {
 
     /** Stamps the positive {@code value} into one block, and pads the entry with {@code paddingBytes}. */
     void writeValue(long value, int paddingBytes) {
+        appendValue(value, paddingBytes, log::append);
+    }
+
+    void writeBulkValue(long value) {
+        appendValue(value, 0, log::appendBulk);
+    }
+
+    private void appendValue(long value, int paddingBytes, BiConsumer<byte[], BlockBatch> appender) {
         long address = value % ADDRESS_COUNT;
         byte[] data = ByteBuffer.allocate(BLOCK_BYTES).putLong(value).array();
-        log.append(
+        appender.accept(
                 ByteBuffer.allocate(Long.BYTES + paddingBytes).putLong(value).array(),
                 BlockBatch.create(List.of(new Extent(address, address + 1, false)), data));
         log.runAfterCommit(() -> history.recordAcknowledged(valueCount, value));

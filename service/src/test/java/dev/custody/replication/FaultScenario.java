@@ -38,6 +38,7 @@ final class FaultScenario {
     private boolean loadRunning = true;
     private boolean shutdownsEnabled;
     private boolean fullVolumesEnabled;
+    private boolean bulkEntriesEnabled;
 
     FaultScenario(long seed) {
         int nodeCount = List.of(3, 3, 3, 4, 5, 5, 2, 1).get(Math.floorMod(seed, 8));
@@ -58,6 +59,12 @@ final class FaultScenario {
     /** Precedes a third of the faults with a change of one node's space. */
     FaultScenario enableFullVolumes() {
         fullVolumesEnabled = true;
+        return this;
+    }
+
+    /** Makes half of the writes bulk entries. */
+    FaultScenario enableBulkEntries() {
+        bulkEntriesEnabled = true;
         return this;
     }
 
@@ -96,7 +103,11 @@ final class FaultScenario {
         UUID groupId = drawElement(region.listGroupIds());
         region.listGroupIds().forEach(region::checkInSyncMembers);
         for (int count = random.nextInt(3); count > 0; count--) {
-            region.submitWrite(groupId, 0);
+            if (bulkEntriesEnabled && random.nextBoolean()) {
+                region.submitBulkWrite(groupId);
+            } else {
+                region.submitWrite(groupId, 0);
+            }
         }
         for (ReplicaNode node : region.listPrimaries(groupId)) {
             CheckedStateMachine stateMachine = node.findStateMachine(groupId);

@@ -50,6 +50,10 @@ final class ReplicaNode {
         loop.execute(manager::beginShutdown);
     }
 
+    void setBacklogged(boolean isBacklogged) {
+        store.setBacklogged(isBacklogged);
+    }
+
     int countPendingHandovers() {
         return manager.countPendingHandovers();
     }

@@ -113,6 +113,12 @@ final class ReplicaRegion {
         }
     }
 
+    void submitBulkWrite(UUID groupId) {
+        for (ReplicaNode node : listPrimaries(groupId)) {
+            node.findStateMachine(groupId).writeBulkValue(++lastValue);
+        }
+    }
+
     void commitWrites(UUID groupId, int writeCount) {
         for (int index = 0; index < writeCount; index++) {
             waitUntil("a primary serves", () -> !listPrimaries(groupId).isEmpty());

@@ -30,6 +30,11 @@ class ReplicationSimulationTest {
         runSeeds(seed -> new FaultScenario(seed).enableFullVolumes());
     }
 
+    @Test
+    void keepsTheSamePromisesForBulkEntries() {
+        runSeeds(seed -> new FaultScenario(seed).enableBulkEntries());
+    }
+
     private static void runSeeds(LongFunction<FaultScenario> createScenario) {
         assertAll(LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
                 .parallel()

@@ -16,9 +16,14 @@ import java.util.function.BiConsumer;
 final class SyncTrackingStore implements ShardStore {
     private final ShardStore delegate;
     private final Map<UUID, Long> syncedIndexes = new HashMap<>();
+    private boolean isBacklogForced;
 
     SyncTrackingStore(ShardStore delegate) {
         this.delegate = delegate;
+    }
+
+    void setBacklogged(boolean isBacklogged) {
+        isBacklogForced = isBacklogged;
     }
 
     long getSyncedIndex(UUID groupId) {
@@ -49,7 +54,7 @@ final class SyncTrackingStore implements ShardStore {
 
     @Override
     public double measureBacklog() {
-        return delegate.measureBacklog();
+        return isBacklogForced ? 1 : delegate.measureBacklog();
     }
 
     @Override
