@@ -83,7 +83,6 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.servers = new ServerControl(context, shard.context().servers());
         this.mirror = new GroupMirror(context, writeTimes, servers, shard.transfers(), shard.scans(), shard.ticker());
         this.lag = new LagControl(context, mirror, shard.transfers());
-        this.writer = new DiskWriter(context, lag);
         this.startWaiter = new ServerStartWaiter(context, mirror, servers, otherGroups);
         this.commands = new CustodyCommands(context, mirror, servers, shard.reservations());
         this.resyncs = new ResyncRequests(context, mirror, resyncDataBytes, shard.transfers());
@@ -106,6 +105,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         CloneBlocks cloneBlocks = new CloneBlocks(context, otherGroups);
         this.cloneSource = new CloneSource(context, shard.context().catalog(), otherGroups);
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest, otherGroups);
+        this.writer = new DiskWriter(context, lag, cloneRequests);
         this.cloneCompletion = new CloneCompletion(context, cloneBlocks, otherGroups);
         this.backupDeletions = new BackupDeletions(context, mirror);
         this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());

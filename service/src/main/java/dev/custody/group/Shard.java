@@ -23,6 +23,7 @@ import dev.custody.replication.ReplicaManager;
 import dev.custody.replication.ReplicationMessage;
 import dev.custody.runtime.DeferredTasks;
 import dev.custody.runtime.DeferredTasks.Priority;
+import dev.custody.runtime.flow.WaitTimes;
 import dev.custody.storage.ShardStore;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +53,7 @@ public final class Shard {
                 context.widenClient().apply(client),
                 new AttachmentQueries(context.loop(), context.regionNetwork(), localClients),
                 transfers,
-                new WriteAdmission(context.loop(), store),
+                new WriteAdmission(context.loop(), store, transfers.getWaitTimes()),
                 deferredTasks,
                 new ScanQueue(context.loop()),
                 new SpaceReservations(),
@@ -82,6 +83,10 @@ public final class Shard {
 
     public ReplicaManager getReplicaManager() {
         return replicaManager;
+    }
+
+    public WaitTimes getWriteWaitTimes() {
+        return services.admission().getWriteWaitTimes();
     }
 
     public GroupClient getClient() {

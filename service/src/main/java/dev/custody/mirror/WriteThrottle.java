@@ -1,8 +1,6 @@
 package dev.custody.mirror;
 
 import dev.custody.runtime.flow.TokenBucket;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +47,6 @@ public final class WriteThrottle {
      */
     public record Sample(long rpoMillis, long backlogBytes, long deliveredBytes, long transferMillis) {}
 
-    private record WaitingWrite(long byteCount, Runnable write) {}
-
-    private final Queue<WaitingWrite> waitingWrites = new ArrayDeque<>();
     private @Nullable DeliveryRate deliveryRate;
     private long sampleMillis;
     private long backlogMillis;
@@ -65,14 +60,15 @@ public final class WriteThrottle {
         this.bucket = new TokenBucket(nowMillis);
     }
 
-    /** Runs {@code write} now or in a later {@link #advance}, in the order of these calls. */
-    public void runWhenAllowed(long byteCount, Runnable write) {
-        if (!isLimiting && waitingWrites.isEmpty()) {
-            write.run();
-            return;
-        }
-        waitingWrites.add(new WaitingWrite(byteCount, write));
-        runAllowedWrites();
+    /** Returns whether a write is allowed now. A refusal lasts at least until the next {@link #advance}. */
+    public boolean requestWrite() {
+        boolean isAllowed = !isLimiting || bucket.getTokenBytes() > 0;
+        hasDelayedWrite |= !isAllowed;
+        return isAllowed;
+    }
+
+    public void chargeWrite(long byteCount) {
+        bucket.chargeTokens(byteCount);
     }
 
     /** Returns whether a write has had to wait since the limit began. */
@@ -117,7 +113,7 @@ public final class WriteThrottle {
                 refillBucket(elapsedMillis, sample.rpoMillis(), targetRate, wasLimiting);
             }
         }
-        runAllowedWrites();
+        hasDelayedWrite &= isLimiting;
     }
 
     private static long computeBacklogMillis(Sample sample, double bytesPerMillisecond) {
@@ -136,14 +132,5 @@ public final class WriteThrottle {
             bucket = new TokenBucket(sampleMillis - elapsedMillis);
         }
         bucket.refillTokens(sampleMillis, allowedBytesPerMillisecond, Math.max(elapsedMillis, BURST_MILLIS));
-    }
-
-    private void runAllowedWrites() {
-        while (!waitingWrites.isEmpty() && (!isLimiting || bucket.getTokenBytes() > 0)) {
-            WaitingWrite next = waitingWrites.remove();
-            bucket.chargeTokens(next.byteCount());
-            next.write().run();
-        }
-        hasDelayedWrite = isLimiting && (hasDelayedWrite || !waitingWrites.isEmpty());
     }
 }

@@ -188,6 +188,7 @@ final class DataPlane implements GroupClient, AttachmentLister {
         Shard shard = new Shard(context, store, transfers);
         shard.start();
         instruments.probeLoop(loop);
+        instruments.addWaitTimes(shard.getWriteWaitTimes(), transfers.getWaitTimes());
         shutdown.addShard(loop, shard.getReplicaManager());
         if (shardIndex == 0) {
             region.startPeerDirectory(loop, linkNetwork);

@@ -101,12 +101,18 @@ final class MirrorModel {
                     nowMillis,
                     new WriteThrottle.Sample(RPO_MILLIS, getBacklogBytes(), deliveredBytes, transferMillis),
                     minBytesPerSecond);
+            admitWrites();
             long demandCount = offeredBytesPerSecond / TICKS_PER_SECOND / WRITE_BYTES;
-            for (long count = demandCount - waitingCount; count > 0; count--) {
-                waitingCount++;
-                throttle.runWhenAllowed(WRITE_BYTES, this::recordWrite);
-            }
+            waitingCount = Math.max(waitingCount, demandCount);
+            admitWrites();
             delayedTickCount += waitingCount > 0 ? 1 : 0;
+        }
+
+        void admitWrites() {
+            while (waitingCount > 0 && throttle.requestWrite()) {
+                throttle.chargeWrite(WRITE_BYTES);
+                recordWrite();
+            }
         }
 
         /** Follows the sender's rule: after 5 s, or after 1 s if the last delta was slow or the next is large. */

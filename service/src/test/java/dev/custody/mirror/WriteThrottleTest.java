@@ -125,6 +125,7 @@ class WriteThrottleTest {
         assertThat(group.throttle.isPacing()).isTrue();
 
         group.throttle.advance(60_000, null, 0);
+        group.admitWrites();
 
         assertThat(group.waitingCount).isZero();
         assertThat(group.throttle.isPacing()).isFalse();

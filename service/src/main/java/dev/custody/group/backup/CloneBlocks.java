@@ -67,20 +67,17 @@ public final class CloneBlocks {
         return null;
     }
 
-    /** Claims {@code range} for a client's write, unless a copy into it is uncommitted. */
-    boolean tryClaimForWrite(Extent range) {
-        if (findFirstClaimedAddress(copyClaims, range) < range.endAddress()) {
-            return false;
-        }
+    boolean hasUncommittedCopy(Extent range) {
+        return findFirstClaimedAddress(copyClaims, range) < range.endAddress();
+    }
+
+    /** Claims {@code range} for the client's write that was proposed last. */
+    void claimUntilCommit(Extent range) {
         writeClaims.add(range);
-        return true;
+        context.getLog().runAfterCommit(() -> releaseClaim(writeClaims, range));
     }
 
-    void releaseWriteClaim(Extent range) {
-        releaseClaim(writeClaims, range);
-    }
-
-    void runAfterNextRelease(Runnable task) {
+    private void runAfterNextRelease(Runnable task) {
         waiters.add(() -> runUntilReadable(task));
     }
 

@@ -3,6 +3,7 @@ package dev.custody.group.backup;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.io.DiskReader;
+import dev.custody.group.io.GapGuard;
 import dev.custody.group.primary.OtherGroups;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.Attachment;
@@ -11,8 +12,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.CloneOrigin;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import dev.custody.runtime.flow.WaitReason;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,21 +20,19 @@ import org.jspecify.annotations.Nullable;
  * Stands between disk requests and the disks of a clone that has gaps. A request inside a gap is answered by the origin.
  * For any other, the gaps that it depends on are filled first, so the ordinary code never sees one.
  */
-public final class CloneRequests {
+public final class CloneRequests implements GapGuard {
     /** The ordinary handling of a request, which calls one of the two callbacks. */
     public interface Handler {
         void handleRequest(GroupRequest<?> request, Consumer<GroupReply> respond, Runnable retryLater);
     }
-
-    private record QueuedWrite(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {}
 
     private final PrimaryContext context;
     private final OtherGroups otherGroups;
     private final CloneBlocks blocks;
     private final Handler handler;
 
-    /** In order of arrival, because a session's writes are logged in sequence. Only the first can be waiting. */
-    private final Queue<QueuedWrite> writes = new ArrayDeque<>();
+    /** Whether the first queued write waits for a copy, or for the repair of the index that shows its gaps. */
+    private boolean isPreparingWrite;
 
     public CloneRequests(PrimaryContext context, CloneBlocks blocks, Handler handler, OtherGroups otherGroups) {
         this.context = context;
@@ -44,17 +42,11 @@ public final class CloneRequests {
     }
 
     public void handleRequest(GroupRequest<?> request, Consumer<GroupReply> respond, Runnable retryLater) {
-        if (context.getCommitted().getOrigin() == null && writes.isEmpty()) {
+        if (context.getCommitted().getOrigin() == null) {
             handler.handleRequest(request, respond, retryLater);
             return;
         }
         switch (request) {
-            case GroupRequest.Write write -> {
-                writes.add(new QueuedWrite(write, respond, retryLater));
-                if (writes.size() == 1) {
-                    blocks.runUntilReadable(this::startWrites);
-                }
-            }
             case GroupRequest.Read read -> runUnderLease(() -> read(read, respond, retryLater));
             case GroupRequest.ListAllocation list -> runUnderLease(() -> listAllocation(list, respond, retryLater));
             default -> handler.handleRequest(request, respond, retryLater);
@@ -119,39 +111,35 @@ public final class CloneRequests {
         }
     }
 
-    private void startWrites() {
-        while (!writes.isEmpty()) {
-            QueuedWrite write = writes.element();
-            GroupRequest.Write request = write.request();
-            if (!isValidLiveRange(request.attachment(), request.offset(), request.length())) {
-                writes.remove();
-                handler.handleRequest(request, write.respond(), write.retryLater());
-                continue;
-            }
-            int diskNumber = request.attachment().diskNumber();
-            Extent range = toRange(diskNumber, request.offset(), request.offset() + request.length());
-            Extent gap = findPartlyWrittenGap(request);
-            if (gap != null) {
-                blocks.copyBlocks(
-                        getOrigin(), diskNumber, gap.startAddress(), _ -> blocks.runUntilReadable(this::startWrites));
-                return;
-            }
-            if (!blocks.tryClaimForWrite(range)) {
-                blocks.runAfterNextRelease(this::startWrites);
-                return;
-            }
-            writes.remove();
-            handler.handleRequest(
-                    request,
-                    reply -> {
-                        blocks.releaseWriteClaim(range);
-                        write.respond().accept(reply);
-                    },
-                    () -> {
-                        blocks.releaseWriteClaim(range);
-                        write.retryLater().run();
-                    });
+    @Override
+    public boolean prepareWrite(GroupRequest.Write request) {
+        if (context.getCommitted().getOrigin() == null || request.length() == 0) {
+            return true;
         }
+        if (!isPreparingWrite) {
+            isPreparingWrite = true;
+            blocks.runUntilReadable(() -> fillPartlyWrittenGap(request));
+        }
+        return !isPreparingWrite && !blocks.hasUncommittedCopy(toRange(request));
+    }
+
+    @Override
+    public void claimUntilCommit(GroupRequest.Write request) {
+        if (context.getCommitted().getOrigin() != null && request.length() > 0) {
+            blocks.claimUntilCommit(toRange(request));
+        }
+    }
+
+    private void fillPartlyWrittenGap(GroupRequest.Write request) {
+        Extent gap = findPartlyWrittenGap(request);
+        if (gap == null) {
+            isPreparingWrite = false;
+            return;
+        }
+        blocks.copyBlocks(getOrigin(), request.attachment().diskNumber(), gap.startAddress(), _ -> {
+            isPreparingWrite = false;
+            context.getWriteQueue().scheduleRetry(WaitReason.CLONE_GAP);
+        });
     }
 
     /** An unaligned write keeps the rest of its first and last block. */
@@ -205,6 +193,10 @@ public final class CloneRequests {
 
     private CloneOrigin getOrigin() {
         return requireNonNull(context.getCommitted().getOrigin(), "a gap exists only in a clone");
+    }
+
+    private static Extent toRange(GroupRequest.Write request) {
+        return toRange(request.attachment().diskNumber(), request.offset(), request.offset() + request.length());
     }
 
     private static Extent toRange(int diskNumber, long offset, long endOffset) {

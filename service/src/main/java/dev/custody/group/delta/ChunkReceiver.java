@@ -9,6 +9,8 @@ import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.BlockBatch;
 import dev.custody.runtime.Failpoint;
+import dev.custody.runtime.flow.WaitMeter;
+import dev.custody.runtime.flow.WaitReason;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ final class ChunkReceiver {
     private final Target target;
     private final ChunkSequencer sequencer;
     private final StagingBudget.Share budget;
+    private final WaitMeter waitMeter;
 
     /** Their receipts wait too, so that a store that is behind slows the senders as a slow link would. */
     private final Queue<Arrival> waitingArrivals = new ArrayDeque<>();
@@ -52,6 +55,7 @@ final class ChunkReceiver {
         this.target = target;
         this.sequencer = new ChunkSequencer(context.getLoop());
         this.budget = transfers.getStagingBudget().createShare();
+        this.waitMeter = new WaitMeter(context.getLoop(), transfers.getWaitTimes());
     }
 
     void handleChunk(String peerNode, DeltaChunk chunk) {
@@ -69,6 +73,7 @@ final class ChunkReceiver {
             // They count as lost. Otherwise each new start would add a window of chunks while the group cannot commit.
             waitingArrivals.clear();
         }
+        waitMeter.recordState(WaitReason.STAGING_BUDGET, waitingArrivals.size());
     }
 
     /** Called when the primary stops, after which no commit is reported. */
@@ -81,11 +86,12 @@ final class ChunkReceiver {
         while (budget.hasRoom()) {
             if (lastOffer == null || !stageNextChunk(lastOffer)) {
                 if (waitingArrivals.isEmpty()) {
-                    return;
+                    break;
                 }
                 offerChunk(waitingArrivals.remove());
             }
         }
+        waitMeter.recordState(WaitReason.STAGING_BUDGET, waitingArrivals.size());
     }
 
     private void offerChunk(Arrival arrival) {

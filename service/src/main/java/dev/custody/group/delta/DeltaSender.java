@@ -206,6 +206,7 @@ public final class DeltaSender {
             return;
         }
         transfer.setPrecedence(computePrecedence(report));
+        transfer.sampleWaitReason();
         if (transfer.probeIfStalled(nowMillis)) {
             channel.verifyContact();
         }

@@ -18,6 +18,8 @@ import dev.custody.mirror.link.Precedence;
 import dev.custody.mirror.link.TrafficClass;
 import dev.custody.model.BlockBatch;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.WaitMeter;
+import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.ChangeEstimate;
@@ -44,6 +46,7 @@ public final class DeltaTransfer implements Flow {
     private final FlowScheduler scheduler;
     private final PeerPath path;
     private final SendWindow window;
+    private final WaitMeter waitMeter;
     private final boolean bypassesLog;
     private final Map<Integer, Long> endAddressByStripe = new HashMap<>();
 
@@ -75,6 +78,7 @@ public final class DeltaTransfer implements Flow {
         this.scheduler = shard.getFlowScheduler();
         this.path = shard.getPath(plan.peerNode());
         this.window = new SendWindow(loop, scheduler, path);
+        this.waitMeter = new WaitMeter(loop, shard.getWaitTimes());
         this.round = loop.getRandom().nextLong();
         this.roundStartAddress = startAddress;
         this.source = openSource(startAddress);
@@ -122,6 +126,17 @@ public final class DeltaTransfer implements Flow {
                 case ChunkAcknowledgement acknowledgement -> handleAcknowledgement(acknowledgement);
             }
         }
+    }
+
+    /** Attributes the time until the next call to what the next chunk is waiting for now. */
+    void sampleWaitReason() {
+        WaitReason reason;
+        if (awaitsRepair || !isReady() || (source.getReservedBytes() > 0 && getSendableBytes() == 0)) {
+            reason = WaitReason.SOURCE_READ;
+        } else {
+            reason = getSendableBytes() > 0 ? WaitReason.LINK_CREDIT : WaitReason.SEND_WINDOW;
+        }
+        waitMeter.recordState(reason, getUnsentBytes() + source.getReservedBytes() > 0 ? 1 : 0);
     }
 
     /** Rereads a damaged chunk, or probes a standby whose acknowledgements have stopped. Returns whether it probed. */

@@ -4,6 +4,7 @@ import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.mirror.link.LinkStatus;
 import dev.custody.mirror.link.Precedence;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.WaitTimes;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.transport.Network;
@@ -22,6 +23,7 @@ public final class TransferScheduler {
     private final TransferOptions options;
     private final ChunkCompressor compressor;
     private final StagingBudget stagingBudget;
+    private final WaitTimes waitTimes = new WaitTimes();
     private final Map<String, PeerPath> paths = new HashMap<>();
 
     /** The chunks that are being read or compressed. */
@@ -58,6 +60,11 @@ public final class TransferScheduler {
 
     public long getCeilingBytesPerSecond() {
         return flowScheduler.getCeilingBytesPerSecond();
+    }
+
+    /** Returns the wait times of the chunks that the shard sends and receives. */
+    public WaitTimes getWaitTimes() {
+        return waitTimes;
     }
 
     EventLoop getLoop() {

@@ -15,6 +15,8 @@ import dev.custody.group.state.GroupState;
 import dev.custody.group.state.WriterState;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
+import dev.custody.runtime.flow.WaitMeter;
+import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.CorruptDataException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,7 +32,8 @@ public final class DiskWriter {
 
     private final PrimaryContext context;
     private final LagControl lag;
-    private final PartialBlockPrefetcher prefetcher;
+    private final GapGuard gaps;
+    private final WaitMeter commitMeter;
 
     /** The writes proposed and not yet applied, oldest first. */
     private final Deque<BlockBatch> uncommittedWrites = new ArrayDeque<>();
@@ -38,10 +41,11 @@ public final class DiskWriter {
     /** When a write first found no space; null once a later one has found enough. */
     private @Nullable Long shortageStartMillis;
 
-    public DiskWriter(PrimaryContext context, LagControl lag) {
+    public DiskWriter(PrimaryContext context, LagControl lag, GapGuard gaps) {
         this.context = context;
         this.lag = lag;
-        this.prefetcher = new PartialBlockPrefetcher(context);
+        this.gaps = gaps;
+        this.commitMeter = context.createWriteMeter();
     }
 
     public void openWriter(GroupRequest.OpenWriter request, Consumer<GroupReply> respond) {
@@ -59,31 +63,74 @@ public final class DiskWriter {
         context.publish(() -> respond.accept(reply));
     }
 
-    /** Calls {@code retryLater} instead of responding if an earlier write of the session is missing, or space may be freed soon. */
+    /** Calls {@code retryLater} instead of responding if an earlier write of the session is missing. */
     public void write(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {
-        // Zeroes cross the link as a range, and a smaller write as a whole block.
-        long mirroredBytes = request.data() == null ? 0 : Math.max(BLOCK_BYTES, request.length());
-        Runnable admitWrite = () -> context.runWhenAdmitted(() -> writeAdmitted(request, respond, retryLater));
-        // The throttle comes first, because it can delay a write until its prefetched blocks have been evicted again.
-        lag.runWhenAllowed(mirroredBytes, () -> prefetcher.runWhenCached(request, admitWrite));
-    }
-
-    private void writeAdmitted(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {
-        WriterState writer =
-                context.getProposed().getWriter(request.attachment().diskNumber());
-        boolean isCurrentSession = writer.sessionId() == request.sessionId();
-        boolean isDuplicate = isCurrentSession && request.sequence() <= writer.sequence();
-        DiskError error = isDuplicate ? null : checkWrite(request, writer);
-        if (error == null && request.sequence() > writer.sequence() + 1) {
-            retryLater.run();
+        if (answerIfInvalidOrDuplicate(request, respond)) {
             return;
         }
-        if (error == null && !isDuplicate) {
-            error = proposeWrite(request);
+        // Started on arrival, so that the reads of all queued writes run concurrently.
+        PartialBlockPrefetch prefetch = PartialBlockPrefetch.startIfUnaligned(context, request);
+        context.getWriteQueue().submitWrite(() -> tryWrite(request, prefetch, respond, retryLater));
+    }
+
+    public void handleWriteCommit() {
+        context.getLogLimits()
+                .addUncommittedBytes(-uncommittedWrites.removeFirst().getBytes().length);
+        context.getWriteQueue().scheduleRetry(WaitReason.UNCOMMITTED_BYTES);
+        commitMeter.recordState(WaitReason.COMMIT, uncommittedWrites.size());
+    }
+
+    /** Validates {@code request} again, because custody and the session can change while it waits. */
+    private @Nullable WaitReason tryWrite(
+            GroupRequest.Write request,
+            @Nullable PartialBlockPrefetch prefetch,
+            Consumer<GroupReply> respond,
+            Runnable retryLater) {
+        if (answerIfInvalidOrDuplicate(request, respond)) {
+            return null;
         }
-        if (error == DiskError.NO_SPACE && isShortageRecent()) {
+        if (request.sequence() > getWriter(request).sequence() + 1) {
             retryLater.run();
-        } else if (error == null) {
+            return null;
+        }
+        WaitReason reason = findWaitReason(request, prefetch);
+        if (reason != null) {
+            return reason;
+        }
+        DiskError error = proposeWrite(request);
+        if (error == DiskError.NO_SPACE && isWithinSpaceTimeout()) {
+            return WaitReason.SPACE;
+        }
+        sendReply(error, respond);
+        return null;
+    }
+
+    private @Nullable WaitReason findWaitReason(GroupRequest.Write request, @Nullable PartialBlockPrefetch prefetch) {
+        if (!lag.requestWrite()) {
+            return WaitReason.RPO_PACING;
+        }
+        if (!gaps.prepareWrite(request)) {
+            return WaitReason.CLONE_GAP;
+        }
+        if (prefetch != null && !prefetch.ensureCached()) {
+            return WaitReason.PARTIAL_BLOCK_READ;
+        }
+        return context.getLogLimits().findWaitReason();
+    }
+
+    private boolean answerIfInvalidOrDuplicate(GroupRequest.Write request, Consumer<GroupReply> respond) {
+        WriterState writer = getWriter(request);
+        boolean isDuplicate = writer.sessionId() == request.sessionId() && request.sequence() <= writer.sequence();
+        DiskError error = isDuplicate ? null : checkWrite(request, writer);
+        if (error == null && !isDuplicate) {
+            return false;
+        }
+        sendReply(error, respond);
+        return true;
+    }
+
+    private void sendReply(@Nullable DiskError error, Consumer<GroupReply> respond) {
+        if (error == null) {
             context.getLog().runAfterCommit(() -> lag.acknowledgeWrite(() -> respond.accept(SUCCESS)));
         } else {
             Written failure = new Written(error);
@@ -91,12 +138,11 @@ public final class DiskWriter {
         }
     }
 
-    public void handleWriteCommit() {
-        context.getAdmission()
-                .removeUncommittedBytes(uncommittedWrites.removeFirst().getBytes().length);
+    private WriterState getWriter(GroupRequest.Write request) {
+        return context.getProposed().getWriter(request.attachment().diskNumber());
     }
 
-    private boolean isShortageRecent() {
+    private boolean isWithinSpaceTimeout() {
         long nowMillis = context.getLoop().getMonotonicMillis();
         if (shortageStartMillis == null) {
             shortageStartMillis = nowMillis;
@@ -150,11 +196,15 @@ public final class DiskWriter {
             return DiskError.CORRUPT_DATA;
         }
         uncommittedWrites.addLast(blocks);
-        context.getAdmission().addUncommittedBytes(blocks.getBytes().length);
+        commitMeter.recordState(WaitReason.COMMIT, uncommittedWrites.size());
+        context.getLogLimits().addUncommittedBytes(blocks.getBytes().length);
+        // Zeroes cross the link as a range, and a smaller write as a whole block.
+        lag.chargeWrite(request.data() == null ? 0 : Math.max(BLOCK_BYTES, request.length()));
         context.propose(
                 new GroupCommand.WriteBlocks(
                         diskNumber, request.sequence(), context.getLoop().getWallClockMillis()),
                 blocks);
+        gaps.claimUntilCommit(request);
         return null;
     }
 

@@ -11,6 +11,8 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
 import dev.custody.model.Protection;
 import dev.custody.model.WriteRestriction;
+import dev.custody.runtime.flow.WaitMeter;
+import dev.custody.runtime.flow.WaitReason;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ public final class LagControl {
     private final TransferScheduler transfers;
     private final GroupMirror mirror;
     private final WriteThrottle throttle;
+    private final WaitMeter holdMeter;
     private final Queue<Runnable> heldAcknowledgements = new ArrayDeque<>();
 
     /** A drill inherits its policy, and has no standby. */
@@ -55,11 +58,17 @@ public final class LagControl {
         this.isDrill = Names.isDrillName(context.getGroupName());
         this.startMillis = context.getLoop().getMonotonicMillis();
         this.throttle = new WriteThrottle(startMillis);
+        this.holdMeter = context.createWriteMeter();
     }
 
-    /** Runs {@code write}, which adds {@code byteCount} to the mirror's backlog, when the link can afford it. */
-    public void runWhenAllowed(long byteCount, Runnable write) {
-        throttle.runWhenAllowed(byteCount, write);
+    /** Returns whether the throttle allows a write now. */
+    public boolean requestWrite() {
+        return throttle.requestWrite();
+    }
+
+    /** Records a write that adds {@code byteCount} to the mirror's backlog. */
+    public void chargeWrite(long byteCount) {
+        throttle.chargeWrite(byteCount);
     }
 
     /** Acknowledges a committed write, once doing so keeps the lag within the objective. */
@@ -152,6 +161,7 @@ public final class LagControl {
             mirror.recordAcknowledgement();
             heldAcknowledgements.remove().run();
         }
+        holdMeter.recordState(WaitReason.RPO_HOLD, heldAcknowledgements.size());
     }
 
     private boolean isWithinObjective() {

@@ -1,63 +1,52 @@
 package dev.custody.group.primary;
 
-import dev.custody.runtime.EventLoop;
-import dev.custody.runtime.flow.TokenBucket;
+import dev.custody.runtime.flow.WaitMeter;
+import dev.custody.runtime.flow.WaitReason;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Delays one primary's block writes, in their order, by two limits that a light group never reaches. Its rate falls
- * gradually as the store's background work falls behind. And while other groups write too, its uncommitted bytes are
- * bounded, because each of their writes waits for the sync of those bytes.
+ * Holds one primary's block writes, in their order, until they can be logged. The time of all that wait counts toward
+ * the reason of the first. {@link WriteAdmission} retries that one.
  */
 public final class AdmissionQueue {
-    static final long MAX_UNCOMMITTED_BYTES = 2 << 20;
-
-    /** What a group may write ahead of its rate. */
-    private static final long BURST_BYTES = 64 << 10;
-
-    private final EventLoop loop;
-    private final WriteAdmission admission;
-    private final UUID groupId;
-    private final Queue<Runnable> waitingWrites = new ArrayDeque<>();
-    private final TokenBucket bucket;
-    private long uncommittedBytes;
-    private boolean closed;
-
-    AdmissionQueue(EventLoop loop, WriteAdmission admission, UUID groupId) {
-        this.loop = loop;
-        this.admission = admission;
-        this.groupId = groupId;
-        bucket = new TokenBucket(loop.getMonotonicMillis());
+    public interface Write {
+        /** Logs or refuses the write and returns null, or returns why it must be tried again. */
+        @Nullable
+        WaitReason tryRun();
     }
 
-    void runWhenAdmitted(Runnable write) {
+    private final WriteAdmission admission;
+    private final WaitMeter meter;
+    private final Queue<Write> waitingWrites = new ArrayDeque<>(0);
+    private @Nullable WaitReason waitReason;
+    private boolean closed;
+
+    AdmissionQueue(WriteAdmission admission, WaitMeter meter) {
+        this.admission = admission;
+        this.meter = meter;
+    }
+
+    /** Tries {@code write} inside this call if no other is waiting. */
+    public void submitWrite(Write write) {
         if (closed) {
             return;
         }
-        if (waitingWrites.isEmpty() && isWithinLimits()) {
-            write.run();
-        } else {
-            waitingWrites.add(write);
-            admission.addWaitingQueue(this);
+        if (waitingWrites.isEmpty()) {
+            waitReason = write.tryRun();
+            if (waitReason == null) {
+                return;
+            }
         }
+        waitingWrites.add(write);
+        meter.recordState(waitReason, waitingWrites.size());
+        admission.addWaitingQueue(this);
     }
 
-    /** Charges the blocks that an admitted write has logged to the group's rate. */
-    void recordLoggedBytes(long byteCount) {
-        bucket.chargeTokens(byteCount);
-    }
-
-    /** Counts a client's write until {@link #removeUncommittedBytes}. A delta has a window of its own. */
-    public void addUncommittedBytes(long byteCount) {
-        uncommittedBytes += byteCount;
-    }
-
-    /** Runs no write inside this call. */
-    public void removeUncommittedBytes(long byteCount) {
-        uncommittedBytes -= byteCount;
-        if (hasWaitingWrites()) {
+    /** If the first write waits for {@code endedReason}, retries it before the next poll, but not inside this call. */
+    public void scheduleRetry(WaitReason endedReason) {
+        if (waitReason == endedReason) {
             admission.scheduleRetry();
         }
     }
@@ -66,33 +55,22 @@ public final class AdmissionQueue {
         return !waitingWrites.isEmpty();
     }
 
-    /** Returns whether a write was run. */
+    /** Returns whether a write left the queue. */
     boolean admitNextWrite() {
-        boolean isAdmitted = hasWaitingWrites() && isWithinLimits();
-        if (isAdmitted) {
-            waitingWrites.remove().run();
+        if (!hasWaitingWrites()) {
+            return false;
         }
-        return isAdmitted;
+        waitReason = waitingWrites.element().tryRun();
+        if (waitReason == null) {
+            waitingWrites.poll();
+        }
+        meter.recordState(waitReason, waitingWrites.size());
+        return waitReason == null;
     }
 
     /** Drops the waiting writes and all later ones. Their callers resend them to the next primary. */
     void close() {
         closed = true;
         waitingWrites.clear();
-    }
-
-    private boolean isWithinLimits() {
-        return isWithinRate() && (uncommittedBytes < MAX_UNCOMMITTED_BYTES || !admission.hasOtherWriter(groupId));
-    }
-
-    private boolean isWithinRate() {
-        double bytesPerMillisecond = admission.computeGroupRate();
-        if (bytesPerMillisecond == Double.POSITIVE_INFINITY) {
-            bucket.clearTokens();
-            return true;
-        }
-        // Unused rate carries over from one poll to the next, and no further.
-        bucket.refillTokens(loop.getMonotonicMillis(), bytesPerMillisecond, WriteAdmission.POLL_INTERVAL.toMillis());
-        return bytesPerMillisecond > 0 && bucket.getTokenBytes() >= -BURST_BYTES;
     }
 }

@@ -15,6 +15,7 @@ import dev.custody.model.Placement;
 import dev.custody.model.RegionPair;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.StateBudget;
@@ -37,7 +38,13 @@ public final class PrimaryContext {
     private final ShardContext shard;
     private final ScanQueue scans;
     private final StateBudget stateBudget;
-    private final AdmissionQueue admission;
+    private final WriteAdmission admission;
+    private final LogLimits logLimits;
+    private final AdmissionQueue writeQueue;
+
+    /** Separate from {@link #writeQueue}, whose first write may be waiting for a chunk of a clone's origin. */
+    private final AdmissionQueue chunkQueue;
+
     private final List<String> pendingDeletionIds = new ArrayList<>();
     private boolean stopped;
     private boolean isRepairExpected;
@@ -59,7 +66,10 @@ public final class PrimaryContext {
         this.shard = shard;
         this.scans = scans;
         this.stateBudget = stateBudget;
-        this.admission = new AdmissionQueue(shard.loop(), writeAdmission, placement.groupId());
+        this.admission = writeAdmission;
+        this.logLimits = new LogLimits(shard.loop(), admission, placement.groupId());
+        this.writeQueue = new AdmissionQueue(admission, admission.createWriteMeter());
+        this.chunkQueue = new AdmissionQueue(admission, admission.createChunkMeter());
     }
 
     public UUID getGroupId() {
@@ -163,7 +173,7 @@ public final class PrimaryContext {
 
     private void recordProposal(GroupCommand command, @Nullable BlockBatch blocks) {
         proposed.apply(log.getLastIndex(), command, DiscardingEditor.INSTANCE);
-        admission.recordLoggedBytes(blocks == null ? 0 : blocks.getBytes().length);
+        logLimits.recordLoggedBytes(blocks == null ? 0 : blocks.getBytes().length);
     }
 
     /** Runs {@code output} once the proposed state that it is based on is committed and known to be current. */
@@ -171,13 +181,22 @@ public final class PrimaryContext {
         log.runAfterCommit(() -> log.runUnderLease(output));
     }
 
-    /** Runs {@code write} when the store can take it, unless this primary has stopped by then. */
-    public void runWhenAdmitted(Runnable write) {
-        admission.runWhenAdmitted(write);
+    /** Runs {@code logChunk} when the store can take a chunk, unless this primary has stopped by then. */
+    public void runWhenAdmitted(Runnable logChunk) {
+        chunkQueue.submitWrite(() -> logLimits.runIfWithinLimits(logChunk));
     }
 
-    public AdmissionQueue getAdmission() {
-        return admission;
+    /** Returns the queue in which all clients' writes wait. */
+    public AdmissionQueue getWriteQueue() {
+        return writeQueue;
+    }
+
+    public LogLimits getLogLimits() {
+        return logLimits;
+    }
+
+    public WaitMeter createWriteMeter() {
+        return admission.createWriteMeter();
     }
 
     /** Calls {@code step} in the background until it returns false or this primary stops. */
@@ -205,7 +224,8 @@ public final class PrimaryContext {
 
     public void stop() {
         stopped = true;
-        admission.close();
+        writeQueue.close();
+        chunkQueue.close();
     }
 
     /** The layers change only when an entry commits. */

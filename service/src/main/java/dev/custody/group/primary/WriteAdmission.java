@@ -2,6 +2,8 @@ package dev.custody.group.primary;
 
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.WaitMeter;
+import dev.custody.runtime.flow.WaitTimes;
 import dev.custody.storage.ShardStore;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -10,7 +12,7 @@ import java.util.UUID;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the load of a shard's log for the {@link AdmissionQueue} of each primary, and retries those that wait. */
+/** Measures the load of a shard's log for the {@link LogLimits} of each primary, and retries the queues that wait. */
 public final class WriteAdmission {
     static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -22,6 +24,8 @@ public final class WriteAdmission {
 
     private final EventLoop loop;
     private final DoubleSupplier backlogSource;
+    private final WaitTimes writeWaitTimes = new WaitTimes();
+    private final WaitTimes chunkWaitTimes;
     private final CoalescedTask retryTask;
     private final SequencedSet<AdmissionQueue> waitingQueues = new LinkedHashSet<>();
     private boolean isPollScheduled;
@@ -31,16 +35,29 @@ public final class WriteAdmission {
     /** Of the last write by a group other than {@link #lastWriterId}. */
     private long otherWriteMillis = Long.MIN_VALUE;
 
-    public WriteAdmission(EventLoop loop, ShardStore store) {
+    public WriteAdmission(EventLoop loop, ShardStore store, WaitTimes chunkWaitTimes) {
         // On a full volume a checkpoint may never run, and a write is refused instead of delayed.
-        this(loop, () -> store.getAvailableBytes() == 0 ? 0 : store.measureBacklog());
+        this(loop, () -> store.getAvailableBytes() == 0 ? 0 : store.measureBacklog(), chunkWaitTimes);
     }
 
     /** {@code backlogSource} is like {@link ShardStore#measureBacklog}. */
-    WriteAdmission(EventLoop loop, DoubleSupplier backlogSource) {
+    WriteAdmission(EventLoop loop, DoubleSupplier backlogSource, WaitTimes chunkWaitTimes) {
         this.loop = loop;
         this.backlogSource = backlogSource;
+        this.chunkWaitTimes = chunkWaitTimes;
         retryTask = new CoalescedTask(loop, this::admitWaitingWrites);
+    }
+
+    public WaitTimes getWriteWaitTimes() {
+        return writeWaitTimes;
+    }
+
+    WaitMeter createWriteMeter() {
+        return new WaitMeter(loop, writeWaitTimes);
+    }
+
+    WaitMeter createChunkMeter() {
+        return new WaitMeter(loop, chunkWaitTimes);
     }
 
     /** Called for followers too, since their entries share the log. */

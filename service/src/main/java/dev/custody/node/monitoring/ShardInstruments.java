@@ -2,22 +2,33 @@ package dev.custody.node.monitoring;
 
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.WaitReason;
+import dev.custody.runtime.flow.WaitTimes;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The measurements that are taken on the shards' event loops. Thread-safe. */
 public final class ShardInstruments {
     private final List<LoopProbe> probes = new CopyOnWriteArrayList<>();
+    private final List<WaitTimes> writeWaitTimes = new CopyOnWriteArrayList<>();
+    private final List<WaitTimes> chunkWaitTimes = new CopyOnWriteArrayList<>();
     private final RequestCounters reads = new RequestCounters();
     private final RequestCounters writes = new RequestCounters();
 
     /** Call it on {@code loop} after the shard's recovery, which blocks the loop for as long as it takes. */
     public void probeLoop(EventLoop loop) {
         probes.add(new LoopProbe(loop));
+    }
+
+    public void addWaitTimes(WaitTimes writeTimes, WaitTimes chunkTimes) {
+        writeWaitTimes.add(writeTimes);
+        chunkWaitTimes.add(chunkTimes);
     }
 
     public GroupClient meterDiskRequests(GroupClient client) {
@@ -34,10 +45,25 @@ public final class ShardInstruments {
     void registerMeters(MeterRegistry registry) {
         reads.registerMeters(registry, "read");
         writes.registerMeters(registry, "write");
+        WaitReason.WRITE_REASONS.forEach(reason -> registerWaitCounter(registry, "write", reason, writeWaitTimes));
+        WaitReason.CHUNK_REASONS.forEach(reason -> registerWaitCounter(registry, "chunk", reason, chunkWaitTimes));
         Gauge.builder(
                         "custody.event.loop.delay.seconds",
                         () -> findMaxLoopDelay().toMillis() / 1000.0)
                 .description("For how long the slowest shard's timers have been overdue")
                 .register(registry);
+    }
+
+    private static void registerWaitCounter(
+            MeterRegistry registry, String subject, WaitReason reason, List<WaitTimes> shardTimes) {
+        FunctionCounter.builder(
+                        "custody.%s.wait.seconds".formatted(subject), shardTimes, times -> sumSeconds(times, reason))
+                .description("Time that %ss have waited".formatted(subject))
+                .tag("reason", reason.name().toLowerCase(Locale.ROOT))
+                .register(registry);
+    }
+
+    private static double sumSeconds(List<WaitTimes> shardTimes, WaitReason reason) {
+        return shardTimes.stream().mapToLong(times -> times.getMillis(reason)).sum() / 1000.0;
     }
 }

@@ -3,6 +3,8 @@ package dev.custody.group.primary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.custody.runtime.flow.WaitReason;
+import dev.custody.runtime.flow.WaitTimes;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
@@ -22,9 +24,11 @@ class AdmissionQueueTest {
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
     private double backlog;
-    private final WriteAdmission admission = new WriteAdmission(loop, () -> backlog);
-    private final AdmissionQueue heavyQueue = new AdmissionQueue(loop, admission, HEAVY_ID);
-    private final AdmissionQueue lightQueue = new AdmissionQueue(loop, admission, LIGHT_ID);
+    private final WriteAdmission admission = new WriteAdmission(loop, () -> backlog, new WaitTimes());
+    private final LogLimits heavyLimits = new LogLimits(loop, admission, HEAVY_ID);
+    private final LogLimits lightLimits = new LogLimits(loop, admission, LIGHT_ID);
+    private final AdmissionQueue heavyQueue = new AdmissionQueue(admission, admission.createWriteMeter());
+    private final AdmissionQueue lightQueue = new AdmissionQueue(admission, admission.createWriteMeter());
     private final List<Integer> admittedIndexes = new ArrayList<>();
 
     @ParameterizedTest
@@ -49,10 +53,10 @@ class AdmissionQueueTest {
         List<Integer> lightIndexes = new ArrayList<>();
 
         IntStream.range(0, 100).forEach(index -> {
-            lightQueue.runWhenAdmitted(() -> {
-                lightQueue.recordLoggedBytes(4096);
+            lightQueue.submitWrite(() -> lightLimits.runIfWithinLimits(() -> {
+                lightLimits.recordLoggedBytes(4096);
                 lightIndexes.add(index);
-            });
+            }));
             assertThat(lightIndexes).endsWith(index);
             scheduler.runFor(Duration.ofMillis(10));
         });
@@ -74,13 +78,13 @@ class AdmissionQueueTest {
 
     @Test
     void boundsUncommittedBytesOnlyWhileAnotherGroupWrites() {
-        int windowCount = (int) (AdmissionQueue.MAX_UNCOMMITTED_BYTES / MIB);
+        int windowCount = (int) (LogLimits.MAX_UNCOMMITTED_BYTES / MIB);
         admission.recordWriter(LIGHT_ID);
         admission.recordWriter(HEAVY_ID);
         submitHeavyWrites(16);
         assertThat(admittedIndexes).hasSize(windowCount);
 
-        heavyQueue.removeUncommittedBytes(MIB);
+        heavyLimits.addUncommittedBytes(-MIB);
         scheduler.runFor(Duration.ofMillis(100));
         assertThat(admittedIndexes).hasSize(windowCount + 1);
 
@@ -101,12 +105,28 @@ class AdmissionQueueTest {
         assertThat(admittedIndexes).isEmpty();
     }
 
+    @Test
+    void attributesWaitTimeOfAllWritesToReasonOfFirst() {
+        long startMillis = loop.getMonotonicMillis();
+        heavyQueue.submitWrite(() -> loop.getMonotonicMillis() < startMillis + 1_000 ? WaitReason.SPACE : null);
+        backlog = 1;
+        submitHeavyWrites(2);
+        scheduler.runFor(Duration.ofSeconds(3));
+        backlog = 0;
+        scheduler.runFor(Duration.ofSeconds(3));
+
+        WaitTimes times = admission.getWriteWaitTimes();
+        assertThat(times.getMillis(WaitReason.SPACE)).isCloseTo(3 * 1_000L, withinPercentage(2));
+        assertThat(times.getMillis(WaitReason.STORE_BACKLOG)).isCloseTo(2 * 2_000L, withinPercentage(2));
+        assertThat(times.getMillis(WaitReason.UNCOMMITTED_BYTES)).isZero();
+    }
+
     private void submitHeavyWrites(int writeCount) {
         IntStream.range(0, writeCount)
-                .forEach(index -> heavyQueue.runWhenAdmitted(() -> {
-                    heavyQueue.recordLoggedBytes(MIB);
-                    heavyQueue.addUncommittedBytes(MIB);
+                .forEach(index -> heavyQueue.submitWrite(() -> heavyLimits.runIfWithinLimits(() -> {
+                    heavyLimits.recordLoggedBytes(MIB);
+                    heavyLimits.addUncommittedBytes(MIB);
                     admittedIndexes.add(index);
-                }));
+                })));
     }
 }

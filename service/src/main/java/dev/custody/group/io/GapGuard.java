@@ -1,0 +1,12 @@
+package dev.custody.group.io;
+
+import dev.custody.group.rpc.GroupRequest;
+
+/** Orders clients' writes with the copies that fill a clone's gaps. */
+public interface GapGuard {
+    /** Returns whether {@code request} may be logged now. Starts the copy of a block that it changes in part. */
+    boolean prepareWrite(GroupRequest.Write request);
+
+    /** Keeps copies out of the range of {@code request}, the last entry proposed, until it has committed. */
+    void claimUntilCommit(GroupRequest.Write request);
+}
