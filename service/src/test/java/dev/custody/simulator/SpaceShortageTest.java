@@ -3,8 +3,12 @@ package dev.custody.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupMessage;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Protection;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +29,26 @@ final class SpaceShortageTest {
 
             pair.awaitWrite(written);
         }
+    }
+
+    @Test
+    void waitsForSpaceWithoutResendingTheWrite() {
+        List<GroupMessage.Call> writeCalls = new ArrayList<>();
+        pair.north.region().getNetwork().setDropFilter(message -> {
+            if (message instanceof GroupMessage.Call call && call.request() instanceof GroupRequest.Write) {
+                writeCalls.add(call);
+            }
+            return false;
+        });
+        fillVolumes();
+        CompletableFuture<Void> written = pair.startWrite(pair.north, 4096);
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(written).isNotDone();
+
+        pair.north.region().listNodes().forEach(SimulatedNode::freeVolume);
+        pair.awaitWrite(written);
+
+        assertThat(writeCalls).hasSize(1);
     }
 
     @Test
