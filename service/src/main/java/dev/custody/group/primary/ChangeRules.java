@@ -38,12 +38,17 @@ public record ChangeRules(PrimaryContext context) {
                         : "group {group} exists. Next: choose another name, or custody group delete {group}");
     }
 
-    /** A lost peer never confirms a takeover, so neither its last record nor the flag would ever change. */
+    /**
+     * A lost peer never confirms a takeover, so neither its last record nor the flag would ever change. Its empty
+     * replacement is a standby, which confirms the takeover only after a delta.
+     */
     private boolean hasTakenOverFromLostPeer() {
         RegionCustody custody = context.getProposed().getCustody();
         return custody.current().isActive()
                 && custody.current().epoch() > custody.getPeerEpoch()
-                && !context.isLinkUp();
+                && (!context.isLinkUp()
+                        || custody.peer() == null
+                        || custody.peer().custody().isStandby());
     }
 
     /** A clone's disks are incomplete, so they must not become a final snapshot or a backup. */
