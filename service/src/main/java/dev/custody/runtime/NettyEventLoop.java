@@ -83,6 +83,15 @@ public final class NettyEventLoop implements EventLoop {
         return thread.inEventLoop();
     }
 
+    /** Runs {@code task} inside this call if that is on this loop, and otherwise queues it. */
+    public void runOnLoop(Runnable task) {
+        if (isCurrentThread()) {
+            runGuarded(task);
+        } else {
+            execute(task);
+        }
+    }
+
     /** Runs {@code task} now, and passes an exception to the fatal handler. Netty would only log it and continue. */
     public void runGuarded(Runnable task) {
         try {

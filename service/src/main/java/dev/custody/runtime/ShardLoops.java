@@ -23,10 +23,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** A node's threads: one event loop per shard, one that accepts connections, and a shared pool for blocking work. */
+/** A node's threads: one event loop per shard, one that accepts connections, loops for bulk connections, and a shared pool for blocking work. */
 public final class ShardLoops implements AutoCloseable {
     /** Netty's default allocator does not pool a buffer of over 1 MiB, such as a 1 MiB read with its header. */
     public static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
@@ -41,6 +42,8 @@ public final class ShardLoops implements AutoCloseable {
     private final IoEventLoop acceptorThread;
     private final NettyEventLoop acceptorLoop;
     private final List<NettyEventLoop> shardLoops;
+    private final List<NettyEventLoop> bulkLoops;
+    private final AtomicInteger bulkLoopCounter = new AtomicInteger();
     private final Consumer<Throwable> fatalHandler;
 
     /** {@code fatalHandler} receives, on any thread, each exception that escapes a task. It should halt the node. */
@@ -51,6 +54,9 @@ public final class ShardLoops implements AutoCloseable {
         shardLoops = IntStream.range(0, Shards.COUNT)
                 .mapToObj(index -> createLoop("shard" + index))
                 .toList();
+        bulkLoops = IntStream.range(0, Runtime.getRuntime().availableProcessors())
+                .mapToObj(index -> createLoop("bulk" + index))
+                .toList();
     }
 
     /** Adds a loop on a thread of its own, which is closed with the others. */
@@ -60,6 +66,11 @@ public final class ShardLoops implements AutoCloseable {
 
     public NettyEventLoop getLoop(int shardIndex) {
         return shardLoops.get(shardIndex);
+    }
+
+    /** Returns the loops for bulk connections in turn. Each starts its thread when it is first used. */
+    public NettyEventLoop selectBulkLoop() {
+        return bulkLoops.get(Math.floorMod(bulkLoopCounter.getAndIncrement(), bulkLoops.size()));
     }
 
     public NettyEventLoop getAcceptorLoop() {

@@ -8,42 +8,59 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A channel after its handshake. Messages flow from the dialing node only. Heartbeats, which are empty frames, flow in
  * both directions, so the dialing node hears from the other end however much it has queued.
+ *
+ * <p>TLS, checksums, copying and decoding run on the channel's loop, which for a transfer is not the shard's.
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     /** The limit of unsent bytes, above what any protocol keeps in flight to one node. */
     static final int MAX_QUEUED_BYTES = 256 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-    private static final byte[] HEARTBEAT = new byte[0];
 
-    private final NettyEventLoop loop;
+    private final NettyEventLoop shardLoop;
+    private final NettyEventLoop channelLoop;
     private final Channel channel;
     private final Handshake remote;
-    private final Consumer<ByteBuf> onFrame;
+    private final FrameDecoder decoder;
     private final FrameQueue unsentFrames;
-    private int ticksSinceReceive;
+    private final AtomicInteger ticksSinceReceive = new AtomicInteger();
     private int ticksSinceSend;
 
-    /**
-     * Takes over {@code channel}, which is on {@code loop}. {@code onFrame} receives every body, heartbeats included,
-     * and closes the connection if it throws.
-     */
-    Connection(NettyEventLoop loop, Channel channel, Handshake remote, Consumer<ByteBuf> onFrame) {
-        this.loop = loop;
+    interface FrameDecoder {
+        /** Returns what the shard's loop must do for a body or a heartbeat. An exception closes the connection. */
+        Runnable decodeFrame(ByteBuf body);
+    }
+
+    /** Takes over {@code channel}, which is on {@code channelLoop}. */
+    Connection(
+            NettyEventLoop shardLoop,
+            NettyEventLoop channelLoop,
+            Channel channel,
+            Handshake remote,
+            FrameDecoder decoder) {
+        this.shardLoop = shardLoop;
+        this.channelLoop = channelLoop;
         this.channel = channel;
         this.remote = remote;
-        this.onFrame = onFrame;
-        unsentFrames = new FrameQueue(loop, channel);
+        this.decoder = decoder;
+        unsentFrames = new FrameQueue(channelLoop, channel);
     }
 
     void startReading() {
+        channelLoop.runOnLoop(this::replaceHandshakeReader);
+    }
+
+    private void replaceHandshakeReader() {
+        if (!isOpen()) {
+            return;
+        }
         channel.closeFuture().addListener(_ -> unsentFrames.discardFrames());
         channel.pipeline().get(Frames.Decoder.class).setMaxBodyBytes(Frames.MAX_BODY_BYTES);
         channel.pipeline().replace(HandshakeReader.class, "connection", this);
@@ -51,7 +68,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object bytes) {
-                ticksSinceReceive = 0;
+                ticksSinceReceive.set(0);
                 context.fireChannelRead(bytes);
             }
         });
@@ -71,11 +88,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     void sendHeartbeat() {
-        sendFrame(Frames.encodeFrame(HEARTBEAT));
+        sendFrame(Frames.allocateFrame(0));
     }
 
-    /** Takes ownership of {@code frame}. */
+    /** Takes ownership of {@code frame}, and finishes it. */
     void sendFrame(ByteBuf frame) {
+        ticksSinceSend = 0;
+        channelLoop.runOnLoop(() -> queueFrame(frame));
+    }
+
+    private void queueFrame(ByteBuf frame) {
         if (!isOpen() || unsentFrames.getByteCount() > MAX_QUEUED_BYTES) {
             frame.release();
             if (isOpen()) {
@@ -84,12 +106,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             }
             return;
         }
-        ticksSinceSend = 0;
-        unsentFrames.addFrame(frame);
+        unsentFrames.addFrame(Frames.finishFrame(frame));
     }
 
     void handleTick() {
-        if (++ticksSinceReceive > (remote.bulk() ? Ticks.BULK_TIMEOUT : Ticks.TIMEOUT)) {
+        if (ticksSinceReceive.incrementAndGet() > (remote.bulk() ? Ticks.BULK_TIMEOUT : Ticks.TIMEOUT)) {
             closeChannel();
         } else if (++ticksSinceSend >= (remote.bulk() ? Ticks.BULK_HEARTBEAT_INTERVAL : Ticks.HEARTBEAT_INTERVAL)) {
             sendHeartbeat();
@@ -99,7 +120,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf body) {
         if (isOpen()) {
-            onFrame.accept(body);
+            Runnable delivery = decoder.decodeFrame(body);
+            shardLoop.runOnLoop(() -> {
+                if (isOpen()) {
+                    delivery.run();
+                }
+            });
         }
     }
 
@@ -111,7 +137,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof Error) {
-            loop.reportFatal(cause);
+            shardLoop.reportFatal(cause);
         } else if (isOpen() && !(cause instanceof IOException)) {
             LOG.warn("closing the connection with {} after a malformed frame: {}", remote.sender(), cause.toString());
         }

@@ -11,7 +11,6 @@ import io.netty.channel.ChannelInitializer;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dialer {
     private final NettyEventLoop loop;
+    private final NettyEventLoop channelLoop;
     private final Transport.Scope scope;
     private final ChannelSecurity security;
     private final Runnable onEstablished;
-    private final Consumer<ByteBuf> onFrame;
+    private final Runnable onFrame;
     private final List<Channel> attempts = new ArrayList<>();
     private final List<ByteBuf> queuedFrames = new ArrayList<>();
     private long queuedBytes;
@@ -38,11 +38,13 @@ final class Dialer {
 
     Dialer(
             NettyEventLoop loop,
+            NettyEventLoop channelLoop,
             Transport.Scope scope,
             ChannelSecurity security,
             Runnable onEstablished,
-            Consumer<ByteBuf> onFrame) {
+            Runnable onFrame) {
         this.loop = loop;
+        this.channelLoop = channelLoop;
         this.scope = scope;
         this.security = security;
         this.onEstablished = onEstablished;
@@ -53,6 +55,10 @@ final class Dialer {
     @Nullable
     NodeId findRemoteNode() {
         return connection != null && connection.isOpen() ? connection.getRemoteNode() : null;
+    }
+
+    boolean usesBulkLoop() {
+        return !channelLoop.equals(loop);
     }
 
     boolean isConnected() {
@@ -93,7 +99,7 @@ final class Dialer {
 
     void dialTarget(Target target) {
         ticksUntilDial = Ticks.DIAL_INTERVAL;
-        Bootstrap bootstrap = loop.createBootstrap();
+        Bootstrap bootstrap = channelLoop.createBootstrap();
         if (scope == Transport.Scope.REGION) {
             CongestionControl.configureForRegion(bootstrap);
         }
@@ -102,7 +108,10 @@ final class Dialer {
                     @Override
                     protected void initChannel(Channel channel) {
                         security.secureDialedChannel(channel);
-                        HandshakeReader.initializeChannel(channel, reply -> finishHandshake(channel, target, reply));
+                        HandshakeReader.initializeChannel(channel, reply -> {
+                            channel.config().setAutoRead(false);
+                            loop.runOnLoop(() -> finishHandshake(channel, target, reply));
+                        });
                     }
                 })
                 .connect(target.address());
@@ -115,7 +124,7 @@ final class Dialer {
         // A socket that could not be created, for lack of descriptors, has no channel to track.
         if (!connecting.isDone() || connecting.isSuccess()) {
             attempts.add(channel);
-            channel.closeFuture().addListener(_ -> attempts.remove(channel));
+            channel.closeFuture().addListener(_ -> loop.runOnLoop(() -> attempts.remove(channel)));
         }
     }
 
@@ -130,14 +139,15 @@ final class Dialer {
 
     private void finishHandshake(Channel channel, Target target, Handshake reply) {
         Handshake request = target.handshake();
-        if (reply.findRefusal(target.regionIds(), request.sender().name()) != null
+        if (!attempts.contains(channel)
+                || reply.findRefusal(target.regionIds(), request.sender().name()) != null
                 || !reply.sender().name().equals(request.receiverName())) {
             channel.close();
             return;
         }
         attempts.remove(channel);
         closeChannels();
-        var established = new Connection(loop, channel, reply, onFrame);
+        var established = new Connection(loop, channelLoop, channel, reply, _ -> onFrame);
         connection = established;
         established.startReading();
         established.sendHeartbeat();

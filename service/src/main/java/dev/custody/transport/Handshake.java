@@ -12,13 +12,17 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The first frame in each direction. The dialing node sends nothing more until it has the accepting node's. */
+/**
+ * The first frame in each direction. The dialing node sends nothing more until it has the accepting node's.
+ * With {@code usesBulkLoop}, both nodes serve the socket off the shard's loop.
+ */
 record Handshake(
         @Wire(1) String regionId,
         @Wire(2) NodeId sender,
         @Wire(3) String receiverName,
         @Wire(4) int shardIndex,
-        @Wire(5) boolean bulk) {
+        @Wire(5) boolean bulk,
+        @Wire(6) boolean usesBulkLoop) {
     static final int MAX_BYTES = 1024;
     static final int TIMEOUT_MILLIS = 3000;
 

@@ -16,9 +16,9 @@ final class MessageCodec {
         codec = new ProtobufCodec<>(Message.class, messageTypes);
     }
 
-    /** Returns a frame that the caller must send or release. It refers to the large arrays of {@code message}. */
+    /** Returns an unfinished frame that the caller must send or release. It refers to the large arrays of {@code message}. */
     ByteBuf encodeFrame(Message message) {
-        return Frames.finishFrame(codec.encodeValue(message, Frames.MAX_BODY_BYTES, Frames::allocateFrame));
+        return codec.encodeValue(message, Frames.MAX_BODY_BYTES, Frames::allocateFrame);
     }
 
     /** Throws {@link DecoderException} if {@code body} is malformed. */

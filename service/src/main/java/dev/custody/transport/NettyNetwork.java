@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
+import dev.custody.runtime.ShardLoops;
 import dev.custody.security.ChannelSecurity;
 import dev.custody.transport.wire.UnknownVariantException;
 import io.netty.buffer.ByteBuf;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class NettyNetwork implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
 
+    private final ShardLoops loops;
     private final NettyEventLoop loop;
     private final int shardIndex;
     private final NodeId localNode;
@@ -40,13 +42,14 @@ final class NettyNetwork implements Network {
     }
 
     NettyNetwork(
-            NettyEventLoop loop,
+            ShardLoops loops,
             int shardIndex,
             NodeId localNode,
             Transport.Scope scope,
             MessageCodec codec,
             ChannelSecurity security) {
-        this.loop = loop;
+        this.loops = loops;
+        this.loop = loops.getLoop(shardIndex);
         this.shardIndex = shardIndex;
         this.localNode = localNode;
         this.scope = scope;
@@ -116,26 +119,29 @@ final class NettyNetwork implements Network {
         remoteNodes.forEach((name, node) -> node.updateRoute(addresses.get(name), regionIds));
     }
 
-    /** Answers the handshake of a channel that has moved to this loop, and serves the channel. */
-    void acceptChannel(Channel channel, Handshake handshake) {
+    /** Answers the handshake of a channel that has moved to {@code channelLoop}, and serves the channel. */
+    void acceptChannel(NettyEventLoop channelLoop, Channel channel, Handshake handshake) {
         // The expected region may have changed while the channel moved.
         if (regionIds == null || handshake.findRefusal(regionIds, localNode.name()) != null) {
             channel.close();
             return;
         }
         NodeId sender = handshake.sender();
-        var reply = new Handshake(regionIds.local(), localNode, sender.name(), shardIndex, handshake.bulk());
-        getRemoteNode(sender.name()).acceptChannel(channel, handshake, body -> receiveMessage(sender, body));
+        var reply = new Handshake(
+                regionIds.local(), localNode, sender.name(), shardIndex, handshake.bulk(), handshake.usesBulkLoop());
+        getRemoteNode(sender.name())
+                .acceptChannel(channelLoop, channel, handshake, body -> decodeMessage(sender, body));
         channel.writeAndFlush(Frames.encodeFrame(reply.encodeBody()));
     }
 
     /** A message of a later release is dropped alone, so that the other groups keep the connection. */
-    private void receiveMessage(NodeId sender, ByteBuf body) {
+    private Runnable decodeMessage(NodeId sender, ByteBuf body) {
         try {
             Message message = codec.decodeBody(body);
-            loop.runGuarded(() -> dispatchMessage(sender, message));
+            return () -> dispatchMessage(sender, message);
         } catch (UnknownVariantException exception) {
             LOG.warn("dropping a message from {}: {}; upgrade this node", sender.name(), exception.getMessage());
+            return () -> {};
         }
     }
 
@@ -146,7 +152,7 @@ final class NettyNetwork implements Network {
 
     private RemoteNode getRemoteNode(String nodeName) {
         return remoteNodes.computeIfAbsent(nodeName, name -> {
-            var node = new RemoteNode(loop, localNode, shardIndex, name, scope, security);
+            var node = new RemoteNode(loops, localNode, shardIndex, name, scope, security);
             node.updateRoute(addresses.get(name), regionIds);
             return node;
         });

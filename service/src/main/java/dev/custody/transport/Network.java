@@ -24,6 +24,7 @@ public interface Network {
     /**
      * Starts to open up to {@code stripeCount} bulk connections to the node, and returns how many of them can be used
      * now, which is at least 1. Messages keep their order only within one stripe. Unused stripes close by themselves.
+     * Except for a region's first stripe, their sockets are served off the shard's loop.
      */
     default int openStripes(String nodeName, int stripeCount) {
         return 1;

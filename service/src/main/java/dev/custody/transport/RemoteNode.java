@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
+import dev.custody.runtime.ShardLoops;
 import dev.custody.security.ChannelSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -9,11 +10,11 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's connections with one other node: the control and bulk ones that it dials, and those that it accepts. */
 final class RemoteNode {
+    private final ShardLoops loops;
     private final NettyEventLoop loop;
     private final NodeId localNode;
     private final int shardIndex;
@@ -30,19 +31,20 @@ final class RemoteNode {
     private long ticksSinceReceive = Ticks.TIMEOUT;
 
     RemoteNode(
-            NettyEventLoop loop,
+            ShardLoops loops,
             NodeId localNode,
             int shardIndex,
             String name,
             Transport.Scope scope,
             ChannelSecurity security) {
-        this.loop = loop;
+        this.loops = loops;
+        this.loop = loops.getLoop(shardIndex);
         this.localNode = localNode;
         this.shardIndex = shardIndex;
         this.name = name;
         this.scope = scope;
         this.security = security;
-        controlDialer = new Dialer(loop, scope, security, this::handleControlEstablished, _ -> recordReceive());
+        controlDialer = new Dialer(loop, loop, scope, security, this::handleControlEstablished, this::recordReceive);
         addBulkDialer();
     }
 
@@ -89,22 +91,24 @@ final class RemoteNode {
         dialControl();
     }
 
-    /** Serves an accepted channel. {@code onMessage} receives each body that is not a heartbeat. */
-    void acceptChannel(Channel channel, Handshake handshake, Consumer<ByteBuf> onMessage) {
-        var connection = new Connection(loop, channel, handshake, new Consumer<>() {
+    /** Serves an accepted channel. {@code decoder} receives each body that is not a heartbeat. */
+    void acceptChannel(
+            NettyEventLoop channelLoop, Channel channel, Handshake handshake, Connection.FrameDecoder decoder) {
+        var connection = new Connection(loop, channelLoop, channel, handshake, new Connection.FrameDecoder() {
             private boolean confirmed;
 
             @Override
-            public void accept(ByteBuf body) {
-                // Only the attempt that won sends a frame, so abandoned attempts never raise the generation.
-                if (!confirmed) {
-                    confirmed = true;
-                    handleAcceptedEstablished(handshake.sender());
-                }
-                recordReceive();
-                if (body.isReadable()) {
-                    onMessage.accept(body);
-                }
+            public Runnable decodeFrame(ByteBuf body) {
+                Runnable delivery = body.isReadable() ? decoder.decodeFrame(body) : () -> {};
+                return () -> {
+                    // Only the attempt that won sends a frame, so abandoned attempts never raise the generation.
+                    if (!confirmed) {
+                        confirmed = true;
+                        handleAcceptedEstablished(handshake.sender());
+                    }
+                    recordReceive();
+                    delivery.run();
+                };
             }
         });
         acceptedConnections.add(connection);
@@ -128,7 +132,10 @@ final class RemoteNode {
     }
 
     private void addBulkDialer() {
-        bulkDialers.add(new Dialer(loop, scope, security, this::recordEstablished, _ -> recordReceive()));
+        // Inside a region the first stripe carries clients' requests, which two more thread hand-offs would delay.
+        NettyEventLoop channelLoop =
+                scope == Transport.Scope.REGION && bulkDialers.isEmpty() ? loop : loops.selectBulkLoop();
+        bulkDialers.add(new Dialer(loop, channelLoop, scope, security, this::recordEstablished, this::recordReceive));
     }
 
     private void handleAcceptedEstablished(NodeId sender) {
@@ -155,8 +162,13 @@ final class RemoteNode {
 
     private void startDial(Dialer dialer) {
         if (address != null && regionIds != null) {
-            var handshake =
-                    new Handshake(regionIds.local(), localNode, name, shardIndex, !dialer.equals(controlDialer));
+            var handshake = new Handshake(
+                    regionIds.local(),
+                    localNode,
+                    name,
+                    shardIndex,
+                    !dialer.equals(controlDialer),
+                    dialer.usesBulkLoop());
             dialer.dialTarget(new Dialer.Target(address, regionIds, handshake));
         }
     }

@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Shards;
+import dev.custody.runtime.NettyEventLoop;
 import dev.custody.runtime.ShardLoops;
 import dev.custody.security.ChannelSecurity;
 import io.netty.channel.Channel;
@@ -47,7 +48,7 @@ public final class Transport {
         this.localNode = localNode;
         var codec = new MessageCodec(messageTypes);
         networks = IntStream.range(0, Shards.COUNT)
-                .mapToObj(index -> new NettyNetwork(loops.getLoop(index), index, localNode, scope, codec, security))
+                .mapToObj(index -> new NettyNetwork(loops, index, localNode, scope, codec, security))
                 .toList();
     }
 
@@ -98,7 +99,10 @@ public final class Transport {
         }
         channel.config().setAutoRead(false);
         NettyNetwork network = networks.get(handshake.shardIndex());
-        loops.getLoop(handshake.shardIndex()).adoptChannel(channel, () -> network.acceptChannel(channel, handshake));
+        NettyEventLoop shardLoop = loops.getLoop(handshake.shardIndex());
+        NettyEventLoop channelLoop = handshake.usesBulkLoop() ? loops.selectBulkLoop() : shardLoop;
+        channelLoop.adoptChannel(
+                channel, () -> shardLoop.runOnLoop(() -> network.acceptChannel(channelLoop, channel, handshake)));
     }
 
     /** Runs on the acceptor thread only. A refused node redials several times a second, so most refusals are omitted. */

@@ -31,7 +31,7 @@ final class RawPeer implements AutoCloseable {
     }
 
     static byte[] encodeHandshake(String regionId, String receiverName) {
-        return new Handshake(regionId, ID, receiverName, TestNode.SHARD_INDEX, false).encodeBody();
+        return new Handshake(regionId, ID, receiverName, TestNode.SHARD_INDEX, false, false).encodeBody();
     }
 
     static byte[] encodePayload(int number) {

@@ -259,7 +259,7 @@ final class TransportFaultTest {
     }
 
     private static byte[] encodeReply(boolean bulk) {
-        return new Handshake("south", RawPeer.ID, "a", TestNode.SHARD_INDEX, bulk).encodeBody();
+        return new Handshake("south", RawPeer.ID, "a", TestNode.SHARD_INDEX, bulk, bulk).encodeBody();
     }
 
     private static byte[] readMessageBody(RawPeer peer) throws IOException {
