@@ -28,6 +28,8 @@ testPage('does not report a failover of one of five selected groups as done', 'g
   await waitForText(page, 'Done for only 1 of 5 groups');
   assert.equal(await findRow(page, 'mirroring is paused').count(), 4);
   await saveScreenshots(page, 'failover-partial');
+  await openSection(page, 'Jobs');
+  await findRow(page, '4 refused').waitFor();
 });
 
 testPage('explains why a dialog cannot be submitted, and checks again', 'groups', async (page) => {

@@ -32,7 +32,7 @@ import { ResultTable } from './job-tables.js';
 const REFUSAL_PAGE_ROW_COUNT = 3;
 
 /**
- * Dry-runs a job, and submits it for the groups that would accept it.
+ * Dry-runs a job, and submits it for the whole selection, so that the job records each refusal too.
  * @param {{session: import('../api/session.js').Session, proposal: JobProposal,
  *   onSubmit: (submission: Submission) => void, onClose: () => void}} props
  */
@@ -70,15 +70,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
     isNameMissing ? null : Promise.all(scopes.map((scope) => submitJob(scope, true))),
   );
   const checkedJobs = check.data ?? [];
-  const acceptedScopes = checkedJobs
-    .map(({ region, results }) => ({
-      region,
-      names: results
-        .filter((result) => result.outcome === 'done')
-        .map((result) => (noun === 'backup' && result.backup_id) || result.group),
-    }))
-    .filter(({ names }) => names.length > 0);
-  const acceptedNames = acceptedScopes.flatMap((scope) => scope.names);
+  const acceptedCount = checkedJobs.flatMap((job) => job.results).filter(({ outcome }) => outcome === 'done').length;
   const refusals = [...checkedJobs.flatMap((job) => job.results), ...listMissingBackups(proposal, checkedJobs)].filter(
     (result) => result.outcome !== 'done',
   );
@@ -93,15 +85,21 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       [isNameMissing, 'Enter a name for the new group.'],
       [check.error !== null, 'Nothing can be submitted until the check succeeds.'],
       [check.data === null, 'Checking…'],
-      [acceptedNames.length === 0, `${regionText} would accept this for no ${noun}.`],
+      [acceptedCount === 0, `${regionText} would accept this for no ${noun}.`],
       [typedText.trim() !== (proposal.confirmationText ?? ''), `Enter exactly “${proposal.confirmationText}” above.`],
     ];
     return conditions.find(([isBlocking]) => isBlocking)?.[1] ?? null;
   }
 
   async function runJob() {
-    const jobs = await Promise.all(acceptedScopes.map((scope) => submitJob(scope, false)));
-    onSubmit({ title: proposal.title, noun, jobs, refusals, newGroupName: needsName ? newGroupName : null });
+    const jobs = await Promise.all(scopes.map((scope) => submitJob(scope, false)));
+    onSubmit({
+      title: proposal.title,
+      noun,
+      jobs,
+      refusals: listMissingBackups(proposal, jobs),
+      newGroupName: needsName ? newGroupName : null,
+    });
     dialog.current?.close();
   }
 
@@ -135,15 +133,15 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         }),
     ),
     h(ErrorNotice, { title: 'The check failed.', error: check.error }),
-    acceptedNames.length > 0 &&
+    acceptedCount > 0 &&
       h(Notice, {
         tone: 'neutral',
-        title: `${regionText} would accept this for ${formatCount(acceptedNames.length, noun)}.`,
+        title: `${regionText} would accept this for ${formatCount(acceptedCount, noun)}.`,
       }),
     refusals.length > 0 && [
       h(Notice, {
         tone: 'warning',
-        title: `${formatCount(refusals.length, noun)} would be refused, and will not be changed.`,
+        title: `${formatCount(refusals.length, noun)} would be refused now. The job checks again, and acts wherever it can.`,
       }),
       h(ResultTable, { results: refusals, pageRowCount: REFUSAL_PAGE_ROW_COUNT }),
     ],
