@@ -201,7 +201,7 @@ final class Follower implements Role {
     }
 
     private void acknowledgeAfterSync(long index) {
-        context.store().sync(() -> {
+        context.store().sync(replica.getGroupId(), () -> {
             durableMatchIndex = index;
             ackTask.scheduleRun();
             applyTask.scheduleRun();

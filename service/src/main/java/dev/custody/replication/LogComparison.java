@@ -53,7 +53,7 @@ final class LogComparison {
             // A new group, or an accepted loss of data. The mark tells this copy from a wiped one after a crash.
             replica.getCopy().markComplete();
         }
-        context.store().sync(() -> {
+        context.store().sync(replica.getGroupId(), () -> {
             synced = true;
             reconcileTask.scheduleRun();
         });

@@ -256,7 +256,7 @@ final class Primary implements Role, ReplicatedLog {
         long lastIndex = log.getLastIndex();
         if (lastIndex > syncRequestedIndex) {
             syncRequestedIndex = lastIndex;
-            context.store().sync(() -> {
+            context.store().sync(replica.getGroupId(), () -> {
                 durableIndex = lastIndex;
                 progressTask.scheduleRun();
             });

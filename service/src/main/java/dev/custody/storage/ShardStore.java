@@ -17,6 +17,12 @@ public interface ShardStore {
      */
     void sync(Runnable callback);
 
+    /**
+     * Like {@link #sync(Runnable)}, for the changes of {@code groupId}, and in order with that group's callbacks only. It
+     * waits for no bulk data unless the group has some pending.
+     */
+    void sync(UUID groupId, Runnable callback);
+
     /** Returns how far checkpoints or the freeing of log and space have fallen behind: from 0 to 1, the maximum. */
     double measureBacklog();
 

@@ -43,6 +43,15 @@ final class SyncTrackingStore implements ShardStore {
     }
 
     @Override
+    public void sync(UUID groupId, Runnable callback) {
+        long lastIndex = openGroup(groupId).getLog().getLastIndex();
+        delegate.sync(groupId, () -> {
+            syncedIndexes.put(groupId, lastIndex);
+            callback.run();
+        });
+    }
+
+    @Override
     public List<UUID> listGroups() {
         return delegate.listGroups();
     }

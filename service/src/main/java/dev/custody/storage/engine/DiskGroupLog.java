@@ -19,10 +19,15 @@ import dev.custody.storage.log.RecordHeader;
 import dev.custody.storage.log.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A group's view of the shared write-ahead log and of its own archives. */
+/**
+ * A group's view of the shared write-ahead log and of its own archives. A change is visible at once, but is logged only
+ * after the group's earlier bulk writes. Checkpoints capture only what has been logged.
+ */
 final class DiskGroupLog implements GroupLog {
     /**
      * The log as a checkpoint found it.
@@ -58,6 +63,9 @@ final class DiskGroupLog implements GroupLog {
         }
     }
 
+    /** {@code sequenceNumber} distinguishes an entry from an equal one that is appended after its truncation. */
+    private record UnloggedEntry(long sequenceNumber, LogEntry entry) {}
+
     private final StorageContext context;
     private final DiskGroupStore group;
     private final WriteAheadLog writeAheadLog;
@@ -65,6 +73,13 @@ final class DiskGroupLog implements GroupLog {
     private final LogIndex locations;
     private long retainedIndex;
     private byte[] replicaState;
+    private byte[] loggedReplicaState;
+    private long lastIndex;
+
+    /** The entries that wait for a bulk write, by index. They take precedence over {@link #locations}. */
+    private final NavigableMap<Long, UnloggedEntry> unloggedEntries = new TreeMap<>();
+
+    private long nextSequenceNumber;
 
     /** The last entry that the previous capture saw and that has not been truncated since. */
     private long lastCapturedIndex;
@@ -80,6 +95,8 @@ final class DiskGroupLog implements GroupLog {
         locations = new LogIndex(image);
         retainedIndex = image.retainedIndex();
         replicaState = image.replicaState();
+        loggedReplicaState = replicaState;
+        lastIndex = locations.getLastIndex();
     }
 
     @Override
@@ -89,11 +106,15 @@ final class DiskGroupLog implements GroupLog {
 
     @Override
     public long getLastIndex() {
-        return locations.getLastIndex();
+        return lastIndex;
     }
 
     @Override
     public long getTerm(long index) {
+        UnloggedEntry unlogged = unloggedEntries.get(index);
+        if (unlogged != null) {
+            return unlogged.entry().term();
+        }
         return index == 0 ? 0 : locations.getTerm(index);
     }
 
@@ -102,10 +123,24 @@ final class DiskGroupLog implements GroupLog {
         Failpoint.BEFORE_LOG_APPEND.notifyHandler(group.getGroupId());
         checkNextIndex(entry.index());
         group.markDirty();
+        lastIndex++;
         LogRecord record = LogRecord.createForEntry(group.getGroupId(), entry);
-        EntryLocation location = entry.isBulk() ? writeAheadLog.appendBulk(record) : writeAheadLog.append(record);
-        locations.addLocation(location);
-        cache.addEntry(location, entry);
+        if (entry.isBulk()) {
+            Consumer<EntryLocation> onLogged = addUnloggedEntry(entry);
+            writeAheadLog.writeBulkRecord(record, location -> {
+                if (group.isRetired()) {
+                    return false;
+                }
+                appendRecord(BulkFiles.createReference(record, location));
+                onLogged.accept(location);
+                return true;
+            });
+        } else if (writeAheadLog.hasPendingBulkWrites(group.getGroupId())) {
+            Consumer<EntryLocation> onLogged = addUnloggedEntry(entry);
+            logInOrder(() -> onLogged.accept(appendRecord(record)));
+        } else {
+            addLoggedEntry(entry, writeAheadLog.append(record));
+        }
     }
 
     @Override
@@ -115,8 +150,13 @@ final class DiskGroupLog implements GroupLog {
                     .formatted(group.getGroupId(), index, group.getAppliedIndex()));
         }
         if (index < getLastIndex()) {
-            appendRecord(LogRecord.createWithIndex(LogRecord.Type.TRUNCATE_AFTER, group.getGroupId(), index));
-            removeEntriesAfter(index);
+            group.markDirty();
+            lastIndex = index;
+            unloggedEntries.tailMap(index, false).clear();
+            logInOrder(() -> {
+                appendRecord(LogRecord.createWithIndex(LogRecord.Type.TRUNCATE_AFTER, group.getGroupId(), index));
+                removeEntriesAfter(index);
+            });
         }
     }
 
@@ -126,9 +166,9 @@ final class DiskGroupLog implements GroupLog {
         long byteCount = 0;
         long index = firstIndex;
         do {
-            EntryLocation location = locateEntry(index);
-            entries.add(readEntry(index++, location));
-            byteCount += location.length();
+            LogEntry entry = readEntry(index++);
+            entries.add(entry);
+            byteCount += LogRecord.createForEntry(group.getGroupId(), entry).countBytes();
         } while (index <= getLastIndex() && byteCount < maxBytes);
         return entries;
     }
@@ -159,16 +199,22 @@ final class DiskGroupLog implements GroupLog {
 
     @Override
     public void saveReplicaState(byte[] state) {
-        appendRecord(LogRecord.createWithPayload(LogRecord.Type.REPLICA_STATE, group.getGroupId(), state));
+        group.markDirty();
         replicaState = state;
+        logInOrder(() -> {
+            appendRecord(LogRecord.createWithPayload(LogRecord.Type.REPLICA_STATE, group.getGroupId(), state));
+            loggedReplicaState = state;
+        });
     }
 
     @Override
     public void retainFrom(long index) {
-        if (index != retainedIndex) {
-            appendRecord(LogRecord.createWithIndex(LogRecord.Type.RETAIN_FROM, group.getGroupId(), index));
-            retainedIndex = index;
-        }
+        logInOrder(() -> {
+            if (index != retainedIndex) {
+                appendRecord(LogRecord.createWithIndex(LogRecord.Type.RETAIN_FROM, group.getGroupId(), index));
+                retainedIndex = index;
+            }
+        });
     }
 
     void replayRecord(RecordHeader header, EntryLocation location, byte[] payload) {
@@ -190,6 +236,8 @@ final class DiskGroupLog implements GroupLog {
             default ->
                 throw new IllegalArgumentException("type=%s is not a record of a group's log".formatted(header.type()));
         }
+        loggedReplicaState = replicaState;
+        lastIndex = locations.getLastIndex();
     }
 
     EntryLocation locateEntry(long index) {
@@ -201,11 +249,9 @@ final class DiskGroupLog implements GroupLog {
 
     /** Drops the cached copies of newly applied entries, whose blocks are read from the log's files from now on. */
     void releaseAppliedEntries(long previousAppliedIndex, long appliedIndex) {
+        checkDurable(unloggedEntries.floorKey(appliedIndex) == null, appliedIndex);
         for (EntryLocation location : locations.listTailLocations(previousAppliedIndex, appliedIndex)) {
-            if (!cache.isDurable(location)) {
-                throw new IllegalStateException(
-                        "groupId=%s: appliedIndex=%d is not yet durable".formatted(group.getGroupId(), appliedIndex));
-            }
+            checkDurable(cache.isDurable(location), appliedIndex);
             cache.removeEntry(location);
         }
     }
@@ -224,8 +270,8 @@ final class DiskGroupLog implements GroupLog {
         int movedCount = locations
                 .listTailLocations(0, Math.max(appliedIndex, lastCapturedIndex))
                 .size();
-        lastCapturedIndex = getLastIndex();
-        LogImage image = locations.createImage(retainedIndex, replicaState);
+        lastCapturedIndex = locations.getLastIndex();
+        LogImage image = locations.createImage(retainedIndex, loggedReplicaState);
         boolean canExtendArchive =
                 !image.archives().isEmpty() && image.archives().getLast().equals(lastWrittenArchive);
         return new Capture(image, movedCount, canExtendArchive);
@@ -248,12 +294,48 @@ final class DiskGroupLog implements GroupLog {
         return locations.listFiles();
     }
 
-    private void appendRecord(LogRecord record) {
-        group.markDirty();
-        writeAheadLog.append(record);
+    /** The record that deletes or replaces the replica supersedes a {@code change} that is still waiting. */
+    private void logInOrder(Runnable change) {
+        writeAheadLog.runAfterBulkWrites(group.getGroupId(), () -> {
+            if (!group.isRetired()) {
+                change.run();
+            }
+        });
     }
 
-    private LogEntry readEntry(long index, EntryLocation location) {
+    private EntryLocation appendRecord(LogRecord record) {
+        group.markDirty();
+        return writeAheadLog.append(record);
+    }
+
+    /** Makes {@code entry} readable, and returns the callback that takes its location once it is logged. */
+    private Consumer<EntryLocation> addUnloggedEntry(LogEntry entry) {
+        UnloggedEntry unlogged = new UnloggedEntry(nextSequenceNumber++, entry);
+        unloggedEntries.put(entry.index(), unlogged);
+        return location -> {
+            unloggedEntries.remove(entry.index(), unlogged);
+            addLoggedEntry(entry, location);
+        };
+    }
+
+    private void addLoggedEntry(LogEntry entry, EntryLocation location) {
+        locations.addLocation(location);
+        cache.addEntry(location, entry);
+    }
+
+    private void checkDurable(boolean isDurable, long appliedIndex) {
+        if (!isDurable) {
+            throw new IllegalStateException(
+                    "groupId=%s: appliedIndex=%d is not yet durable".formatted(group.getGroupId(), appliedIndex));
+        }
+    }
+
+    private LogEntry readEntry(long index) {
+        UnloggedEntry unlogged = unloggedEntries.get(index);
+        if (unlogged != null) {
+            return unlogged.entry();
+        }
+        EntryLocation location = locateEntry(index);
         LogEntry cached = cache.findEntry(location);
         return cached != null
                 ? cached
@@ -261,7 +343,7 @@ final class DiskGroupLog implements GroupLog {
     }
 
     private void removeEntriesAfter(long index) {
-        locations.listTailLocations(index, getLastIndex()).forEach(cache::removeEntry);
+        locations.listTailLocations(index, locations.getLastIndex()).forEach(cache::removeEntry);
         locations.truncateAfter(index);
         lastCapturedIndex = Math.min(lastCapturedIndex, index);
     }

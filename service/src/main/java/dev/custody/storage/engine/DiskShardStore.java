@@ -84,7 +84,14 @@ public final class DiskShardStore implements ShardStore {
 
     @Override
     public void sync(Runnable callback) {
-        services.writeAheadLog().sync(callback);
+        WriteAheadLog log = services.writeAheadLog();
+        log.runAfterAllBulkWrites(() -> log.sync(callback));
+    }
+
+    @Override
+    public void sync(UUID groupId, Runnable callback) {
+        WriteAheadLog log = services.writeAheadLog();
+        log.runAfterBulkWrites(groupId, () -> log.sync(callback));
     }
 
     @Override

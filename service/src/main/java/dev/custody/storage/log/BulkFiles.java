@@ -4,8 +4,9 @@ import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.FileRegistry;
 import dev.custody.storage.file.StorageContext;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ public final class BulkFiles {
     /** A file number, a position and a length. */
     private static final int REFERENCE_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
+    /** Where the next record of a file starts. At position 0, the file does not exist yet. */
+    record FileEnd(String fileName, int position) {}
+
     private final StorageContext context;
     private final FileRegistry.Hold hold;
     private final Map<String, Long> lastSegmentNumbersByFileName = new HashMap<>();
@@ -28,17 +32,18 @@ public final class BulkFiles {
     private final NavigableMap<Long, Long> byteCountsBySegmentNumber = new TreeMap<>();
     private long heldBytes;
 
-    /** A file is never extended after a restart, because its end may be torn. */
-    private final Map<UUID, EntryLocation> lastLocationsByGroupId = new HashMap<>();
+    /** The files that no job is writing. A file is never extended after a restart, because its end may be torn. */
+    private final Map<UUID, Deque<FileEnd>> idleFilesByGroupId = new HashMap<>();
 
-    private List<BulkWriter.PlacedRecord> pendingRecords = new ArrayList<>();
+    /** Counts the records whose references are not yet in the log. */
+    private final Map<String, Integer> pendingCountsByFileName = new HashMap<>();
 
     BulkFiles(StorageContext context) {
         this.context = context;
         hold = context.files().holdFiles(List.of());
     }
 
-    static LogRecord createReference(LogRecord record, EntryLocation location) {
+    public static LogRecord createReference(LogRecord record, EntryLocation location) {
         byte[] payload = ByteBuffer.allocate(REFERENCE_BYTES)
                 .putLong(FileKind.parseNumber(location.fileName()))
                 .putInt(location.position())
@@ -53,26 +58,25 @@ public final class BulkFiles {
         return new EntryLocation(term, FileKind.BULK.formatName(input.getLong()), input.getInt(), input.getInt());
     }
 
-    EntryLocation placeRecord(LogRecord record) {
-        EntryLocation last = lastLocationsByGroupId.get(record.groupId());
-        int position = last == null ? 0 : BulkWriter.alignPosition(last.position() + last.length());
-        EntryLocation location = last != null && position < context.options().checkpointBytes()
-                ? new EntryLocation(record.term(), last.fileName(), position, record.countBytes())
-                : new EntryLocation(
-                        record.term(),
-                        FileKind.BULK.formatName(context.files().allocateFileNumber()),
-                        FileKind.HEADER_BYTES,
-                        record.countBytes());
-        lastLocationsByGroupId.put(record.groupId(), location);
-        pendingRecords.add(new BulkWriter.PlacedRecord(record, location));
-        return location;
+    /** Reserves a file until {@link #returnFile}, and holds it for {@code recordCount} calls of {@link #completeRecord}. */
+    FileEnd acquireFile(UUID groupId, int recordCount) {
+        Deque<FileEnd> idleFiles = idleFilesByGroupId.get(groupId);
+        FileEnd file = idleFiles == null || idleFiles.isEmpty()
+                ? new FileEnd(FileKind.BULK.formatName(context.files().allocateFileNumber()), 0)
+                : idleFiles.pop();
+        hold.addFiles(List.of(file.fileName()));
+        pendingCountsByFileName.merge(file.fileName(), recordCount, Integer::sum);
+        return file;
     }
 
-    /** Returns the records placed since the previous call. They must be durable before their references are written. */
-    List<BulkWriter.PlacedRecord> takePendingRecords() {
-        List<BulkWriter.PlacedRecord> records = pendingRecords;
-        pendingRecords = new ArrayList<>();
-        return records;
+    /** Lets another job append after {@code lastLocation}, unless its file is full. */
+    void returnFile(UUID groupId, EntryLocation lastLocation) {
+        int position = BulkJob.alignPosition(lastLocation.position() + lastLocation.length());
+        if (position < context.options().checkpointBytes()) {
+            idleFilesByGroupId
+                    .computeIfAbsent(groupId, _ -> new ArrayDeque<>())
+                    .push(new FileEnd(lastLocation.fileName(), position));
+        }
     }
 
     /** Notes that the log segment with {@code segmentNumber} refers to {@code location}. */
@@ -81,6 +85,13 @@ public final class BulkFiles {
         lastSegmentNumbersByFileName.put(location.fileName(), segmentNumber);
         byteCountsBySegmentNumber.merge(segmentNumber, weightedBytes, Long::sum);
         heldBytes += weightedBytes;
+    }
+
+    void completeRecord(EntryLocation location) {
+        pendingCountsByFileName.computeIfPresent(location.fileName(), (_, count) -> count == 1 ? null : count - 1);
+        if (!isNeeded(location.fileName())) {
+            releaseUnneededFiles();
+        }
     }
 
     /** Returns the weighted size of the records that recovery would read. */
@@ -95,7 +106,16 @@ public final class BulkFiles {
         heldBytes -= byteCounts.stream().mapToLong(Long::longValue).sum();
         byteCounts.clear();
         lastSegmentNumbersByFileName.values().removeIf(number -> number < firstSegmentNumber);
-        lastLocationsByGroupId.values().removeIf(last -> !lastSegmentNumbersByFileName.containsKey(last.fileName()));
-        hold.releaseFiles(name -> !lastSegmentNumbersByFileName.containsKey(name));
+        releaseUnneededFiles();
+    }
+
+    private void releaseUnneededFiles() {
+        idleFilesByGroupId.values().forEach(files -> files.removeIf(file -> !isNeeded(file.fileName())));
+        idleFilesByGroupId.values().removeIf(Deque::isEmpty);
+        hold.releaseFiles(name -> !isNeeded(name));
+    }
+
+    private boolean isNeeded(String fileName) {
+        return lastSegmentNumbersByFileName.containsKey(fileName) || pendingCountsByFileName.containsKey(fileName);
     }
 }

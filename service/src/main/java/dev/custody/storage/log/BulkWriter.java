@@ -1,106 +1,151 @@
 package dev.custody.storage.log;
 
-import static dev.custody.storage.file.Volume.UNCACHED_ALIGNMENT_BYTES;
-
-import dev.custody.storage.file.FileKind;
-import dev.custody.storage.file.OutputFiles;
+import dev.custody.runtime.CoalescedTask;
 import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes and syncs the records that {@link BulkFiles} has placed. Nothing reads them soon, so they bypass the page cache,
- * whose allocation would cost more than all the rest of a transfer. One background job at a time uses it.
+ * Makes bulk records durable in concurrent {@link BulkJob}s, and completes them in the order of their submission. Each
+ * job has a file to itself, because Linux serializes the writes that extend one file.
  */
 final class BulkWriter {
-    private static final int MAX_BUFFER_BYTES = 8 << 20;
+    private static final int MAX_JOB_COUNT = 8;
+    private static final int MAX_JOB_BYTES = 4 << 20;
 
-    record PlacedRecord(LogRecord record, EntryLocation location) {}
+    private static final class PendingWrite {
+        final LogRecord record;
+        final Consumer<EntryLocation> onDurable;
+        final List<Runnable> dependentActions = new ArrayList<>();
+
+        /** Null until the record is durable. */
+        @Nullable
+        EntryLocation location;
+
+        PendingWrite(LogRecord record, Consumer<EntryLocation> onDurable) {
+            this.record = record;
+            this.onDurable = onDurable;
+        }
+    }
 
     private final StorageContext context;
-    private @Nullable ByteBuffer sharedBuffer;
+    private final BulkFiles files;
+    private final int maxJobBytes;
+    private final CoalescedTask startTask;
+    private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>();
+    private final Deque<PendingWrite> unstartedWrites = new ArrayDeque<>();
+    private final Map<UUID, PendingWrite> lastWritesByGroupId = new HashMap<>();
 
-    BulkWriter(StorageContext context) {
+    /** Allocated on demand, because most shards never need one. */
+    private final Deque<ByteBuffer> idleBuffers = new ArrayDeque<>();
+
+    private int runningJobCount;
+
+    BulkWriter(StorageContext context, BulkFiles files) {
         this.context = context;
+        this.files = files;
+        maxJobBytes = Math.min(context.options().segmentBytes(), MAX_JOB_BYTES);
+        startTask = new CoalescedTask(context.loop(), this::startJobs);
     }
 
-    /** Returns where the next record starts, if the previous one ends at {@code endPosition}. */
-    static int alignPosition(int endPosition) {
-        return Math.ceilDiv(endPosition, UNCACHED_ALIGNMENT_BYTES) * UNCACHED_ALIGNMENT_BYTES;
+    /** {@code onDurable} never runs inside this call. */
+    void submitRecord(LogRecord record, Consumer<EntryLocation> onDurable) {
+        PendingWrite write = new PendingWrite(record, onDurable);
+        pendingWrites.add(write);
+        unstartedWrites.add(write);
+        lastWritesByGroupId.put(record.groupId(), write);
+        startTask.scheduleRun();
     }
 
-    void writeDurably(List<PlacedRecord> records) {
-        if (records.isEmpty()) {
-            return;
-        }
-        OutputFiles output = new OutputFiles(context);
-        records.stream()
-                .collect(Collectors.groupingBy(
-                        placed -> placed.location().fileName(), LinkedHashMap::new, Collectors.toList()))
-                .forEach((name, fileRecords) -> new Appender(output, name, getBuffer()).writeRecords(fileRecords));
-        OutputFiles.syncAll(context.volume(), List.of(output));
+    /** Runs {@code action}, possibly inside this call, after the group's writes so far and before its next completes. */
+    void runAfterWrites(UUID groupId, Runnable action) {
+        runAfterWrite(lastWritesByGroupId.get(groupId), action);
     }
 
-    /** Most shards never need the buffer. */
-    private ByteBuffer getBuffer() {
-        if (sharedBuffer == null) {
-            int capacity = Math.min(context.options().segmentBytes(), MAX_BUFFER_BYTES);
-            sharedBuffer = ByteBuffer.allocateDirect(capacity + UNCACHED_ALIGNMENT_BYTES)
-                    .alignedSlice(UNCACHED_ALIGNMENT_BYTES);
-        }
-        return sharedBuffer;
+    void runAfterAllWrites(Runnable action) {
+        runAfterWrite(pendingWrites.peekLast(), action);
     }
 
-    /** Appends consecutive records to one file. */
-    private static final class Appender {
-        private final OutputFiles output;
-        private final String fileName;
-        private final ByteBuffer buffer;
-        private int bufferPosition;
+    boolean hasPendingWrites(UUID groupId) {
+        return lastWritesByGroupId.containsKey(groupId);
+    }
 
-        Appender(OutputFiles output, String fileName, ByteBuffer buffer) {
-            this.output = output;
-            this.fileName = fileName;
-            this.buffer = buffer;
+    private static void runAfterWrite(@Nullable PendingWrite write, Runnable action) {
+        if (write == null) {
+            action.run();
+        } else {
+            write.dependentActions.add(action);
         }
+    }
 
-        void writeRecords(List<PlacedRecord> records) {
-            int firstPosition = records.getFirst().location().position();
-            if (firstPosition == FileKind.HEADER_BYTES) {
-                output.createFile(fileName);
-                appendBytes(FileKind.BULK.encodeHeader());
-            } else {
-                bufferPosition = firstPosition;
-            }
-            for (PlacedRecord placed : records) {
-                // Only recovery needs a stamp and a synced length, and it never scans this file.
-                appendBytes(placed.record().createHeader(0, 0).encode());
-                appendBytes(ByteBuffer.wrap(placed.record().payload()));
-                appendBytes(ByteBuffer.wrap(placed.record().blocks()));
-                appendBytes(ByteBuffer.allocate(alignPosition(buffer.position()) - buffer.position()));
-            }
-            flushBuffer();
+    private void startJobs() {
+        while (runningJobCount < MAX_JOB_COUNT && !unstartedWrites.isEmpty()) {
+            startJob(unstartedWrites.element().record.groupId());
         }
+    }
 
-        private void appendBytes(ByteBuffer source) {
-            while (source.hasRemaining()) {
-                if (!buffer.hasRemaining()) {
-                    flushBuffer();
+    private void startJob(UUID groupId) {
+        List<PendingWrite> writes = takeUnstartedWrites(groupId);
+        List<LogRecord> records = writes.stream().map(write -> write.record).toList();
+        ByteBuffer buffer = idleBuffers.isEmpty() ? allocateBuffer() : idleBuffers.pop();
+        BulkJob job = new BulkJob(context, files.acquireFile(groupId, records.size()), buffer);
+        runningJobCount++;
+        context.loop().runInBackground(() -> job.writeDurably(records), locations -> {
+            runningJobCount--;
+            idleBuffers.push(buffer);
+            files.returnFile(groupId, locations.getLast());
+            startJobs();
+            completeWrites(writes, locations);
+        });
+    }
+
+    /** Takes at least one write, and otherwise no more than fit in a job's buffer. */
+    private List<PendingWrite> takeUnstartedWrites(UUID groupId) {
+        List<PendingWrite> writes = new ArrayList<>();
+        long byteCount = 0;
+        for (Iterator<PendingWrite> iterator = unstartedWrites.iterator(); iterator.hasNext(); ) {
+            PendingWrite write = iterator.next();
+            if (write.record.groupId().equals(groupId)) {
+                byteCount += BulkJob.alignPosition(write.record.countBytes());
+                if (byteCount > maxJobBytes && !writes.isEmpty()) {
+                    break;
                 }
-                int length = Math.min(source.remaining(), buffer.remaining());
-                buffer.put(source.slice(source.position(), length));
-                source.position(source.position() + length);
+                writes.add(write);
+                iterator.remove();
             }
         }
+        return writes;
+    }
 
-        private void flushBuffer() {
-            int length = buffer.position();
-            output.writeUncached(fileName, bufferPosition, buffer.flip());
-            bufferPosition += length;
-            buffer.clear();
+    private void completeWrites(List<PendingWrite> writes, List<EntryLocation> locations) {
+        for (int index = 0; index < writes.size(); index++) {
+            writes.get(index).location = locations.get(index);
         }
+        while (!pendingWrites.isEmpty()) {
+            PendingWrite write = pendingWrites.element();
+            EntryLocation location = write.location;
+            if (location == null) {
+                return;
+            }
+            pendingWrites.remove();
+            lastWritesByGroupId.remove(write.record.groupId(), write);
+            write.onDurable.accept(location);
+            write.dependentActions.forEach(Runnable::run);
+        }
+    }
+
+    private ByteBuffer allocateBuffer() {
+        return ByteBuffer.allocateDirect(BulkJob.alignPosition(maxJobBytes) + Volume.UNCACHED_ALIGNMENT_BYTES)
+                .alignedSlice(Volume.UNCACHED_ALIGNMENT_BYTES);
     }
 }

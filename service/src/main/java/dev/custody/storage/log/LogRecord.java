@@ -61,7 +61,7 @@ public record LogRecord(Type type, UUID groupId, long term, long index, byte[] p
         return createWithIndex(type, NO_GROUP, 0);
     }
 
-    int countBytes() {
+    public int countBytes() {
         return RecordHeader.BYTES + payload.length + blocks.length;
     }
 

@@ -9,10 +9,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * The segmented log that all groups of a shard share. Records get their positions on the event loop. One background
- * job at a time writes and syncs all those that have accumulated.
+ * job at a time writes and syncs all those that have accumulated. Bulk data is written by other jobs.
  */
 public final class WriteAheadLog {
     private static final int MAX_BUFFER_BYTES = 256 << 10;
@@ -56,7 +58,7 @@ public final class WriteAheadLog {
         writer = new SegmentWriter(
                 context.volume(), salt, buffer, context.options().computePaddingBytes());
         bulkFiles = new BulkFiles(context);
-        bulkWriter = new BulkWriter(context);
+        bulkWriter = new BulkWriter(context, bulkFiles);
         segments = context.files().holdFiles(List.of());
         segmentNumber = firstSegmentNumber;
         checkpointedSegmentNumber = firstSegmentNumber;
@@ -75,13 +77,31 @@ public final class WriteAheadLog {
         bulkFiles.holdRecord(location, location.length(), segmentNumber);
     }
 
-    /** Appends only a reference to {@code record}. The record counts towards a checkpoint, but not in any offset. */
-    public EntryLocation appendBulk(LogRecord record) {
-        EntryLocation location = bulkFiles.placeRecord(record);
-        append(BulkFiles.createReference(record, location));
-        activity.recordBulkAppend(lastAppendMillis);
-        bulkFiles.holdRecord(location, record.computeWeight(), segmentNumber);
-        return location;
+    /**
+     * Makes {@code record} durable in a bulk file, and then passes its location to {@code onWritten}, which logs the
+     * reference and returns whether it did. The record counts towards a checkpoint, but not in any offset.
+     */
+    public void writeBulkRecord(LogRecord record, Predicate<EntryLocation> onWritten) {
+        activity.recordBulkAppend(context.loop().getMonotonicMillis());
+        bulkWriter.submitRecord(record, location -> {
+            if (onWritten.test(location)) {
+                bulkFiles.holdRecord(location, record.computeWeight(), segmentNumber);
+            }
+            bulkFiles.completeRecord(location);
+        });
+    }
+
+    public boolean hasPendingBulkWrites(UUID groupId) {
+        return bulkWriter.hasPendingWrites(groupId);
+    }
+
+    /** Runs {@code action}, possibly inside this call, in order with the callbacks of the group's bulk records. */
+    public void runAfterBulkWrites(UUID groupId, Runnable action) {
+        bulkWriter.runAfterWrites(groupId, action);
+    }
+
+    public void runAfterAllBulkWrites(Runnable action) {
+        bulkWriter.runAfterAllWrites(action);
     }
 
     public EntryLocation append(LogRecord record) {
@@ -120,6 +140,7 @@ public final class WriteAheadLog {
         }
     }
 
+    /** Waits for the records appended so far, and for no bulk write. */
     public void sync(Runnable callback) {
         syncRequests.add(new SyncRequest(endOffset, callback));
         scheduleFlush();
@@ -210,13 +231,11 @@ public final class WriteAheadLog {
 
     private void writePendingRecords() {
         List<SegmentWriter.PlacedRecord> batch = pendingRecords;
-        List<BulkWriter.PlacedRecord> bulkBatch = bulkFiles.takePendingRecords();
         long batchEndOffset = endOffset;
         pendingRecords = new ArrayList<>();
         context.loop()
                 .runInBackground(
                         () -> {
-                            bulkWriter.writeDurably(bulkBatch);
                             writer.writeDurably(batch);
                             return batchEndOffset;
                         },

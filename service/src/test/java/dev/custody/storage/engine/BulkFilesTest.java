@@ -1,8 +1,11 @@
 package dev.custody.storage.engine;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.storage.engine.StoreFixture.GROUP_ID;
+import static dev.custody.storage.engine.StoreFixture.OTHER_GROUP_ID;
 import static dev.custody.storage.engine.StoreFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.custody.model.BlockBatch;
@@ -17,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -135,6 +139,60 @@ class BulkFilesTest {
                 .isEqualTo(createChunk(0).getBytes());
     }
 
+    @Test
+    void syncsAnotherGroupAndCheckpointsDuringASlowBulkWrite() {
+        startSlowWrite(Duration.ofDays(100));
+        appendChunk(createChunk(1));
+        fixture.getLog().saveReplicaState(new byte[] {1});
+        fixture.append(OTHER_GROUP_ID, LayerCommand.createWrite(ROOT), createChunk(0));
+        List<UUID> syncedGroupIds = new ArrayList<>();
+        for (UUID groupId : List.of(GROUP_ID, OTHER_GROUP_ID)) {
+            fixture.getStore().sync(groupId, () -> syncedGroupIds.add(groupId));
+        }
+
+        fixture.finishBackgroundWork();
+        assertThat(syncedGroupIds).containsExactly(OTHER_GROUP_ID);
+        volume.crash(new SplittableRandom(1));
+        fixture.restart();
+
+        assertThat(fixture.getStore().openGroup(OTHER_GROUP_ID).getLog().getLastIndex())
+                .isEqualTo(1);
+        assertThat(fixture.getLog().getLastIndex()).isEqualTo(1);
+        assertThat(fixture.getLog().getReplicaState()).isEmpty();
+    }
+
+    @Test
+    void deletesAFileThatIsWrittenAfterItsGroupWasDeleted() {
+        startSlowWrite(Duration.ofMinutes(20));
+        fixture.getStore().deleteGroup(GROUP_ID);
+
+        fixture.scheduler.runFor(Duration.ofMinutes(45));
+
+        assertThat(volume.getWrittenByteCount()).isGreaterThan((long) CHUNK_BLOCK_COUNT * BLOCK_BYTES);
+        assertThat(volume.listFiles()).containsExactly(Manifest.FILE_NAME);
+    }
+
+    @Test
+    void storesALostBlockButNoBlockThatFailsItsChecksum() {
+        appendChunk(createChunk(0).withLostBlocks(List.of(3L)));
+        fixture.sync();
+        BlockBatch damaged = createChunk(1);
+        damaged.getBytes()[damaged.getDataOffset(5)] ^= 1;
+        appendChunk(damaged);
+
+        assertThatThrownBy(fixture::sync).hasMessageContaining("index=3 fails its checksum");
+        fixture.restart();
+
+        assertThat(fixture.getLog().getLastIndex()).isEqualTo(2);
+    }
+
+    private void startSlowWrite(Duration maxDelay) {
+        fixture.getLoop().setMaxBackgroundDelay(maxDelay);
+        appendChunk(createChunk(0));
+        fixture.scheduler.runFor(Duration.ofMillis(1));
+        fixture.getLoop().setMaxBackgroundDelay(Duration.ofMillis(1));
+    }
+
     private static BlockBatch createChunk(int chunkIndex) {
         return TestBlocks.createData((long) chunkIndex * CHUNK_BLOCK_COUNT, CHUNK_BLOCK_COUNT, 1);
     }
@@ -167,10 +225,13 @@ class BulkFilesTest {
         assertThat(seeded.readVersions(ROOT)).hasSize(40 * CHUNK_BLOCK_COUNT);
     }
 
-    private void commitChunk(int chunkIndex) {
+    private void appendChunk(BlockBatch blocks) {
         byte[] command = LayerCommand.createWrite(STAGING).encode();
-        fixture.getLog()
-                .append(new LogEntry(1, fixture.getLog().getLastIndex() + 1, command, createChunk(chunkIndex), true));
+        fixture.getLog().append(new LogEntry(1, fixture.getLog().getLastIndex() + 1, command, blocks, true));
+    }
+
+    private void commitChunk(int chunkIndex) {
+        appendChunk(createChunk(chunkIndex));
         fixture.sync();
         fixture.applyAll();
     }

@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +32,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs random operations on one shard, with process crashes and power losses at random points, recovery included. After
- * each restart, the logs of all groups together must equal their state after some operation since the last sync.
+ * each restart, the logs of all groups together must equal their state after some operation since the last sync. Only a
+ * group with an unsynced bulk entry may be at an earlier operation, and never before that entry or its own last sync.
  */
 class StoreModelTest {
     private static final int STEP_COUNT = 400;
@@ -49,6 +51,10 @@ class StoreModelTest {
     /** The state after each logged operation, from the last one known to be durable. */
     private final List<Map<UUID, ExpectedLog>> states = new ArrayList<>(List.of(Map.of()));
 
+    /** For each group with an unsynced bulk entry, the index in {@link #states} of the oldest state that it may recover. */
+    private final Map<UUID, Integer> minStateIndexes = new TreeMap<>();
+
+    private final Map<UUID, Integer> syncedStateIndexes = new TreeMap<>();
     private Scheduler scheduler;
     private RandomGenerator random;
     private RandomWorkload workload;
@@ -109,6 +115,9 @@ class StoreModelTest {
 
     private void appendEntry(UUID groupId, LogEntry entry) {
         ExpectedLog log = getExpectedLog(groupId);
+        if (entry.isBulk()) {
+            minStateIndexes.putIfAbsent(groupId, states.size() - 1);
+        }
         store.openGroup(groupId).getLog().append(entry);
         recordState(
                 groupId,
@@ -119,6 +128,8 @@ class StoreModelTest {
             store.openGroup(groupId).getLog().saveReplicaState(replicaState);
             recordState(groupId, new ExpectedLog(getExpectedLog(groupId).entries(), replicaState));
         }
+        int stateIndex = states.size() - 1;
+        store.sync(groupId, () -> syncedStateIndexes.put(groupId, stateIndex));
     }
 
     private void truncateLog(UUID groupId, int index) {
@@ -136,7 +147,7 @@ class StoreModelTest {
 
     private void commitEntries(GroupStore group) {
         waitForCallback(store::sync);
-        states.subList(0, states.size() - 1).clear();
+        keepOnlyState(states.getLast());
         long lastIndex = group.getLog().getLastIndex();
         LayerCommand.applyEntries(group, random.nextInt(4) == 0 ? random.nextLong(lastIndex + 1) : lastIndex);
     }
@@ -204,13 +215,34 @@ class StoreModelTest {
                 assertThat(group.getLoadedMachineState()).isEqualTo(encodeNumber(group.getAppliedIndex()));
             }
         }
-        states.removeIf(state -> !GROUP_IDS.stream()
-                .allMatch(groupId -> matchesLog(groupId, state.getOrDefault(groupId, ExpectedLog.EMPTY))));
-        assertThat(states)
-                .as("states since the last sync that match the recovered logs")
-                .isNotEmpty();
-        states.subList(0, states.size() - 1).clear();
+        keepOnlyState(IntStream.iterate(states.size() - 1, index -> index >= 0, index -> index - 1)
+                .mapToObj(this::findRecoveredLogs)
+                .filter(logs -> logs.size() == GROUP_IDS.size())
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("no state since the last sync matches the recovered logs")));
         GROUP_IDS.forEach(this::checkGroup);
+    }
+
+    /** Returns the recovered logs that are permitted if the shared log ends with the operation at {@code stateIndex}. */
+    private Map<UUID, ExpectedLog> findRecoveredLogs(int stateIndex) {
+        Map<UUID, ExpectedLog> logs = new TreeMap<>();
+        for (UUID groupId : GROUP_IDS) {
+            int firstIndex = Math.max(
+                    syncedStateIndexes.getOrDefault(groupId, 0),
+                    Math.min(stateIndex, minStateIndexes.getOrDefault(groupId, stateIndex)));
+            IntStream.rangeClosed(firstIndex, stateIndex)
+                    .mapToObj(index -> states.get(index).getOrDefault(groupId, ExpectedLog.EMPTY))
+                    .filter(log -> matchesLog(groupId, log))
+                    .forEach(log -> logs.put(groupId, log));
+        }
+        return logs;
+    }
+
+    private void keepOnlyState(Map<UUID, ExpectedLog> durableState) {
+        states.clear();
+        states.add(durableState);
+        minStateIndexes.clear();
+        syncedStateIndexes.clear();
     }
 
     private void checkGroup(UUID groupId) {
