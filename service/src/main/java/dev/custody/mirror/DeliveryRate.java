@@ -1,6 +1,9 @@
 package dev.custody.mirror;
 
-/** An exponentially weighted average of the rate at which the link delivers one group's deltas while it has any. */
+/**
+ * An exponentially weighted average of the rate at which the link delivers one group's deltas while it has any. The
+ * sliding window of {@code RateEstimator} would pace writers below the link's rate (journal/flow-control.md).
+ */
 final class DeliveryRate {
     /**
      * Assumed to be delivered at the start. Acknowledgements come by the chunk, and a small delta measures the round trip,

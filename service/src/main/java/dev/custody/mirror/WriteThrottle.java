@@ -22,6 +22,9 @@ public final class WriteThrottle {
     /** Lower, so that the ripple of the estimate does not switch pacing on and off. */
     private static final int STOP_BACKLOG_TIMES_PER_RPO = 30;
 
+    /** A write waits for two deltas, so with a larger backlog a writer that speeds up could reach the RPO. */
+    private static final int MAX_UNPACED_BACKLOG_TIMES_PER_RPO = 2;
+
     /** A transfer that ends sooner measures the round trip and the growth of the window rather than the link's rate. */
     private static final int CONGESTION_TIMES_PER_RPO = 30;
 
@@ -42,10 +45,16 @@ public final class WriteThrottle {
     /**
      * The state of a group's mirror.
      *
+     * @param changedBytesPerMillisecond the mean since the oldest write that the standby's snapshot lacks
      * @param deliveredBytes all that the standby has confirmed so far
      * @param transferMillis how long the current transfer has run or, if longer, the previous one ran; 0 while idle
      */
-    public record Sample(long rpoMillis, long backlogBytes, long deliveredBytes, long transferMillis) {}
+    public record Sample(
+            long rpoMillis,
+            long backlogBytes,
+            double changedBytesPerMillisecond,
+            long deliveredBytes,
+            long transferMillis) {}
 
     private @Nullable DeliveryRate deliveryRate;
     private long sampleMillis;
@@ -104,7 +113,9 @@ public final class WriteThrottle {
             double bytesPerMillisecond = deliveryRate.getBytesPerMillisecond();
             backlogMillis = computeBacklogMillis(sample, bytesPerMillisecond);
             int thresholdTimesPerRpo = wasLimiting ? STOP_BACKLOG_TIMES_PER_RPO : START_BACKLOG_TIMES_PER_RPO;
-            isLimiting = minBytesPerSecond != UNLIMITED && backlogMillis * thresholdTimesPerRpo > sample.rpoMillis();
+            isLimiting = minBytesPerSecond != UNLIMITED
+                    && backlogMillis * thresholdTimesPerRpo > sample.rpoMillis()
+                    && (hasDelayedWrite || !drainsWithoutPacing(sample, bytesPerMillisecond));
             if (isLimiting) {
                 double targetMillis = (double) sample.rpoMillis() / TARGET_TIMES_PER_RPO;
                 double targetRate = Math.max(
@@ -114,6 +125,12 @@ public final class WriteThrottle {
             }
         }
         hasDelayedWrite &= isLimiting;
+    }
+
+    /** A backlog that a cut has left shrinks by itself if the writers are slower than the link. */
+    private boolean drainsWithoutPacing(Sample sample, double deliveredBytesPerMillisecond) {
+        return sample.changedBytesPerMillisecond() < deliveredBytesPerMillisecond
+                && backlogMillis * MAX_UNPACED_BACKLOG_TIMES_PER_RPO < sample.rpoMillis();
     }
 
     private static long computeBacklogMillis(Sample sample, double bytesPerMillisecond) {

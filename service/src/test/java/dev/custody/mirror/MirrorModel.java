@@ -22,6 +22,7 @@ final class MirrorModel {
     private long linkBytesPerSecond;
     private long linkBalanceBytes;
     private int turnIndex;
+    private boolean isCut;
 
     MirrorModel(long linkBytesPerSecond) {
         this.linkBytesPerSecond = linkBytesPerSecond;
@@ -41,10 +42,18 @@ final class MirrorModel {
             groups.forEach(group -> group.bytesBySecond.add(0L));
             for (int tick = 0; tick < TICKS_PER_SECOND; tick++) {
                 nowMillis += TICK_MILLIS;
-                deliverChunks();
+                if (!isCut) {
+                    deliverChunks();
+                }
                 groups.forEach(Group::advance);
             }
         }
+    }
+
+    void cutLinkForSeconds(int secondCount) {
+        isCut = true;
+        runSeconds(secondCount);
+        isCut = false;
     }
 
     private void deliverChunks() {
@@ -77,6 +86,7 @@ final class MirrorModel {
         private long headBytes;
         private long headStartMillis = NEVER;
         private long deltaStartMillis = NEVER;
+        private long deltaBytes;
         private long remainingBytes;
         private long deliveredBytes;
         private long transferStartMillis;
@@ -90,16 +100,27 @@ final class MirrorModel {
             return headBytes + remainingBytes;
         }
 
+        long getAgeMillis() {
+            return Math.max(1, nowMillis - Math.min(headStartMillis, deltaStartMillis));
+        }
+
         private void advance() {
-            maxAgeMillis = Math.max(maxAgeMillis, nowMillis - Math.min(headStartMillis, deltaStartMillis));
-            if (remainingBytes == 0) {
+            maxAgeMillis = Math.max(maxAgeMillis, getAgeMillis());
+            if (remainingBytes == 0 && !isCut) {
                 startNextDelta();
             }
             long transferMillis =
                     Math.max(previousTransferMillis, remainingBytes > 0 ? nowMillis - transferStartMillis + 1 : 0);
             throttle.advance(
                     nowMillis,
-                    new WriteThrottle.Sample(RPO_MILLIS, getBacklogBytes(), deliveredBytes, transferMillis),
+                    isCut
+                            ? null
+                            : new WriteThrottle.Sample(
+                                    RPO_MILLIS,
+                                    getBacklogBytes(),
+                                    (double) (deltaBytes + headBytes) / getAgeMillis(),
+                                    deliveredBytes,
+                                    transferMillis),
                     minBytesPerSecond);
             admitWrites();
             long demandCount = offeredBytesPerSecond / TICKS_PER_SECOND / WRITE_BYTES;
@@ -120,6 +141,7 @@ final class MirrorModel {
             if (deltaStartMillis != NEVER) {
                 previousTransferMillis = nowMillis - transferStartMillis;
                 deltaStartMillis = NEVER;
+                deltaBytes = 0;
             }
             boolean isEarly = previousTransferMillis >= 1_000 || headBytes >= 4 << 20;
             if (nowMillis - headStartMillis < (isEarly ? 1_000 : 5_000)) {
@@ -129,6 +151,7 @@ final class MirrorModel {
             transferStartMillis = nowMillis;
             deltaStartMillis = headStartMillis;
             headStartMillis = NEVER;
+            deltaBytes = headBytes;
             remainingBytes = headBytes;
             headBytes = 0;
         }

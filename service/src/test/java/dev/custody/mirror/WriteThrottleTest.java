@@ -78,6 +78,32 @@ class WriteThrottleTest {
         assertThat(groups).allMatch(group -> group.delayedTickCount == 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 90", "16, 60", "16, 80", "100, 50"})
+    void neverDelaysWritersBelowLinkRateAfterCut(int groupCount, int linkPercent) {
+        List<Group> groups = addGroups(groupCount, LINK_BYTES_PER_SECOND * linkPercent / 100 / groupCount);
+        model.runSeconds(10);
+
+        model.cutLinkForSeconds(20);
+        model.runSeconds(300);
+
+        assertThat(groups).allMatch(group -> group.delayedTickCount == 0);
+        assertThat(groups).allMatch(group -> group.getAgeMillis() < RPO_MILLIS / 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 110", "1, 300", "1, 2000", "16, 110", "16, 300"})
+    void holdsObjectiveAgainstWritersThatSpeedUpAfterCut(int groupCount, int linkPercent) {
+        List<Group> groups = addGroups(groupCount, LINK_BYTES_PER_SECOND / 2 / groupCount);
+        model.cutLinkForSeconds(30);
+
+        groups.forEach(group -> group.offeredBytesPerSecond = LINK_BYTES_PER_SECOND * linkPercent / 100 / groupCount);
+        model.runSeconds(300);
+
+        assertThat(groups).allSatisfy(group -> assertThat(group.maxAgeMillis).isLessThan(RPO_MILLIS * 5 / 6));
+        assertThat(groups).allMatch(group -> group.getAgeMillis() < RPO_MILLIS / 3);
+    }
+
     @Test
     void neverDelaysBurstsThatLinkAbsorbs() {
         Group group = model.addGroup(0);

@@ -65,12 +65,12 @@ public final class DeltaSender {
     private @Nullable UUID preparedSnapshotId;
 
     private long transferStartMillis;
+    private long transferStartAgeMillis;
     private long transferBytes;
 
     /** Of the last transfer that completed; 0 if the mirror has been idle or interrupted since. */
     private long previousTransferMillis;
 
-    private long previousTransferBytes;
     private long completedBytes;
 
     public DeltaSender(
@@ -123,15 +123,20 @@ public final class DeltaSender {
                                 size == null ? report : report.withCountedBytes(isFullCopy, size.dataBytes())));
     }
 
-    /** Returns whether the current delta or the next is no smaller than the one before it. */
+    /**
+     * Returns whether the next delta will be about as large as the current one, both in bytes and in the time that it
+     * covers. Bytes alone would mislead after a cut, when a small resumed delta precedes the backlog.
+     */
     public boolean isFallingBehind() {
         if (transfer == null) {
             return false;
         }
         // A transfer that still waits for its first turn says nothing about the link.
         boolean hasProgressed = getRemainingBytes() < transferBytes;
-        return (previousTransferBytes > 0 && transferBytes >= previousTransferBytes * MIN_SHRINK_RATIO)
-                || (hasProgressed && estimateUnsentBytes() >= transferBytes * MIN_SHRINK_RATIO);
+        long elapsedMillis = context.getLoop().getMonotonicMillis() - transferStartMillis;
+        return hasProgressed
+                && elapsedMillis >= transferStartAgeMillis * MIN_SHRINK_RATIO
+                && estimateUnsentBytes() >= transferBytes * MIN_SHRINK_RATIO;
     }
 
     /** Returns whether a transfer has completed, and the mirror has been neither idle nor interrupted since. */
@@ -145,18 +150,14 @@ public final class DeltaSender {
     }
 
     public WriteThrottle.Sample sampleProgress(long nowMillis, long rpoMillis) {
-        if (transfer == null) {
-            return new WriteThrottle.Sample(
-                    rpoMillis,
-                    previousTransferMillis == 0 ? 0 : estimateUnsentBytes(),
-                    completedBytes,
-                    previousTransferMillis);
-        }
+        long unsentBytes = transfer == null && previousTransferMillis == 0 ? 0 : estimateUnsentBytes();
+        long changedBytes = unsentBytes + (transfer == null ? 0 : transferBytes);
         return new WriteThrottle.Sample(
                 rpoMillis,
-                getRemainingBytes() + estimateUnsentBytes(),
+                getRemainingBytes() + unsentBytes,
+                changedBytes == 0 ? 0 : (double) changedBytes / Math.max(1, ageMillis.getAsLong()),
                 getConfirmedBytes(),
-                Math.max(previousTransferMillis, nowMillis - transferStartMillis + 1));
+                Math.max(previousTransferMillis, transfer == null ? 0 : nowMillis - transferStartMillis + 1));
     }
 
     public void handleFeedback(ChunkFeedback feedback) {
@@ -226,7 +227,6 @@ public final class DeltaSender {
         Retained base = findBase();
         if (base != null && base.layerId() == plan.targetLayerId()) {
             previousTransferMillis = context.getLoop().getMonotonicMillis() - transferStartMillis + 1;
-            previousTransferBytes = transferBytes;
             completedBytes += transferBytes;
             transfer.complete();
             transfer = null;
@@ -323,7 +323,6 @@ public final class DeltaSender {
 
     private void forgetPreviousTransfer() {
         previousTransferMillis = 0;
-        previousTransferBytes = 0;
     }
 
     private void startTransfer(Retained target, long startAddress, PeerReport report, String peerNode) {
@@ -342,6 +341,7 @@ public final class DeltaSender {
                 exception -> damage.reportDamage(target.layerId(), exception));
         transfer.deductStagedBytes(startAddress == 0 ? 0 : report.stagedBytes());
         transferStartMillis = context.getLoop().getMonotonicMillis();
+        transferStartAgeMillis = ageMillis.getAsLong();
         transferBytes = getRemainingBytes();
     }
 
