@@ -9,6 +9,7 @@ import dev.custody.group.state.CommandCodec;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StateSize;
+import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicatedLog;
@@ -40,6 +41,10 @@ final class GroupReplica implements StateMachine {
         this.writeTimes = new WriteTimes(shard.context().loop(), state.getChain());
         this.shard = shard;
         recordSize(encodedState);
+        layers.setStagingLayerSource(() -> {
+            SnapshotChain.Staging staging = state.getChain().getStaging();
+            return staging == null ? Layers.EMPTY : staging.layerId();
+        });
     }
 
     @Override

@@ -55,7 +55,7 @@ public final class Shard {
                 transfers,
                 new WriteAdmission(context.loop(), store, transfers.getWaitTimes()),
                 deferredTasks,
-                new ScanQueue(context.loop()),
+                new ScanQueue(context.loop(), store),
                 new SpaceReservations(),
                 new PrimaryTicker(context.loop(), deferredTasks, context.linkNetwork(), primaries.values()),
                 primaries);

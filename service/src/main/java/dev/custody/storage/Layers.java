@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -102,6 +103,9 @@ public interface Layers {
      * each damaged block that {@code isLost} accepts. That runs on the event loop, for one block at a time.
      */
     Layers markLostBlocks(Predicate<CorruptDataException.DamagedBlocks> isLost);
+
+    /** Sets how to find the layer of an incomplete delta, or {@link #EMPTY}. Its bulk data is not rewritten. */
+    void setStagingLayerSource(LongSupplier source);
 
     /** Estimates the changes without reading any index, in time independent of their number. */
     ChangeEstimate estimateChanges(long baseLayerId, long layerId);

@@ -44,4 +44,10 @@ public interface ShardStore {
     void setDamageListener(BiConsumer<UUID, CorruptDataException> listener);
 
     StateBudget getStateBudget();
+
+    /** Makes the node's background work yield to a bulk delta that it sends, as it does to one that it receives. */
+    void recordBulkTransfer();
+
+    /** Returns whether any shard of the node has sent or received bulk data in the last few seconds. */
+    boolean hasBulkTransfer();
 }

@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param checkpointBytes the log growth that starts a checkpoint
  * @param checkpointInterval the longest time that a change waits for a checkpoint to start
  * @param runSegmentBlockCount the most data blocks or extents in one segment of a run
- * @param cacheBytes the heap for unapplied entries; the indexes of runs get half as much again
+ * @param cacheBytes the heap for unapplied entries; the indexes of runs get half as much again, up to 32 MiB
  * @param maxArchiveBytes the most log that one group retains
  * @param reservedBytes the free space kept for checkpoints, up to an eighth of the volume
  * @param scrubInterval the pause between two passes of the scrub, and before the first
@@ -50,6 +50,11 @@ public record StorageOptions(
     /** A replica's state is on the heap twice as objects, and up to five times in encoded form during a checkpoint. */
     private static final int HEAP_TO_STATE_RATIO = 16;
 
+    private static final int HEAP_TO_CACHE_RATIO = 4;
+
+    /** Holds the uncommitted chunks of a shard and of several primaries that it follows. */
+    private static final long MAX_CACHE_BYTES = 192 << 20;
+
     /** Returns the default options, with checkpoints small enough for the reserve of a volume of {@code capacityBytes}. */
     public static StorageOptions createForVolume(long capacityBytes, long heapBytes, Duration scrubInterval) {
         long checkpointBytes = DEFAULT.computeReservedBytes(capacityBytes) / RESERVE_TO_CHECKPOINT_RATIO;
@@ -58,7 +63,7 @@ public record StorageOptions(
                 checkpointBytes,
                 DEFAULT.checkpointInterval,
                 DEFAULT.runSegmentBlockCount,
-                DEFAULT.cacheBytes,
+                Math.clamp(heapBytes / HEAP_TO_CACHE_RATIO / Shards.COUNT, DEFAULT.cacheBytes, MAX_CACHE_BYTES),
                 DEFAULT.maxArchiveBytes,
                 DEFAULT.reservedBytes,
                 scrubInterval,
@@ -76,6 +81,10 @@ public record StorageOptions(
                 reservedBytes,
                 scrubInterval,
                 byteCount);
+    }
+
+    public long computeIndexCacheBytes() {
+        return Math.min(cacheBytes, DEFAULT.cacheBytes) / 2;
     }
 
     /** Returns the zeroes written ahead of small batches in the log; none if segments are too short to gain. */

@@ -77,6 +77,16 @@ final class SyncTrackingStore implements ShardStore {
     }
 
     @Override
+    public void recordBulkTransfer() {
+        delegate.recordBulkTransfer();
+    }
+
+    @Override
+    public boolean hasBulkTransfer() {
+        return delegate.hasBulkTransfer();
+    }
+
+    @Override
     public void deleteGroup(UUID groupId) {
         delegate.deleteGroup(groupId);
     }

@@ -7,9 +7,11 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,11 +35,11 @@ public final class InMemoryVolume implements Volume {
     private final Map<String, InMemoryFile> durableFiles = new TreeMap<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
     private final List<String> createdNames = new ArrayList<>();
+    private final Map<String, Long> writtenByteCountsByName = new HashMap<>();
     private long capacityBytes = 1L << 40;
     private long remainingChangeCount = Long.MAX_VALUE;
     private Runnable writeListener = () -> {};
     private long readByteCount;
-    private long writtenByteCount;
     private long cacheLookupCount;
 
     /** Models a power loss: each unsynced sector and directory change independently survives or is lost. */
@@ -97,7 +99,14 @@ public final class InMemoryVolume implements Volume {
     }
 
     public long getWrittenByteCount() {
-        return writtenByteCount;
+        return countWrittenBytes(_ -> true);
+    }
+
+    public long countWrittenBytes(Predicate<String> isCountedFile) {
+        return writtenByteCountsByName.entrySet().stream()
+                .filter(entry -> isCountedFile.test(entry.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
     }
 
     public long countCreatedFiles(String suffix) {
@@ -160,7 +169,7 @@ public final class InMemoryVolume implements Volume {
     public void write(String name, long position, ByteBuffer source) {
         writeListener.run();
         countChange();
-        writtenByteCount += source.remaining();
+        writtenByteCountsByName.merge(name, (long) source.remaining(), Long::sum);
         getFile(name).write(position, source);
     }
 

@@ -204,6 +204,10 @@ public final class PrimaryContext {
         scans.startScan(() -> !stopped && step.getAsBoolean());
     }
 
+    public void yieldToBulkTransfer() {
+        scans.yieldToBulkTransfer();
+    }
+
     public void reportCorruption(CorruptDataException exception) {
         isRepairExpected = log.reportDamage(exception);
     }

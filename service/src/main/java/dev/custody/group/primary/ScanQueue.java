@@ -2,6 +2,7 @@ package dev.custody.group.primary;
 
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.DutyCycle;
+import dev.custody.storage.ShardStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,10 +17,12 @@ public final class ScanQueue {
     private static final long RESYNC_IDLE_MILLIS = 10_000;
 
     private final EventLoop loop;
+    private final ShardStore store;
     private final Deque<BooleanSupplier> scans = new ArrayDeque<>();
     private long yieldUntilMillis = Long.MIN_VALUE;
 
-    public ScanQueue(EventLoop loop) {
+    public ScanQueue(EventLoop loop, ShardStore store) {
+        this.store = store;
         this.loop = loop;
     }
 
@@ -36,6 +39,11 @@ public final class ScanQueue {
         yieldUntilMillis = loop.getMonotonicMillis() + RESYNC_IDLE_MILLIS;
     }
 
+    /** Makes the scans and rewrites of all the node's shards yield to a bulk delta that this shard sends. */
+    void yieldToBulkTransfer() {
+        store.recordBulkTransfer();
+    }
+
     private void runStep() {
         long startMillis = loop.getMonotonicMillis();
         // The scan stays queued during its step, so that a scan started by it schedules no second task.
@@ -46,8 +54,9 @@ public final class ScanQueue {
         scans.removeFirst();
         if (!scans.isEmpty()) {
             long nowMillis = loop.getMonotonicMillis();
-            long pauseMillis =
-                    nowMillis < yieldUntilMillis ? RESYNC_DUTY_CYCLE.computePauseMillis(nowMillis - startMillis) : 0;
+            long pauseMillis = nowMillis < yieldUntilMillis || store.hasBulkTransfer()
+                    ? RESYNC_DUTY_CYCLE.computePauseMillis(nowMillis - startMillis)
+                    : 0;
             // A timer runs after the sockets are polled. A chain of queued tasks would keep them waiting for a second.
             loop.schedule(Duration.ofMillis(pauseMillis), this::runStep);
         }

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Starts a shard's rewrites and applies their outcomes. There are three queues, so that reclaiming the log never waits
@@ -37,7 +38,10 @@ public final class Maintenance {
     /** Below 1, so that a volume that is really full ends in a refused write and not in a stall. */
     private static final double MAX_SHORTAGE_BACKLOG = 0.97;
 
-    /** Rewrites leave the disk to bulk data only up to this much of it, so that a long seeding has a bounded manifest. */
+    /** A layer with more deltas in bulk files is rewritten in any case, so an endless catch-up has bounded space. */
+    private static final int MAX_DEFERRED_SERIES_COUNT = 16;
+
+    /** Once such groups have this much bulk data, their rewrites no longer wait for the transfers to pause. */
     private static final int MAX_BULK_CHECKPOINT_COUNT = 512;
 
     private static final int BUSY_MIN_COMPACTED_RUN_COUNT = 12;
@@ -55,6 +59,7 @@ public final class Maintenance {
     /** The groups whose fold or compaction waits until the disk has more time. */
     private final Set<RewriteTarget> deferredGroups = new LinkedHashSet<>();
 
+    private final Set<RewriteTarget> groupsWithDeferredBulkRuns = new LinkedHashSet<>();
     private final SequencedSet<RewriteTarget> unplannedGroups = new LinkedHashSet<>();
     private int maxPackedRunCount;
     private long bulkRunBytes;
@@ -110,16 +115,33 @@ public final class Maintenance {
             return;
         }
         RewritePlanner planner = group.getPlanner();
+        boolean defersBulkRuns = defersBulkRuns(group);
         for (RewriteTask task : planner.planPackedRewrites(
+                selectMovableRuns(defersBulkRuns),
                 runs -> group.allowsFolds() && (RewritePlanner.isDense(runs) || allowsScatteredFolds()),
                 prefersBandwidthToSpace() ? BUSY_MIN_COMPACTED_RUN_COUNT : RewritePlanner.MIN_COMPACTED_RUN_COUNT)) {
             boolean isSmall = task.estimateCostBytes()
                     <= SMALL_CHECKPOINT_COUNT * context.options().checkpointBytes();
             (isSmall ? smallRewrites : largeRewrites).addRewrite(new Rewrite(context, group, task));
         }
-        if (planner.hasFoldableRuns() || prefersBandwidthToSpace()) {
+        if (defersBulkRuns) {
+            groupsWithDeferredBulkRuns.add(group);
+        } else if (planner.hasFoldableRuns() || prefersBandwidthToSpace()) {
             deferredGroups.add(group);
         }
+    }
+
+    /** Bulk data stays in place while its delta is incomplete, and then while the node takes part in any transfer. */
+    private boolean defersBulkRuns(RewriteTarget group) {
+        int seriesCount = group.getTree().countMaxBulkSeries();
+        return seriesCount > 0
+                && seriesCount <= MAX_DEFERRED_SERIES_COUNT
+                && load.hasSpareSpace()
+                && (load.hasBulkTransfer() || group.getTree().hasBulkRuns(group.getStagingLayerId()));
+    }
+
+    private static Predicate<Run> selectMovableRuns(boolean defersBulkRuns) {
+        return defersBulkRuns ? Run::isPacked : Run::holdsOwnData;
     }
 
     private void planLogReclaim(long endSegmentNumber) {
@@ -142,7 +164,7 @@ public final class Maintenance {
     }
 
     private boolean prefersBandwidthToSpace() {
-        return reclaimer.isUnderPressure() && load.computeHeadroom() >= SpaceMonitor.SPARE_FILE_HEADROOM;
+        return reclaimer.isUnderPressure() && load.hasSpareSpace();
     }
 
     private Pace choosePace(RewriteQueue queue) {
@@ -165,12 +187,19 @@ public final class Maintenance {
         context.files().setGarbagePolicy(chooseGarbagePolicy());
         if (!smallRewrites.isEmpty() || !largeRewrites.isEmpty()) {
             maxPackedRunCount = groups.stream()
-                    .mapToInt(group -> group.getTree().countMaxPackedRuns())
+                    .mapToInt(group -> group.getTree().countMaxRuns(selectMovableRuns(defersBulkRuns(group))))
                     .max()
                     .orElse(0);
             bulkRunBytes = groups.stream()
+                    .filter(group -> group.getTree().countMaxBulkSeries() > MAX_DEFERRED_SERIES_COUNT)
                     .mapToLong(group -> group.getTree().countBulkRunBytes())
                     .sum();
+        }
+        for (RewriteTarget group : List.copyOf(groupsWithDeferredBulkRuns)) {
+            if (group.isRetired() || !defersBulkRuns(group)) {
+                groupsWithDeferredBulkRuns.remove(group);
+                unplannedGroups.add(group);
+            }
         }
         if (allowsScatteredFolds()) {
             unplannedGroups.addAll(deferredGroups);

@@ -84,22 +84,25 @@ public final class RewritePlanner {
         return tasks;
     }
 
-    /** Plans the folds, compactions and indexing of packed runs. */
-    List<RewriteTask> planPackedRewrites(Predicate<List<Run>> isFoldAffordable, int minCompactedCount) {
+    /** Plans the folds, compactions and indexing of packed runs. Only those that {@code isMovable} accepts are copied. */
+    List<RewriteTask> planPackedRewrites(
+            Predicate<Run> isMovable, Predicate<List<Run>> isFoldAffordable, int minCompactedCount) {
         List<RewriteTask> tasks = new ArrayList<>();
-        List<Run> foldedRuns = listFoldableRuns(Run::holdsOwnData);
+        List<Run> foldedRuns = listFoldableRuns(isMovable);
         if (!foldedRuns.isEmpty() && isFoldAffordable.test(foldedRuns)) {
             tasks.add(claimFold(foldedRuns));
         }
         for (List<Run> layerRuns : tree.listRunsByLayer()) {
-            for (List<Run> sequence : listUnclaimedSequences(layerRuns, Run::holdsOwnData)) {
+            for (List<Run> sequence : listUnclaimedSequences(layerRuns, isMovable)) {
                 List<Run> runs = selectCompactedRuns(sequence, minCompactedCount, tree.hasBranchPoint());
                 if (!runs.isEmpty()) {
                     tasks.add(claimCompaction(runs, layerRuns));
                 }
             }
         }
-        tree.listRunsByLayer().stream().skip(1).forEach(layerRuns -> tasks.addAll(planErasedRuns(layerRuns)));
+        tree.listRunsByLayer().stream()
+                .skip(1)
+                .forEach(layerRuns -> tasks.addAll(planErasedRuns(layerRuns, isMovable)));
         Stream.ofNullable(planIndexing()).forEach(tasks::add);
         return tasks;
     }
@@ -196,11 +199,11 @@ public final class RewritePlanner {
      * Plans the runs that newer zeroes have erased, in a layer that no fold reaches. Zeroes take no space, so {@link
      * #selectCompactedRuns} never counts them. Each compaction copies only what its masks leave.
      */
-    private List<RewriteTask> planErasedRuns(List<Run> layerRuns) {
+    private List<RewriteTask> planErasedRuns(List<Run> layerRuns, Predicate<Run> isMovable) {
         List<RewriteTask> tasks = new ArrayList<>();
         List<Run> newerRunsWithZeroes = new ArrayList<>();
         for (Run run : layerRuns.reversed()) {
-            if (run.holdsOwnData()
+            if (isMovable.test(run)
                     && !claimedRuns.contains(run)
                     && newerRunsWithZeroes.stream().anyMatch(run::isMostlyOverwrittenBy)) {
                 tasks.add(claimCompaction(List.of(run), layerRuns));

@@ -1,6 +1,7 @@
 package dev.custody.storage.compaction;
 
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
 import dev.custody.storage.layer.Base;
 import dev.custody.storage.layer.LayerTree;
 import dev.custody.storage.layer.RewriteTask;
@@ -16,6 +17,9 @@ public interface RewriteTarget {
     boolean isRetired();
 
     boolean allowsFolds();
+
+    /** Returns the layer of an incomplete delta, or {@link Layers#EMPTY}. */
+    long getStagingLayerId();
 
     /** Precedes every change, so that the next checkpoint captures the group. */
     void markDirty();

@@ -32,6 +32,15 @@ public record ShardLoad(
         return space.computeHeadroom(writeAheadLog.countUncheckpointedBytes());
     }
 
+    boolean hasSpareSpace() {
+        return computeHeadroom() >= SpaceMonitor.SPARE_FILE_HEADROOM;
+    }
+
+    /** Returns whether any shard of the node is sending or receiving bulk data. */
+    public boolean hasBulkTransfer() {
+        return activity.hasBulkTransferAfter(context.loop().getMonotonicMillis() - BULK_TIMEOUT_MILLIS);
+    }
+
     boolean isVolumeFull() {
         return space.getAvailableBytes(writeAheadLog.countUncheckpointedBytes()) == 0;
     }
@@ -62,9 +71,7 @@ public record ShardLoad(
     /** Work that nothing waits for leaves the disk to a resync or a seeding, unless space is short. */
     boolean allowsIdleStep(RewriteQueue queue) {
         long nowMillis = context.loop().getMonotonicMillis();
-        return queue.getLastStep().hasPauseEnded(nowMillis)
-                && !(activity.hasBulkAppendAfter(nowMillis - BULK_TIMEOUT_MILLIS)
-                        && computeHeadroom() >= SpaceMonitor.SPARE_FILE_HEADROOM);
+        return queue.getLastStep().hasPauseEnded(nowMillis) && !(hasBulkTransfer() && hasSpareSpace());
     }
 
     /** Rewrites free the space of overwritten blocks, so a shortage of it speeds them up too. */

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
 
     private final List<DiskReplicaExport> exports = new ArrayList<>();
     private Supplier<byte[]> machineStateSource;
+    private LongSupplier stagingLayerSource = () -> Layers.EMPTY;
     private @Nullable EncodedState preparedState;
     private long appliedIndex;
     private byte[] encodedImage;
@@ -215,6 +217,15 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     @Override
     public boolean allowsFolds() {
         return exports.isEmpty();
+    }
+
+    @Override
+    public long getStagingLayerId() {
+        return stagingLayerSource.getAsLong();
+    }
+
+    void setStagingLayerSource(LongSupplier source) {
+        stagingLayerSource = source;
     }
 
     /** Does the costly part of {@link #captureCheckpoint} in advance. It is repeated if an entry is applied meanwhile. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -123,6 +124,11 @@ final class DiskLayers implements Layers {
             onSlice.accept(slice);
         };
         group.submitRead(read, deliver, onDamage);
+    }
+
+    @Override
+    public void setStagingLayerSource(LongSupplier source) {
+        group.setStagingLayerSource(source);
     }
 
     @Override

@@ -34,6 +34,7 @@ public final class DiskShardStore implements ShardStore {
     private final StorageContext context;
     private final Map<UUID, DiskGroupStore> groups = new TreeMap<>();
     private final ShardServices services;
+    private final ShardLoad load;
     private final Maintenance maintenance;
     private final DamageReporter damageReporter;
     private final StateBudget stateBudget;
@@ -43,7 +44,7 @@ public final class DiskShardStore implements ShardStore {
         stateBudget = new StateBudget(context.options().maxStateBytes());
         damageReporter = new DamageReporter(context.loop());
         var writeAheadLog = new WriteAheadLog(context, activity, manifest.salt(), manifest.firstSegmentNumber());
-        var load = new ShardLoad(context, writeAheadLog, activity, new SpaceMonitor(context));
+        load = new ShardLoad(context, writeAheadLog, activity, new SpaceMonitor(context));
         maintenance = new Maintenance(context, load, groups.values());
         services = new ShardServices(
                 writeAheadLog,
@@ -107,6 +108,16 @@ public final class DiskShardStore implements ShardStore {
     @Override
     public StateBudget getStateBudget() {
         return stateBudget;
+    }
+
+    @Override
+    public void recordBulkTransfer() {
+        load.activity().recordBulkTransfer(context.loop().getMonotonicMillis());
+    }
+
+    @Override
+    public boolean hasBulkTransfer() {
+        return load.hasBulkTransfer();
     }
 
     @Override

@@ -30,7 +30,7 @@ public record StorageContext(
                 reads,
                 new FileRegistry(volume, reads, new GarbageFiles(loop, volume, spareRuns)),
                 spareRuns,
-                new IndexCache(options.cacheBytes() / 2),
+                new IndexCache(options.computeIndexCacheBytes()),
                 true);
     }
 

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -128,11 +129,10 @@ public final class LayerTree {
         return layers.values().stream().map(layer -> List.copyOf(layer.runs)).toList();
     }
 
-    /** Returns the most packed runs that any one layer has. */
-    public int countMaxPackedRuns() {
+    /** Returns the most runs that {@code isCounted} accepts in any one layer. */
+    public int countMaxRuns(Predicate<Run> isCounted) {
         return layers.values().stream()
-                .mapToInt(layer ->
-                        (int) layer.runs.stream().filter(Run::holdsOwnData).count())
+                .mapToInt(layer -> (int) layer.runs.stream().filter(isCounted).count())
                 .max()
                 .orElseThrow();
     }
@@ -141,9 +141,31 @@ public final class LayerTree {
     public long countBulkRunBytes() {
         return layers.values().stream()
                 .flatMap(layer -> layer.runs.stream())
-                .filter(run -> run.references() != null && run.holdsOwnData())
+                .filter(Run::isInBulkFiles)
                 .mapToLong(Run::countBytes)
                 .sum();
+    }
+
+    public boolean hasBulkRuns(long layerId) {
+        Layer layer = layers.get(layerId);
+        return layer != null && layer.runs.stream().anyMatch(Run::isInBulkFiles);
+    }
+
+    /** Returns the most series of bulk runs with ascending addresses in any one layer. A delta forms one series. */
+    public int countMaxBulkSeries() {
+        int maxSeriesCount = 0;
+        for (Layer layer : layers.values()) {
+            int seriesCount = 0;
+            long previousEndAddress = Long.MAX_VALUE;
+            for (Run run : layer.runs) {
+                if (run.isInBulkFiles()) {
+                    seriesCount += run.startAddress() < previousEndAddress ? 1 : 0;
+                    previousEndAddress = run.endAddress();
+                }
+            }
+            maxSeriesCount = Math.max(maxSeriesCount, seriesCount);
+        }
+        return maxSeriesCount;
     }
 
     /** Returns whether a layer has several children, as a backup's fork does. No layer below it can be folded. */

@@ -80,7 +80,15 @@ public record Run(
 
     /** Returns whether the blocks are in files of the group alone, so that they need not be copied to free the log. */
     public boolean holdsOwnData() {
-        return references == null || references.refersToBulkFilesOnly();
+        return isPacked() || isInBulkFiles();
+    }
+
+    public boolean isPacked() {
+        return references == null;
+    }
+
+    public boolean isInBulkFiles() {
+        return references != null && references.refersToBulkFilesOnly();
     }
 
     public boolean refersToLogBefore(long segmentNumber) {

@@ -10,18 +10,39 @@ import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file with consecutive entries of one group and one term, moved out of the shared log. A sparse table of slots, one
- * per entry, precedes the records, so entries can be appended and none of them costs heap or manifest space.
+ * per entry, precedes the records, so entries can be appended and none of them costs heap or manifest space. A record in a
+ * bulk file stays there, and the archive has only a reference to it.
+ *
+ * @param bulkRecords null if there are none
  */
 public record Archive(
         @Stored("fileName") String fileName,
         @Stored("term") long term,
         @Stored("firstIndex") long firstIndex,
         @Stored("lastIndex") long lastIndex,
-        @Stored("endPosition") int endPosition) {
+        @Stored("endPosition") int endPosition,
+        @Stored("bulkRecords") @Nullable BulkRecords bulkRecords) {
+    record BulkRecords(
+            @Stored("fileNames") List<String> fileNames,
+            @Stored("byteCount") long byteCount) {
+        static final BulkRecords EMPTY = new BulkRecords(List.of(), 0);
+
+        BulkRecords addRecord(EntryLocation location) {
+            return new BulkRecords(
+                    Stream.concat(fileNames.stream(), Stream.of(location.fileName()))
+                            .distinct()
+                            .toList(),
+                    byteCount + location.length());
+        }
+    }
+
     private static final int SLOT_COUNT = 16_384;
 
     /** A slot holds the record's position, its length and a checksum of the two. */
@@ -31,11 +52,20 @@ public record Archive(
 
     public static Archive create(OutputFiles output, long term, long firstIndex) {
         return new Archive(
-                output.createFileWithHeader(FileKind.ARCHIVE), term, firstIndex, firstIndex - 1, RECORDS_POSITION);
+                output.createFileWithHeader(FileKind.ARCHIVE),
+                term,
+                firstIndex,
+                firstIndex - 1,
+                RECORDS_POSITION,
+                null);
     }
 
-    int countRecordBytes() {
-        return endPosition - RECORDS_POSITION;
+    long countRecordBytes() {
+        return getBulkRecords().byteCount() + endPosition - RECORDS_POSITION;
+    }
+
+    Stream<String> streamFileNames() {
+        return Stream.concat(Stream.of(fileName), getBulkRecords().fileNames().stream());
     }
 
     public boolean canAppend(EntryLocation location, int maxBytes) {
@@ -44,24 +74,31 @@ public record Archive(
 
     /** Copies a record unchanged, so that damage to it stays detectable. */
     public Archive appendEntry(Volume volume, OutputFiles output, EntryLocation source) {
+        if (FileKind.BULK.matchesName(source.fileName())) {
+            byte[] reference = BulkFiles.encodeReference(source);
+            ByteBuffer content =
+                    ByteBuffer.allocate(reference.length + Integer.BYTES).put(reference);
+            return appendContent(
+                    output, Checksums.appendChecksum(content), getBulkRecords().addRecord(source));
+        }
         ByteBuffer record = ByteBuffer.allocate(source.length());
         volume.readIfPresent(source.fileName(), source.position(), record);
-        output.write(fileName, endPosition, record.clear());
-        ByteBuffer slot = ByteBuffer.allocate(SLOT_BYTES).putInt(endPosition).putInt(source.length());
-        output.write(fileName, getSlotPosition(lastIndex + 1), Checksums.appendChecksum(slot));
-        return new Archive(fileName, term, firstIndex, lastIndex + 1, endPosition + source.length());
+        return appendContent(output, record.clear(), bulkRecords);
     }
 
     public Archive truncateAfter(long index) {
-        return new Archive(fileName, term, firstIndex, Math.min(lastIndex, index), endPosition);
+        return new Archive(fileName, term, firstIndex, Math.min(lastIndex, index), endPosition, bulkRecords);
     }
 
     public EntryLocation locateEntry(Volume volume, long index) {
-        ByteBuffer slot = volume.readBytes(fileName, getSlotPosition(index), SLOT_BYTES);
-        if (!Checksums.endsWithChecksum(slot)) {
-            throw new CorruptDataException("slot of index=%d in file=%s fails its checksum".formatted(index, fileName));
-        }
-        return new EntryLocation(term, fileName, slot.getInt(), slot.getInt());
+        ByteBuffer slot = readVerified(volume, getSlotPosition(index), SLOT_BYTES, index);
+        int position = slot.getInt();
+        int length = slot.getInt();
+        boolean isReference = length < RecordHeader.BYTES;
+        return isReference
+                ? BulkFiles.decodeReference(
+                        term, readVerified(volume, position, length, index).array())
+                : new EntryLocation(term, fileName, position, length);
     }
 
     /** Returns at least one entry, and no more once {@code maxBytes} is reached. */
@@ -74,6 +111,26 @@ public record Archive(
             byteCount += location.length();
         }
         return entries;
+    }
+
+    private BulkRecords getBulkRecords() {
+        return Objects.requireNonNullElse(bulkRecords, BulkRecords.EMPTY);
+    }
+
+    private Archive appendContent(OutputFiles output, ByteBuffer content, @Nullable BulkRecords newBulkRecords) {
+        int length = content.remaining();
+        output.write(fileName, endPosition, content);
+        ByteBuffer slot = ByteBuffer.allocate(SLOT_BYTES).putInt(endPosition).putInt(length);
+        output.write(fileName, getSlotPosition(lastIndex + 1), Checksums.appendChecksum(slot));
+        return new Archive(fileName, term, firstIndex, lastIndex + 1, endPosition + length, newBulkRecords);
+    }
+
+    private ByteBuffer readVerified(Volume volume, long position, int length, long index) {
+        ByteBuffer content = volume.readBytes(fileName, position, length);
+        if (!Checksums.endsWithChecksum(content)) {
+            throw new CorruptDataException("slot of index=%d in file=%s fails its checksum".formatted(index, fileName));
+        }
+        return content;
     }
 
     private long getSlotPosition(long index) {

@@ -44,13 +44,17 @@ public final class BulkFiles {
     }
 
     public static LogRecord createReference(LogRecord record, EntryLocation location) {
-        byte[] payload = ByteBuffer.allocate(REFERENCE_BYTES)
+        byte[] payload = encodeReference(location);
+        return new LogRecord(
+                LogRecord.Type.BULK_ENTRY, record.groupId(), record.term(), record.index(), payload, new byte[0]);
+    }
+
+    static byte[] encodeReference(EntryLocation location) {
+        return ByteBuffer.allocate(REFERENCE_BYTES)
                 .putLong(FileKind.parseNumber(location.fileName()))
                 .putInt(location.position())
                 .putInt(location.length())
                 .array();
-        return new LogRecord(
-                LogRecord.Type.BULK_ENTRY, record.groupId(), record.term(), record.index(), payload, new byte[0]);
     }
 
     public static EntryLocation decodeReference(long term, byte[] payload) {

@@ -20,7 +20,8 @@ public record LogImage(
 
     public List<String> listFiles() {
         return Stream.concat(
-                        archives.stream().map(Archive::fileName), tail.stream().map(EntryLocation::fileName))
+                        archives.stream().flatMap(Archive::streamFileNames),
+                        tail.stream().map(EntryLocation::fileName))
                 .distinct()
                 .toList();
     }

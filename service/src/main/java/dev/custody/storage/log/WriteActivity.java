@@ -1,9 +1,9 @@
 package dev.custody.storage.log;
 
-/** When the stores that share a disk last appended to a log. Their loops share one monotonic clock. Thread-safe. */
+/** When the stores that share a disk last appended to a log, and last sent or received bulk data. Their loops share one monotonic clock. Thread-safe. */
 public final class WriteActivity {
     private volatile long lastAppendMillis = Long.MIN_VALUE;
-    private volatile long lastBulkAppendMillis = Long.MIN_VALUE;
+    private volatile long lastBulkTransferMillis = Long.MIN_VALUE;
 
     public void recordAppend(long nowMillis) {
         // Writing only once per millisecond keeps the loops from contending for the cache line.
@@ -12,15 +12,15 @@ public final class WriteActivity {
         }
     }
 
-    public void recordBulkAppend(long nowMillis) {
-        lastBulkAppendMillis = nowMillis;
+    public void recordBulkTransfer(long nowMillis) {
+        lastBulkTransferMillis = nowMillis;
     }
 
-    public boolean hasBulkAppendAfter(long millis) {
-        return lastBulkAppendMillis > millis;
+    public boolean hasBulkTransferAfter(long millis) {
+        return lastBulkTransferMillis > millis;
     }
 
     public boolean isIdleSince(long millis) {
-        return lastAppendMillis <= millis;
+        return lastAppendMillis <= millis && !hasBulkTransferAfter(millis);
     }
 }

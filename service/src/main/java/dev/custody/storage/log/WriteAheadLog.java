@@ -82,7 +82,7 @@ public final class WriteAheadLog {
      * reference and returns whether it did. The record counts towards a checkpoint, but not in any offset.
      */
     public void writeBulkRecord(LogRecord record, Predicate<EntryLocation> onWritten) {
-        activity.recordBulkAppend(context.loop().getMonotonicMillis());
+        activity.recordBulkTransfer(context.loop().getMonotonicMillis());
         bulkWriter.submitRecord(record, location -> {
             if (onWritten.test(location)) {
                 bulkFiles.holdRecord(location, record.computeWeight(), segmentNumber);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** Layers between which the first blocks of the first disk have changed to {@code content}. */
@@ -109,6 +110,9 @@ final class ChangedBlocks implements Layers {
     public void retainLayers(Set<Long> layerIds) {
         throw new UnsupportedOperationException();
     }
+
+    @Override
+    public void setStagingLayerSource(LongSupplier source) {}
 
     @Override
     public Layers markLostBlocks(Predicate<CorruptDataException.DamagedBlocks> isLost) {

@@ -29,8 +29,12 @@ final class BenchmarkShard implements AutoCloseable {
     private final ShardStore store;
 
     BenchmarkShard(Path directory) {
+        this(directory, StorageOptions.DEFAULT);
+    }
+
+    BenchmarkShard(Path directory, StorageOptions options) {
         volume = new FileVolume(directory);
-        store = callOnLoop(() -> DiskShardStore.open(loop, volume, StorageOptions.DEFAULT));
+        store = callOnLoop(() -> DiskShardStore.open(loop, volume, options));
     }
 
     ShardStore getStore() {
@@ -57,6 +61,19 @@ final class BenchmarkShard implements AutoCloseable {
         if (backlogged.join()) {
             waitUntil(() -> !store.isBacklogged());
         }
+    }
+
+    /** Appends, syncs and applies {@code change} without blocking, and then runs {@code onApplied}. */
+    void submitChange(Change change, boolean isBulk, Runnable onApplied) {
+        loop.execute(() -> {
+            GroupStore group = store.openGroup(change.groupId());
+            long index = group.getLog().getLastIndex() + 1;
+            group.getLog().append(new LogEntry(1, index, change.command().encode(), change.blocks(), isBulk));
+            store.sync(change.groupId(), () -> {
+                LayerCommand.applyEntries(group, index);
+                onApplied.run();
+            });
+        });
     }
 
     /** Waits until no file of {@code kinds} is left, and returns the longest time that a task waited for the loop. */

@@ -12,6 +12,7 @@ import dev.custody.model.BlockBatch;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import dev.custody.storage.GroupLog;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.StorageOptions;
@@ -23,6 +24,8 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks entries whose blocks bypass the shared log. {@link StoreModelTest} crashes the store among them. */
 class BulkFilesTest {
@@ -186,6 +189,89 @@ class BulkFilesTest {
         assertThat(fixture.getLog().getLastIndex()).isEqualTo(2);
     }
 
+    /** With the default options, 1,600 checkpoints are a delta of 200 GiB. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void writesADeltaOf1600CheckpointsOnce(boolean hasBackup, boolean retainsLog) {
+        int blockCount = 8;
+        int checkpointBytes = blockCount * BLOCK_BYTES;
+        var scaledVolume = new InMemoryVolume();
+        var scaled = new StoreFixture(scaledVolume, BulkBenchmark.scaleOptions((128 << 20) / checkpointBytes));
+        if (hasBackup) {
+            scaled.createLayer(STAGING + 1, ROOT);
+        }
+        scaled.createLayer(STAGING, ROOT);
+        scaled.getLog().retainFrom(retainsLog ? 3 : GroupLog.NO_RETENTION);
+        byte[] command = LayerCommand.createWrite(STAGING).encode();
+        for (long index = 0; index < 1600; index++) {
+            BlockBatch blocks = TestBlocks.createData(index * blockCount, blockCount, 1);
+            scaled.getLog().append(new LogEntry(1, scaled.getLog().getLastIndex() + 1, command, blocks, true));
+            scaled.sync();
+            scaled.applyAll();
+            scaled.scheduler.runFor(Duration.ofMillis(100));
+        }
+
+        // Each record is padded by one block. The archives have a slot and a reference for each.
+        assertThat(scaledVolume.countWrittenBytes(FileKind.BULK::matchesName))
+                .isEqualTo(1600L * (checkpointBytes + BLOCK_BYTES));
+        assertThat(scaledVolume.countWrittenBytes(FileKind.ARCHIVE::matchesName))
+                .isLessThan(1600L * 64);
+        assertThat(scaledVolume.countWrittenBytes(FileKind.RUN::matchesName)).isZero();
+        assertThat(scaledVolume.countWrittenBytes(FileKind.BASE_DATA::matchesName))
+                .isZero();
+        assertThat(scaled.readVersions(STAGING)).hasSize(1600 * blockCount);
+    }
+
+    @Test
+    void keepsTheFileOfARetainedEntryAfterItsLayerIsDropped() {
+        fixture.getLog().retainFrom(1);
+        commitChunk(0);
+        fixture.retainLayers(ROOT);
+        fixture.finishBackgroundWork();
+        volume.crash(new SplittableRandom(1));
+        fixture.restart();
+
+        assertThat(fixture.getLog().readEntries(2, 1).getFirst().blocks().getBytes())
+                .isEqualTo(createChunk(0).getBytes());
+
+        fixture.getLog().retainFrom(GroupLog.NO_RETENTION);
+        fixture.finishBackgroundWork();
+        assertThat(volume.listFiles()).containsExactly(Manifest.FILE_NAME);
+    }
+
+    @Test
+    void compactsAStalledDeltaOnlyOnceItIsCompleteAndTheNodeSendsNoOther() {
+        fixture.getLayers().setStagingLayerSource(() -> STAGING);
+        for (int chunkIndex = 0; chunkIndex < 8; chunkIndex++) {
+            commitChunk(chunkIndex);
+            fixture.finishBackgroundWork();
+        }
+        fixture.getLayers().setStagingLayerSource(() -> Layers.EMPTY);
+        for (int second = 0; second < 120; second++) {
+            fixture.getStore().recordBulkTransfer();
+            fixture.scheduler.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
+
+        fixture.finishBackgroundWork();
+        assertThat(fixture.listFiles(FileKind.BULK)).isEmpty();
+        assertThat(fixture.readVersions(STAGING)).hasSize(8 * CHUNK_BLOCK_COUNT);
+    }
+
+    @Test
+    void reclaimsNoLogWhileAnOtherwiseIdleNodeSends() {
+        fixture.retainLayers(ROOT);
+        fixture.write(ROOT, createChunk(0));
+        for (int count = 0; count < 240; count++) {
+            fixture.getStore().recordBulkTransfer();
+            fixture.scheduler.runFor(Duration.ofMillis(500));
+        }
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).isEmpty();
+
+        fixture.finishBackgroundWork();
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).hasSize(1);
+    }
+
     private void startSlowWrite(Duration maxDelay) {
         fixture.getLoop().setMaxBackgroundDelay(maxDelay);
         appendChunk(createChunk(0));
@@ -198,7 +284,7 @@ class BulkFilesTest {
     }
 
     @Test
-    void foldsDuringLongSeedingOnlyBeyondLimitOfBulkData() {
+    void foldsDuringEndlessCatchUpOnlyBeyondLimitOfBulkData() {
         var options = new StorageOptions(
                 1 << 20,
                 32 << 10,
@@ -212,7 +298,8 @@ class BulkFilesTest {
         var seeded = new StoreFixture(new InMemoryVolume(), options);
         byte[] command = LayerCommand.createWrite(ROOT).encode();
         for (int chunkIndex = 0; chunkIndex < 40; chunkIndex++) {
-            seeded.getLog().append(new LogEntry(1, chunkIndex + 1, command, createChunk(chunkIndex), true));
+            // With descending addresses, each chunk is a delta of its own.
+            seeded.getLog().append(new LogEntry(1, chunkIndex + 1, command, createChunk(40 - chunkIndex), true));
             seeded.sync();
             seeded.applyAll();
             seeded.scheduler.runFor(Duration.ofMillis(500));

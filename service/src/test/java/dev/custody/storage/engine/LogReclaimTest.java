@@ -168,7 +168,7 @@ class LogReclaimTest {
         fixture.write(ROOT, TestBlocks.createData(0, 16, 1));
         for (int second = 0; second < 120; second++) {
             fixture.activity.recordAppend(fixture.getLoop().getMonotonicMillis());
-            fixture.activity.recordBulkAppend(fixture.getLoop().getMonotonicMillis());
+            fixture.activity.recordBulkTransfer(fixture.getLoop().getMonotonicMillis());
             fixture.scheduler.runFor(Duration.ofMillis(900));
         }
         assertThat(fixture.listFiles(FileKind.BASE_DATA)).isEmpty();

@@ -158,11 +158,11 @@ public final class StorageBenchmark {
         System.out.printf(Locale.ROOT, "{\"row\":\"%s\",\"%s\":%.2f}%n", row, name, value);
     }
 
-    private static long measureCpuNanos() {
+    static long measureCpuNanos() {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     }
 
-    private static long readIoCounter(String name) {
+    static long readIoCounter(String name) {
         try {
             return Files.readAllLines(Path.of("/proc/self/io")).stream()
                     .filter(line -> line.startsWith(name))
