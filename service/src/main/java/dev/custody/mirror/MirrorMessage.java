@@ -67,6 +67,11 @@ public sealed interface MirrorMessage extends Message {
             return stripeIndex;
         }
 
+        @Override
+        public boolean hasValidChecksums() {
+            return payload.blocks().hasValidChecksums();
+        }
+
         public DeltaChunk withoutPayload() {
             return withPayload(ChunkPayload.EMPTY);
         }

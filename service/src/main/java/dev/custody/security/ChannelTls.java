@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Mutual TLS on Netty channels, through BoringSSL where its native library loads and through the JDK elsewhere. */
 final class ChannelTls implements ChannelSecurity {
     private static final Logger LOG = LoggerFactory.getLogger(ChannelTls.class);
+    private static final int WRAP_BYTES = 256 << 10;
     private static final Duration FAILURE_LOG_INTERVAL = Duration.ofMinutes(1);
 
     /** The NBD protocol requires TLS 1.2, for which this leaves only forward-secret AEAD suites. */
@@ -91,6 +92,8 @@ final class ChannelTls implements ChannelSecurity {
 
     private void addHandlers(Channel channel, SslContext context) {
         SslHandler handler = context.newHandler(channel.alloc());
+        // By default each 16 KiB record gets a buffer of its own.
+        handler.setWrapDataSize(WRAP_BYTES);
         handler.handshakeFuture().addListener(handshake -> {
             // A channel without a remote address never connected.
             if (channel.remoteAddress() != null

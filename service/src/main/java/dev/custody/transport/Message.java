@@ -10,6 +10,11 @@ public interface Message {
         return false;
     }
 
+    /** Checked as the message is decoded, while its bytes are in the processor's cache. A mismatch counts as a loss. */
+    default boolean hasValidChecksums() {
+        return true;
+    }
+
     /** Selects the connection of a bulk message, among those that {@link Network#openStripes} has reported. */
     default int getStripeIndex() {
         return 0;

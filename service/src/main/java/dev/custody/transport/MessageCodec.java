@@ -24,7 +24,11 @@ final class MessageCodec {
     /** Throws {@link DecoderException} if {@code body} is malformed. */
     Message decodeBody(ByteBuf body) throws UnknownVariantException {
         try {
-            return codec.decodeValue(body);
+            Message message = codec.decodeValue(body);
+            if (!message.hasValidChecksums()) {
+                throw new IOException("a block does not match its checksum");
+            }
+            return message;
         } catch (UnknownVariantException exception) {
             throw exception;
         } catch (IOException exception) {

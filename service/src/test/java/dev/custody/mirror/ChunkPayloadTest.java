@@ -2,12 +2,15 @@ package dev.custody.mirror;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
+import dev.custody.transport.WireCodec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class ChunkPayloadTest {
@@ -29,6 +32,20 @@ class ChunkPayloadTest {
         bytes[bytes.length - 1] = 1;
 
         assertThat(decompressFrame(Zstd.compress(bytes))).isNull();
+    }
+
+    @Test
+    void refusesUncompressedChunkWhoseBlockFailsItsChecksum() {
+        var codec = new WireCodec(List.of(MirrorMessage.class));
+        UUID id = new UUID(1, 2);
+        var chunk = new MirrorMessage.DeltaChunk(
+                id, new Delta(1, 1, id, id), 0, 0, 0, 0, 9, new ChunkPayload(blocks, null), true, null);
+        assertThat(codec.decodeMessage(codec.encodeMessage(chunk))).isInstanceOf(MirrorMessage.DeltaChunk.class);
+
+        blocks.getBytes()[blocks.getDataOffset(1)] = 1;
+
+        assertThatThrownBy(() -> codec.decodeMessage(codec.encodeMessage(chunk)))
+                .hasMessageContaining("checksum");
     }
 
     @Test
