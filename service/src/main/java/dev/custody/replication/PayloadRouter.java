@@ -31,7 +31,7 @@ final class PayloadRouter {
         for (FollowerProgress follower : followers) {
             String nodeName = follower.getNode().name();
             switch (follower.assignDelivery(index, blocks.getBytes().length)) {
-                case FORWARDED -> chain.add(nodeName);
+                case FORWARDED -> sendAlongChain(primary, blocks, List.of(nodeName));
                 case DIRECT -> sendAlongChain(primary, blocks, List.of(nodeName));
                 case INLINE -> {}
             }
