@@ -5,7 +5,6 @@ import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.transport.Network;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -31,14 +30,12 @@ final class PayloadRouter {
         for (FollowerProgress follower : followers) {
             String nodeName = follower.getNode().name();
             switch (follower.assignDelivery(index, blocks.getBytes().length)) {
-                case FORWARDED -> sendAlongChain(primary, blocks, List.of(nodeName));
+                case FORWARDED -> chain.add(nodeName);
                 case DIRECT -> sendAlongChain(primary, blocks, List.of(nodeName));
                 case INLINE -> {}
             }
         }
         if (!chain.isEmpty()) {
-            // The first receiver alternates, so that the followers share the forwarding.
-            Collections.rotate(chain, (int) (index % chain.size()));
             sendAlongChain(primary, blocks, chain);
         }
     }
