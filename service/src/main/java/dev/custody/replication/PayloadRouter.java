@@ -5,6 +5,7 @@ import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.transport.Network;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -36,6 +37,8 @@ final class PayloadRouter {
             }
         }
         if (!chain.isEmpty()) {
+            // The first receiver alternates, so that the followers share the forwarding.
+            Collections.rotate(chain, (int) (index % chain.size()));
             sendAlongChain(primary, blocks, chain);
         }
     }
