@@ -14,8 +14,11 @@ import java.util.function.BiConsumer;
 
 /** Delegates to a store, and records how much of each log a completed sync has covered. */
 final class SyncTrackingStore implements ShardStore {
+    private record CompletedSync(long requestNumber, long lastIndex) {}
+
     private final ShardStore delegate;
-    private final Map<UUID, Long> syncedIndexes = new HashMap<>();
+    private final Map<UUID, CompletedSync> latestSyncs = new HashMap<>();
+    private long requestCount;
     private boolean isBacklogForced;
 
     SyncTrackingStore(ShardStore delegate) {
@@ -27,7 +30,7 @@ final class SyncTrackingStore implements ShardStore {
     }
 
     long getSyncedIndex(UUID groupId) {
-        return syncedIndexes.getOrDefault(groupId, 0L);
+        return latestSyncs.containsKey(groupId) ? latestSyncs.get(groupId).lastIndex() : 0;
     }
 
     @Override
@@ -36,8 +39,10 @@ final class SyncTrackingStore implements ShardStore {
         for (UUID groupId : listGroups()) {
             lastIndexes.put(groupId, openGroup(groupId).getLog().getLastIndex());
         }
+        long requestNumber = ++requestCount;
         delegate.sync(() -> {
-            syncedIndexes.putAll(lastIndexes);
+            lastIndexes.forEach(
+                    (groupId, lastIndex) -> recordSync(groupId, new CompletedSync(requestNumber, lastIndex)));
             callback.run();
         });
     }
@@ -45,10 +50,17 @@ final class SyncTrackingStore implements ShardStore {
     @Override
     public void sync(UUID groupId, Runnable callback) {
         long lastIndex = openGroup(groupId).getLog().getLastIndex();
+        long requestNumber = ++requestCount;
         delegate.sync(groupId, () -> {
-            syncedIndexes.put(groupId, lastIndex);
+            recordSync(groupId, new CompletedSync(requestNumber, lastIndex));
             callback.run();
         });
+    }
+
+    /** A group's sync can overtake the shard's. The later request counts, even if a truncation has lowered its index. */
+    private void recordSync(UUID groupId, CompletedSync sync) {
+        latestSyncs.merge(
+                groupId, sync, (previous, _) -> previous.requestNumber() > sync.requestNumber() ? previous : sync);
     }
 
     @Override
