@@ -2,11 +2,16 @@ package dev.custody.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.RejectSession;
+import dev.custody.simulation.SimulatedEventLoop;
 import dev.custody.storage.LogEntry;
+import dev.custody.transport.Message;
+import dev.custody.transport.Network;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +102,30 @@ class BulkPayloadTest extends GroupFixture {
         region.getScheduler().runFor(Duration.ofMillis(100));
         commitBulkWrites(ENTRY_COUNT, 1);
         assertThat(listInlineEntries(recorder)).hasSize(ENTRY_COUNT);
+    }
+
+    @Test
+    void ignoresTheLatePayloadsOfAnEarlierTerm() {
+        List<Message> latePayloads = new ArrayList<>();
+        region.getFabric().setDropFilter(message -> message instanceof BulkPayload && latePayloads.add(message));
+        for (int index = 0; index < ENTRY_COUNT; index++) {
+            region.submitBulkWrite(groupId);
+        }
+        region.getFabric().setDropFilter(BulkPayload.class::isInstance);
+        cutPower("n1", "n5");
+        region.commitWrites(groupId, 1);
+
+        Network lateForwarder = region.getFabric()
+                .attachNode(new NodeId("n5", 1), new SimulatedEventLoop(region.getScheduler()), region.listNodeNames());
+        long term = getPlacement().term();
+        region.getFabric().setDropFilter(message -> message instanceof BulkPayload payload && payload.term() == term);
+        for (String nodeName : listInSyncNames()) {
+            latePayloads.forEach(payload -> lateForwarder.send(nodeName, payload));
+        }
+        commitBulkWrites(ENTRY_COUNT, 3);
+
+        startNodes("n1");
+        region.waitForConvergence();
     }
 
     private void commitBulkWrites(int writeCount, int timeoutSeconds) {
