@@ -88,7 +88,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.resyncs = new ResyncRequests(context, mirror, resyncDataBytes, shard.transfers());
         this.failoverSource = new FailoverSource(context, mirror, servers);
         this.failoverTarget = new FailoverTarget(context, mirror);
-        this.specs = new SpecChanges(context);
+        this.specs = new SpecChanges(context, mirror);
         this.divergence = new Divergence(context);
         this.digests = new SnapshotDigests(context);
         this.audit = new AuditExport(context, shard.context().audit());

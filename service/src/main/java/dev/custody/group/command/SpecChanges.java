@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
+import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
@@ -29,18 +30,35 @@ import org.jspecify.annotations.Nullable;
 /** Creates a group, or changes the spec of an active one. No change may remove or shrink a disk. */
 public final class SpecChanges {
     private final PrimaryContext context;
+    private final GroupMirror mirror;
 
-    public SpecChanges(PrimaryContext context) {
+    public SpecChanges(PrimaryContext context, GroupMirror mirror) {
         this.context = context;
+        this.mirror = mirror;
     }
 
     public void applySpec(GroupRequest.ApplySpec request, Consumer<GroupReply> respond) {
-        GroupReply reply = new GroupReply.Command(decideSpec(request.spec(), request.dryRun()));
-        context.publish(() -> respond.accept(reply));
+        runWithCurrentPeerRecord(() -> {
+            GroupReply reply = new GroupReply.Command(decideSpec(request.spec(), request.dryRun()));
+            context.publish(() -> respond.accept(reply));
+        });
+    }
+
+    public void createClone(GroupRequest.CreateClone request, Consumer<GroupReply> respond) {
+        runWithCurrentPeerRecord(() -> logClone(request, respond));
+    }
+
+    /** The record that blocks a creation may be that of a peer which has just been lost or replaced. */
+    private void runWithCurrentPeerRecord(Runnable task) {
+        if (new ChangeRules(context).isCreationBlockedByOlderPeer()) {
+            mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, _ -> task.run());
+        } else {
+            task.run();
+        }
     }
 
     /** A refusal is logged too, so that a delayed copy of the request cannot act later. */
-    public void createClone(GroupRequest.CreateClone request, Consumer<GroupReply> respond) {
+    private void logClone(GroupRequest.CreateClone request, Consumer<GroupReply> respond) {
         GroupState state = context.getProposed();
         JobAction action =
                 Names.isDrillName(context.getGroupName()) ? JobAction.START_DRILL : JobAction.RESTORE_AS_GROUP;

@@ -38,14 +38,23 @@ public record ChangeRules(PrimaryContext context) {
                         : "group {group} exists. Next: choose another name, or custody group delete {group}");
     }
 
+    /** Returns whether only the peer's last record, of a lower epoch, keeps a deleted group's name taken. */
+    public boolean isCreationBlockedByOlderPeer() {
+        return context.getProposed().isDeleted() && hasNewerCustody() && !hasTakenOverFromLostPeer();
+    }
+
+    private boolean hasNewerCustody() {
+        RegionCustody custody = context.getProposed().getCustody();
+        return custody.current().isActive() && custody.current().epoch() > custody.getPeerEpoch();
+    }
+
     /**
      * A lost peer never confirms a takeover, so neither its last record nor the flag would ever change. Its empty
      * replacement is a standby, which confirms the takeover only after a delta.
      */
     private boolean hasTakenOverFromLostPeer() {
         RegionCustody custody = context.getProposed().getCustody();
-        return custody.current().isActive()
-                && custody.current().epoch() > custody.getPeerEpoch()
+        return hasNewerCustody()
                 && (!context.isLinkUp()
                         || custody.peer() == null
                         || custody.peer().custody().isStandby());
