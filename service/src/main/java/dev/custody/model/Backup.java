@@ -94,6 +94,11 @@ public record Backup(
         DELETE_GROUP
     }
 
+    public boolean hasExpired(long nowMillis) {
+        Long expiryTimeMillis = findExpiryTimeMillis();
+        return expiryTimeMillis != null && nowMillis >= expiryTimeMillis;
+    }
+
     /** Returns null for a backup that does not expire. */
     public @Nullable Long findExpiryTimeMillis() {
         return cause == Cause.DELETE_GROUP && !held ? sealTimeMillis + DELETED_GROUP_RETENTION.toMillis() : null;

@@ -160,7 +160,12 @@ final class BackupLifecycleTest {
                 .anyMatch(event -> event.action().equals("expire_backup"));
         new ModelDisk(fixture.north, GROUP_NAME, finalStateId, fixture.survivor.copyContent()).checkAll();
 
-        completeJob(fixture.north, JobAction.UNHOLD_BACKUP, finalState);
+        assertThat(completeJob(fixture.north, JobAction.UNHOLD_BACKUP, fixture.selectBackup())
+                        .message())
+                .endsWith("is not held");
+        assertThat(completeJob(fixture.north, JobAction.UNHOLD_BACKUP, finalState)
+                        .message())
+                .endsWith("will now be deleted");
         advanceWallClocks(fixture, Duration.ZERO);
         assertThat(fixture.north.awaitDetail(GROUP_NAME).backups())
                 .extracting(Backup::id)

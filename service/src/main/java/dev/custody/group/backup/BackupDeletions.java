@@ -44,10 +44,8 @@ public record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
     public void expireBackups() {
         GroupState state = context.getProposed();
         for (StoredBackup backup : state.listBackups()) {
-            Long expiryTimeMillis = backup.label().findExpiryTimeMillis();
             String backupId = backup.label().id();
-            if (expiryTimeMillis != null
-                    && context.getLoop().getWallClockMillis() >= expiryTimeMillis
+            if (backup.label().hasExpired(context.getLoop().getWallClockMillis())
                     && new ChangeRules(context).checkBackupDeletion(backup) == null
                     && state.getCopies().listOutgoing().stream()
                             .noneMatch(copy -> copy.backupId().equals(backupId))) {

@@ -111,8 +111,13 @@ public final class GroupChanges {
 
     private void setHold(AttemptRun run, StoredBackup backup, boolean held) {
         String backupId = backup.label().id();
+        Backup label = backup.label();
+        Backup unheldLabel = label.withState(label.divergedBytes(), label.differingBytes(), false);
+        String unheldText = unheldLabel.hasExpired(context.getLoop().getWallClockMillis())
+                ? "not held; it has expired, and will now be deleted"
+                : "not held";
         run.finish(
-                createDone("backup %s is %s".formatted(backupId, held ? "held" : "not held")),
+                createDone("backup %s is %s".formatted(backupId, held ? "held" : unheldText)),
                 entry -> new GroupCommand.SetHold(entry, backupId, held));
     }
 
