@@ -31,16 +31,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's dealings with the peer region: exchanges custody records, routes deltas, and judges protection. */
 public final class GroupMirror {
     /** Long enough for connections to be established just after the link heals or this process starts. */
     public static final Duration PEER_CHECK_TIMEOUT = Duration.ofSeconds(4);
-
-    /** A group that cannot commit answers nothing. The peer resends a query that is dropped above this limit. */
-    private static final int MAX_UNANSWERED_QUERY_COUNT = 16;
 
     /** Covers a resent query, and is shorter than the API's timeout for a status. */
     private static final long MAX_FIRST_CONTACT_MILLIS = 1_500;
@@ -56,9 +52,9 @@ public final class GroupMirror {
     private final PrimaryTicker ticker;
     private final ServerControl servers;
     private final WriteTimes writeTimes;
-    private final Network link;
     private final PeerChannel channel;
     private final DeltaSender sender;
+    private final QueryResponder responder;
     private final DeltaReceiver receiver;
     private final BackupCopySender copySender;
     private final BackupCopyReceiver copyReceiver;
@@ -69,7 +65,6 @@ public final class GroupMirror {
     private final List<Runnable> firstContactTasks = new ArrayList<>();
     private @Nullable PeerReport peerReport;
     private @Nullable Announcement announcement;
-    private int unansweredQueryCount;
 
     /** No write was acknowledged after this monotonic time. An earlier primary's are bounded by this one's start. */
     private long newestWriteMillis;
@@ -85,7 +80,7 @@ public final class GroupMirror {
         this.ticker = ticker;
         this.servers = servers;
         this.writeTimes = writeTimes;
-        this.link = transfers.getLink();
+        Network link = transfers.getLink();
         this.channel = new PeerChannel(
                 context.getGroupId(),
                 context.getGroupName(),
@@ -94,6 +89,7 @@ public final class GroupMirror {
                 this::buildReport,
                 this::getPeerLogIndex);
         this.sender = new DeltaSender(context, channel, this::measureAgeMillis, transfers);
+        this.responder = new QueryResponder(context, link, sender, this::buildReport);
         this.receiver = new DeltaReceiver(context, channel, transfers, scans);
         this.copySender = new BackupCopySender(context, channel, transfers);
         this.copyReceiver = new BackupCopyReceiver(context, transfers);
@@ -113,7 +109,7 @@ public final class GroupMirror {
         switch (message) {
             case CustodyQuery query -> {
                 observeReport(peerNode, query.report(), false);
-                answerQuery(peerNode, query);
+                responder.answerQuery(peerNode, query);
             }
             case CustodyAnswer answer -> {
                 observeReport(peerNode, answer.report(), channel.provesRollback(answer));
@@ -336,26 +332,6 @@ public final class GroupMirror {
         return silence.mayBePeerFailover(context.getLoop().getMonotonicMillis())
                 && isLinkUp()
                 && rules.staysProtectedWithoutContact(peerReport);
-    }
-
-    private void answerQuery(String peerNode, CustodyQuery query) {
-        if (unansweredQueryCount == MAX_UNANSWERED_QUERY_COUNT) {
-            return;
-        }
-        unansweredQueryCount++;
-        sender.countData(query.countedForkId(), applyCount -> sendAnswer(peerNode, query, applyCount));
-    }
-
-    private void sendAnswer(String peerNode, CustodyQuery query, UnaryOperator<PeerReport> applyCount) {
-        Runnable answer = () -> {
-            unansweredQueryCount--;
-            link.send(peerNode, new CustodyAnswer(query.groupId(), query.queryId(), applyCount.apply(buildReport())));
-        };
-        if (query.confirmTerm()) {
-            context.getLog().runAfterCommit(() -> context.getLog().confirmTerm(answer));
-        } else {
-            context.publish(answer);
-        }
     }
 
     /** Returns the highest position in the peer's log that a report has shown. */
