@@ -58,7 +58,10 @@ public final class GroupApplier {
         responses.responses().forEach((regionName, response) -> {
             for (ApplyResult.GroupChange change : response.results()) {
                 List<Result> results = resultsByGroup.computeIfAbsent(change.group(), _ -> new ArrayList<>());
-                if (change.change() != Change.SKIPPED) {
+                // Both regions check the drivers, whichever is active.
+                boolean isRepeated = change.reason() == RefusalReason.UNKNOWN_DRIVER
+                        && results.stream().anyMatch(result -> result.reason() == change.reason());
+                if (change.change() != Change.SKIPPED && !isRepeated) {
                     results.add(convertChange(regionName, change));
                 }
             }

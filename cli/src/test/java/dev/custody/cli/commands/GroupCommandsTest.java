@@ -14,6 +14,7 @@ import dev.custody.cli.FakeNode;
 import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -188,6 +189,20 @@ class GroupCommandsTest {
         assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
         assertThat(result.stderr()).hasLineCount(1).contains("groups.yaml", expectedMessage);
         assertThat(cluster.north.listRequests("/v1/groups/apply")).isEmpty();
+    }
+
+    @Test
+    void reportsUnknownDriverOfBothRegionsOnce() throws IOException {
+        var refusal = new GroupChange("orders", Change.REFUSED, RefusalReason.UNKNOWN_DRIVER, "");
+        for (FakeNode node : List.of(cluster.north, cluster.south)) {
+            node.setHandler("/v1/groups/apply", _ -> new ApplyResult("region", true, List.of(refusal)));
+        }
+
+        FakeCluster.Result result =
+                applyFile("{name: orders, servers: [{name: db, driver: absent, disks: [{name: db, size: 1MiB}]}]}");
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.REFUSED);
+        assertThat(result.stdout()).containsOnlyOnce("orders").contains("1 refused");
     }
 
     private FakeCluster.Result applyFile(String content) throws IOException {
