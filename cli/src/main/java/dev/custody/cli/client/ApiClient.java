@@ -49,12 +49,19 @@ public final class ApiClient {
     private final String regionName;
     private final EndpointPool endpoints;
     private final RegionAccess access;
+    private final Deadline commandDeadline;
 
     public ApiClient(String regionName, List<URI> endpointUrls, String token) {
         this(regionName, endpointUrls, new RegionAccess(token, null, null, null));
     }
 
     public ApiClient(String regionName, List<URI> endpointUrls, RegionAccess access) {
+        this(regionName, endpointUrls, access, new Deadline(null));
+    }
+
+    /** After {@code commandDeadline}, a request to a region without a ZooKeeper quorum is not repeated. */
+    ApiClient(String regionName, List<URI> endpointUrls, RegionAccess access, Deadline commandDeadline) {
+        this.commandDeadline = commandDeadline;
         this.regionName = regionName;
         this.access = access;
         this.endpoints = new EndpointPool(
@@ -73,7 +80,7 @@ public final class ApiClient {
 
     /** Returns a client that asks only the node at {@code endpointUrl}. */
     public ApiClient restrictToEndpoint(URI endpointUrl) {
-        return new ApiClient(regionName, List.of(endpointUrl), access);
+        return new ApiClient(regionName, List.of(endpointUrl), access, commandDeadline);
     }
 
     /** Returns whether the node at {@code endpointUrl} answers that it is ready. */
@@ -214,7 +221,7 @@ public final class ApiClient {
 
     /** Jobs live in ZooKeeper, which is unavailable on every node for a few seconds after its leader fails. */
     private <T> T retryDuringElection(Supplier<T> request) {
-        Deadline deadline = new Deadline(ELECTION_TIMEOUT);
+        Deadline deadline = commandDeadline.limitTo(ELECTION_TIMEOUT);
         while (true) {
             try {
                 return request.get();

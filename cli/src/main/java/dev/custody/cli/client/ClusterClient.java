@@ -39,16 +39,17 @@ public final class ClusterClient {
 
     /** Reads a {@link ClientConfiguration} file. It contacts no node. */
     public static ClusterClient createFromFile(Path configurationFile) {
-        return createFromFile(configurationFile, null);
+        return createFromFile(configurationFile, null, new Deadline(null));
     }
 
     /** The audit trail records the client's changes under {@code requestId}, unless they carry their own. */
-    public static ClusterClient createFromFile(Path configurationFile, @Nullable String requestId) {
+    public static ClusterClient createFromFile(
+            Path configurationFile, @Nullable String requestId, Deadline commandDeadline) {
         List<ApiClient> clients = new ArrayList<>();
         YamlFiles.read(configurationFile, ClientConfiguration.class)
                 .regions()
-                .forEach((name, region) -> clients.add(
-                        new ApiClient(name, region.endpoints(), region.readAccess(configurationFile, requestId))));
+                .forEach((name, region) -> clients.add(new ApiClient(
+                        name, region.endpoints(), region.readAccess(configurationFile, requestId), commandDeadline)));
         return new ClusterClient(clients);
     }
 

@@ -7,12 +7,16 @@ import org.jspecify.annotations.Nullable;
 public final class Deadline {
     private static final Duration UNLIMITED = Duration.ofMillis(Long.MAX_VALUE);
 
-    private final long startNanos = System.nanoTime();
     private final Duration timeout;
+    private volatile long startNanos = System.nanoTime();
 
     /** With a null {@code timeout}, the deadline never expires. */
     public Deadline(@Nullable Duration timeout) {
         this.timeout = timeout == null ? UNLIMITED : timeout;
+    }
+
+    public void restartTimeout() {
+        startNanos = System.nanoTime();
     }
 
     public Duration getElapsed() {

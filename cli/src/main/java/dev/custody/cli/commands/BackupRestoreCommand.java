@@ -109,7 +109,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
     /** The job runs in the other region, so its ID is derived from the restore's, and a repeated command joins it. */
     private JobView copyBackup(ApiClient holder, String requestId) {
         output.printProgress("the backup is first copied from " + holder.getRegionName());
-        JobRunner runner = new JobRunner(holder, changeOptions.startDeadline(), output::printWarning);
+        JobRunner runner = new JobRunner(holder, getDeadline(), output::printWarning);
         var order = new JobRunner.Order(
                 UUID.nameUUIDFromBytes(("copy:" + requestId).getBytes(StandardCharsets.UTF_8))
                         .toString(),

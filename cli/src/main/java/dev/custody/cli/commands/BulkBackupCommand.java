@@ -45,14 +45,13 @@ abstract class BulkBackupCommand extends BackupJobCommand {
                 throw new CommandException(
                         "the selection changed after it was shown; nothing was changed. Run the command again");
             }
-            int exitCode =
-                    runAndReport(answeredRegions.listRegions(), order, changeOptions.startDeadline(), FollowUp.NONE);
+            int exitCode = runAndReport(answeredRegions.listRegions(), order, getDeadline(), FollowUp.NONE);
             return exitCode == ExitCode.DONE && !previews.failures().isEmpty() ? ExitCode.INCOMPLETE : exitCode;
         });
     }
 
     private RegionResponses<JobView> previewJobs(ClusterClient regions, JobRunner.Order order) {
-        Deadline deadline = changeOptions.startDeadline();
+        Deadline deadline = getDeadline();
         return regions.queryRegions(
                 region -> new JobRunner(region, deadline, output::printWarning).submitJob(order.asDryRun()));
     }

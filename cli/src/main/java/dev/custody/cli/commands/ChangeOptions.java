@@ -1,7 +1,6 @@
 package dev.custody.cli.commands;
 
 import dev.custody.cli.Output;
-import dev.custody.cli.client.Deadline;
 import dev.custody.model.Names;
 import java.time.Duration;
 import java.util.UUID;
@@ -52,7 +51,8 @@ final class ChangeOptions {
         return !confirmed || dryRun || !output.isJson();
     }
 
-    Deadline startDeadline() {
-        return new Deadline(timeout);
+    @Nullable
+    Duration getTimeout() {
+        return timeout;
     }
 }

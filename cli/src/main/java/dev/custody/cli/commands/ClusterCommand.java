@@ -5,10 +5,13 @@ import dev.custody.cli.ExitCode;
 import dev.custody.cli.Interruptible;
 import dev.custody.cli.Output;
 import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.RegionResponses;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -32,6 +35,7 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
     private CommandSpec command;
 
     private @Nullable ClusterClient client;
+    private @Nullable Deadline deadline;
 
     /** Returns an {@link ExitCode}. */
     abstract int runCommand(ClusterClient cluster) throws IOException;
@@ -44,7 +48,9 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
                     ExitCode.USAGE,
                     "no client configuration: pass --config FILE or set CUSTODY_CONFIG (custody local up writes DIR/client.yaml)");
         }
-        ClusterClient cluster = ClusterClient.createFromFile(configurationFile, findChangeRequestId());
+        deadline = new Deadline(findTimeout());
+        String requestId = findChangeOptions().map(ChangeOptions::getRequestId).orElse(null);
+        ClusterClient cluster = ClusterClient.createFromFile(configurationFile, requestId, deadline);
         client = cluster;
         try {
             return runCommand(cluster);
@@ -54,6 +60,23 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
                     .filter(Objects::nonNull)
                     .forEach(output::printWarning);
         }
+    }
+
+    /** Returns the value of {@code --timeout}, or null for no limit. */
+    @Nullable
+    Duration findTimeout() {
+        return findChangeOptions().map(ChangeOptions::getTimeout).orElse(null);
+    }
+
+    /** All the steps of a command share this deadline. */
+    final Deadline getDeadline() {
+        return Objects.requireNonNull(deadline);
+    }
+
+    /** Returns only if the answer is yes. The timeout counts from the answer. */
+    final void askForConfirmation(String question) {
+        Confirmation.askForConfirmation(question);
+        getDeadline().restartTimeout();
     }
 
     final ClusterClient getClient() {
@@ -71,13 +94,12 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
         }
     }
 
-    private @Nullable String findChangeRequestId() {
+    private Optional<ChangeOptions> findChangeOptions() {
         return command.mixins().values().stream()
                 .map(CommandSpec::userObject)
                 .filter(ChangeOptions.class::isInstance)
-                .map(options -> ((ChangeOptions) options).getRequestId())
-                .findFirst()
-                .orElse(null);
+                .map(ChangeOptions.class::cast)
+                .findFirst();
     }
 
     /** Warns of each region that did not answer, and returns {@code responses}. */

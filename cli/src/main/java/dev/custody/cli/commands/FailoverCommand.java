@@ -32,8 +32,7 @@ final class FailoverCommand extends JobSubmitCommand {
         return reportErrors(regions, order, () -> {
             // A repeated request is not checked as a whole again, because it must finish the groups that it has begun.
             if (!isKnownRequest(source, order) && !changeOptions.dryRun) {
-                JobReport preview =
-                        new JobReport(submitJobs(regions, order.asDryRun(), changeOptions.startDeadline(), true));
+                JobReport preview = new JobReport(submitJobs(regions, order.asDryRun(), getDeadline(), true));
                 if (preview.computeExitCode() != ExitCode.DONE && !partial) {
                     return reportRefusal(preview);
                 }
@@ -41,7 +40,7 @@ final class FailoverCommand extends JobSubmitCommand {
                         source.getRegionName(), preview.listDoneResults().size());
             }
             var wait = new ProtectionWait(cluster, output, order.requestId(), regions, _ -> source.getRegionName());
-            return runAndReport(regions, order, changeOptions.startDeadline(), wait.createFollowUp());
+            return runAndReport(regions, order, getDeadline(), wait.createFollowUp());
         });
     }
 

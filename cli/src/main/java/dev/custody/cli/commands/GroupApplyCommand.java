@@ -55,7 +55,7 @@ final class GroupApplyCommand extends ClusterCommand {
     int runCommand(ClusterClient cluster) {
         String requestId = changeOptions.getRequestId();
         GroupFile file = readValidFile(cluster);
-        Deadline deadline = changeOptions.startDeadline();
+        Deadline deadline = getDeadline();
 
         List<GroupApplier.Result> results = new GroupApplier(
                         cluster.restrictToRegion(regionName), deadline, output::printWarning)

@@ -5,7 +5,6 @@ import static dev.custody.cli.commands.Formats.formatEnum;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ClusterClient;
-import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.GroupCondition;
 import dev.custody.cli.client.GroupWaiter;
 import dev.custody.cli.client.MergedGroup;
@@ -33,9 +32,14 @@ final class GroupWaitCommand extends ClusterCommand {
     private Duration timeout;
 
     @Override
+    Duration findTimeout() {
+        return timeout;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         ProgressPrinter progress = new ProgressPrinter(output);
-        List<MergedGroup> groups = new GroupWaiter(cluster, new Deadline(timeout), output::printWarning)
+        List<MergedGroup> groups = new GroupWaiter(cluster, getDeadline(), output::printWarning)
                 .awaitGroups(
                         selectionOptions.requireSelection(),
                         condition::isMetBy,

@@ -55,7 +55,6 @@ final class JobCancelCommand extends ClusterCommand {
         return jobs.withParts(
                 changeOptions.noWait
                         ? parts
-                        : JobReport.createWaiter(cluster, changeOptions.startDeadline(), output)
-                                .awaitResults(parts));
+                        : JobReport.createWaiter(cluster, getDeadline(), output).awaitResults(parts));
     }
 }

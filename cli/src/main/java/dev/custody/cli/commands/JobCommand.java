@@ -49,8 +49,7 @@ abstract class JobCommand extends ClusterCommand {
 
     /** Submits {@code order}, waits unless told not to, prints the result and returns the exit code. */
     final int runJobs(List<ApiClient> regions, JobRunner.Order order, FollowUp followUp) {
-        return reportErrors(
-                regions, order, () -> runAndReport(regions, order, changeOptions.startDeadline(), followUp));
+        return reportErrors(regions, order, () -> runAndReport(regions, order, getDeadline(), followUp));
     }
 
     /** Returns the exit code of {@code steps}, or reports how they were interrupted or came into conflict. */
@@ -73,7 +72,7 @@ abstract class JobCommand extends ClusterCommand {
     /** Asks on the terminal, unless the change is confirmed or a dry run. */
     final void confirmChange(String question) {
         if (!changeOptions.confirmed && !changeOptions.dryRun) {
-            Confirmation.askForConfirmation(question);
+            askForConfirmation(question);
         }
     }
 

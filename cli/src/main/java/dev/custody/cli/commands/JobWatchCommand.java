@@ -26,8 +26,14 @@ final class JobWatchCommand extends ClusterCommand {
     private @Nullable Duration timeout;
 
     @Override
+    @Nullable
+    Duration findTimeout() {
+        return timeout;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
-        Deadline deadline = new Deadline(timeout);
+        Deadline deadline = getDeadline();
         RequestJobs jobs = jobReference
                 .findJobs(cluster, output)
                 .awaitMissingGroups(jobReference.restrictClient(cluster), deadline.limitTo(MISSING_GROUPS_TIMEOUT));

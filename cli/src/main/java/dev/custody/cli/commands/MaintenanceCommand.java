@@ -22,8 +22,7 @@ abstract class MaintenanceCommand extends ClusterCommand {
     @Override
     final int runCommand(ClusterClient cluster) {
         try {
-            return runMaintenance(
-                    new MaintenanceClient(selectRegion(cluster), changeOptions.startDeadline(), output::printWarning));
+            return runMaintenance(new MaintenanceClient(selectRegion(cluster), getDeadline(), output::printWarning));
         } catch (ApiException exception) {
             if (exception.getCode() == ApiError.Code.REFUSED) {
                 throw new CommandException(ExitCode.REFUSED, String.valueOf(exception.getMessage()));
@@ -36,7 +35,7 @@ abstract class MaintenanceCommand extends ClusterCommand {
     final void confirmChange(String consequences, String question) {
         output.printProgress(consequences);
         if (!changeOptions.confirmed) {
-            Confirmation.askForConfirmation(question);
+            askForConfirmation(question);
         }
     }
 

@@ -26,7 +26,7 @@ final class RegionPairCommand extends ClusterCommand {
             output.printWarning(replacement.describeRisk());
             if (!changeOptions.dryRun) {
                 if (!changeOptions.confirmed) {
-                    Confirmation.askForConfirmation(
+                    askForConfirmation(
                             "Replace region " + replacement.replacement().name() + "?");
                 }
                 replacement.replacePeer(cluster);

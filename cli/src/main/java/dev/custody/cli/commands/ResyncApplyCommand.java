@@ -61,7 +61,7 @@ final class ResyncApplyCommand extends JobCommand {
                 .withPriority(resyncOptions.priority);
         FollowUp followUp = resyncOptions.createFollowUp(new ProtectionWait(
                 cluster, output, requestId, losingRegions, mapRows(rows, PlanRow::findLosingRegion)::get));
-        Deadline deadline = changeOptions.startDeadline();
+        Deadline deadline = getDeadline();
         return reportErrors(losingRegions, standDowns, () -> {
             if (!raisedRegions.isEmpty() && changeOptions.hasExplicitRequestId()) {
                 checkEarlierResyncs(losingRegions, standDowns, deadline);

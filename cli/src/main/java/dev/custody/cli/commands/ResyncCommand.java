@@ -60,8 +60,7 @@ final class ResyncCommand extends JobSubmitCommand {
         }
         preview.findUnwrittenSurvivors().printWarning(output);
         if (!changeOptions.confirmed && !changeOptions.dryRun) {
-            Confirmation.askForConfirmation(
-                    preview.findUnwrittenSurvivors().formatQuestion("Stand down " + regionName));
+            askForConfirmation(preview.findUnwrittenSurvivors().formatQuestion("Stand down " + regionName));
             if (!preview.hasSameCustody(readPreview(cluster, regionName, order.groups()))) {
                 throw new CommandException(
                         "the selected groups or their custody changed after they were shown; nothing was changed. Run the command again");

@@ -35,8 +35,7 @@ abstract class RoleJobCommand extends JobCommand {
         RegionResponses<JobView> previews;
         try {
             previews = reportFailures(cluster.queryRegions(
-                    region -> new JobRunner(region, changeOptions.startDeadline(), output::printWarning)
-                            .submitJob(order.asDryRun())));
+                    region -> new JobRunner(region, getDeadline(), output::printWarning).submitJob(order.asDryRun())));
         } catch (ApiException exception) {
             return reportConflict(cluster.listRegions(), order, exception);
         }

@@ -5,6 +5,7 @@ import static dev.custody.cli.ApiSamples.createJob;
 import static dev.custody.cli.ApiSamples.createResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.api.model.ApiError;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
@@ -67,6 +68,18 @@ class JobWatchAndCancelTest {
         assertThat(result.exitCode()).isEqualTo(expectedExitCode);
         assertThat(result.parseJson().requiredAt("/results/0/outcome").asText()).isEqualTo(expectedOutcome);
         assertThat(cluster.north.listRequests(CANCEL_PATH)).hasSize(expectedCancelCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"watch", "cancel"})
+    void awaitsNoElectionAfterTimeout(String action) {
+        cluster.north.setHandler(JOB_PATH, _ -> new ApiError(ApiError.Code.UNAVAILABLE, "no quorum"));
+
+        FakeCluster.Result result = cluster.runCommand("job", action, REQUEST_ID, "--timeout=0s");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(result.stderr()).contains("no quorum");
+        assertThat(cluster.north.listRequests(JOB_PATH)).hasSize(1);
     }
 
     @Test
