@@ -9,6 +9,7 @@ import dev.custody.lab.check.history.Event.Stall;
 import dev.custody.lab.check.history.Interval;
 import dev.custody.lab.check.history.Write;
 import dev.custody.lab.local.Polling;
+import dev.custody.lab.nbd.NbdException;
 import dev.custody.model.CustodyState;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
@@ -69,7 +70,7 @@ final class GroupWriter {
             return;
         }
         try (disks) {
-            if (!tryFenceEarlierWriters(gateway, disks)) {
+            if (!tryFenceEarlierWriters(gateway, epoch, disks)) {
                 return;
             }
             List<CellRun> image = disks.readImage();
@@ -84,14 +85,21 @@ final class GroupWriter {
         }
     }
 
-    /** Returns false after a failure that an unanswered write through another gateway explains. */
-    private boolean tryFenceEarlierWriters(Gateway gateway, DiskConnections disks) throws IOException {
+    /** Returns false after a closed connection that an unanswered write through another gateway explains. */
+    private boolean tryFenceEarlierWriters(Gateway gateway, long epoch, DiskConnections disks) throws IOException {
         unansweredWriteGateways.add(gateway.name());
         try {
             disks.fenceEarlierWriters();
         } catch (SocketTimeoutException timeout) {
             throw timeout;
         } catch (IOException failure) {
+            if (failure.getCause() != null && failure.getCause().getCause() instanceof NbdException) {
+                throw failure;
+            }
+            if (isAttachable(gateway, epoch)) {
+                // A running gateway has rejected this write, so it cannot explain a later rejection.
+                unansweredWriteGateways.removeLast();
+            }
             unansweredWriteGateways.remove(unansweredWriteGateways.stream()
                     .filter(name -> !name.equals(gateway.name()))
                     .findFirst()
@@ -100,6 +108,14 @@ final class GroupWriter {
         }
         unansweredWriteGateways.clear();
         return true;
+    }
+
+    private boolean isAttachable(Gateway gateway, long epoch) {
+        try (var _ = DiskConnections.connectGroup(gateway, group, epoch)) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private void runSession(Session session, DiskConnections disks) throws IOException {
