@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.Backup;
+import dev.custody.model.LostRange;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ final class BackupCatalog {
     private final Map<String, Content> contentsById = new HashMap<>();
     private final Set<List<String>> readCopies = new HashSet<>();
     private final Set<String> emptyIds = new HashSet<>();
+    private final Set<LostRange> damagedRanges = new HashSet<>();
 
     BackupCatalog(GroupOracle versions) {
         this.versions = versions;
@@ -30,6 +32,11 @@ final class BackupCatalog {
     Content getContent(String backupId) {
         assertThat(contentsById).as("backups that were listed").containsKey(backupId);
         return contentsById.get(backupId);
+    }
+
+    /** A label may list no other range as lost. */
+    void recordDamage(LostRange range) {
+        damagedRanges.add(range);
     }
 
     boolean wasListedAsEmpty(String backupId) {
@@ -47,6 +54,9 @@ final class BackupCatalog {
 
     /** Returns false if the read did not finish in time. */
     boolean tryRead(Site site, Backup label) {
+        assertThat(label.lostRanges())
+                .as("lost ranges of backup %s", label.id())
+                .isSubsetOf(damagedRanges);
         if (label.divergedBytes() == 0 || Long.valueOf(0).equals(label.differingBytes())) {
             emptyIds.add(label.id());
         }

@@ -120,7 +120,17 @@ final class Deployment {
     }
 
     void awaitZeroLag(Site active, String groupName) {
-        for (int round = 0; active.awaitStatus(groupName).lagSeconds() > 0; round++) {
+        awaitWritesMirrored(active, groupName, Long.MAX_VALUE);
+    }
+
+    /** Waits for the writes up to {@code endMillis}. Under a continuous writer, the lag may never be sampled as 0. */
+    void awaitWritesMirrored(Site active, String groupName, long endMillis) {
+        for (int round = 0; ; round++) {
+            long requestMillis = scheduler.getTimeMillis();
+            Status status = active.awaitStatus(groupName);
+            if (status.lagSeconds() == 0 || requestMillis - Math.round(status.ageSeconds() * 1000) > endMillis) {
+                return;
+            }
             assertThat(round).as("rounds until %s is mirrored", groupName).isLessThan(MAX_RESOLUTION_ROUNDS);
             scheduler.runFor(Duration.ofMillis(500));
         }

@@ -10,6 +10,7 @@ import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.DiskError;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** All of a group's disks, attached through one gateway. */
@@ -56,7 +57,7 @@ final class DiskSet {
 
     /** Writes {@code data}, or {@code length} zeroes if it is null. */
     void write(int diskIndex, int offset, int length, byte[] data, Runnable onAcknowledged) {
-        sendWrite(diskIndex, offset, length, data, error -> continueUnlessFailed(error, onAcknowledged));
+        sendWrite(diskIndex, offset, length, data, createWriteCallback(onAcknowledged));
     }
 
     /** Like {@link #write}, but {@code callback} receives any result, also after {@link #ignoreReplies}. */
@@ -90,12 +91,13 @@ final class DiskSet {
 
     private void fenceDisk(int diskIndex, Runnable onFenced) {
         Runnable next = diskIndex + 1 < handles.size() ? () -> fenceDisk(diskIndex + 1, onFenced) : onFenced;
+        Consumer<DiskError> callback = createWriteCallback(next);
         sendWrite(diskIndex, CHECKED_BYTES, 1, new byte[] {1}, error -> {
             // An unanswered write of the previous attachment can commit after this attach, but not after this write.
             if (error == DiskError.STALE_ATTACHMENT) {
                 continueIf(false, next);
             } else {
-                continueUnlessFailed(error, next);
+                callback.accept(error);
             }
         });
     }
@@ -116,12 +118,21 @@ final class DiskSet {
                                 })));
     }
 
+    private Consumer<DiskError> createWriteCallback(Runnable next) {
+        BooleanSupplier mayLackSpace = process.region().watchSpaceShortage();
+        return error -> {
+            if (error == DiskError.NO_SPACE && mayLackSpace.getAsBoolean()) {
+                continueIf(false, next);
+            } else {
+                continueUnlessFailed(error, next);
+            }
+        };
+    }
+
     private void continueUnlessFailed(DiskError error, Runnable next) {
-        if (error != DiskError.NO_SPACE || !process.region().hasLackedSpace()) {
-            assertThat(error)
-                    .as("failovers must be hidden from clients")
-                    .isIn(null, DiskError.NOT_ACTIVE, DiskError.WRITER_FENCED);
-        }
+        assertThat(error)
+                .as("failovers must be hidden from clients")
+                .isIn(null, DiskError.NOT_ACTIVE, DiskError.WRITER_FENCED);
         continueIf(error == null, next);
     }
 

@@ -40,11 +40,11 @@ enum Feature {
     }),
     RESTORE_AS_GROUP(
             Kind.OPERATION, run -> run.useBackup(JobAction.RESTORE_AS_GROUP, new JobTarget(null, CLONE_NAME, false))),
-    RESTORE_IN_PLACE(Kind.REPLACEMENT, run -> run.restoreInPlace(true)),
-    ATTACHMENT_CHECK(Kind.REPLACEMENT, run -> run.restoreInPlace(false)),
-    LOST_BLOCK(Kind.REPLACEMENT, FeaturePairRun::createDamagedBackup, run -> run.restoreInPlace(true)),
-    GROUP_DELETION(Kind.REPLACEMENT, run -> run.submitJob(JobAction.DELETE_GROUP)),
-    GROUP_RECOVERY(Kind.REPLACEMENT, run -> {
+    RESTORE_IN_PLACE(Kind.OPERATION, run -> run.restoreInPlace(true)),
+    ATTACHMENT_CHECK(Kind.OPERATION, run -> run.restoreInPlace(false)),
+    LOST_BLOCK(Kind.OPERATION, FeaturePairRun::createDamagedBackup, run -> run.restoreInPlace(true)),
+    GROUP_DELETION(Kind.OPERATION, run -> run.submitJob(JobAction.DELETE_GROUP)),
+    GROUP_RECOVERY(Kind.OPERATION, run -> {
         run.submitJob(JobAction.DELETE_GROUP);
         run.awaitJobsBriefly();
         run.useBackup(JobAction.RESTORE_AS_GROUP, new JobTarget(null, GROUP_NAME, false));
@@ -61,8 +61,6 @@ enum Feature {
 
     enum Kind {
         OPERATION,
-        /** An operation that may replace the content of the live disks. */
-        REPLACEMENT,
         FAULT
     }
 

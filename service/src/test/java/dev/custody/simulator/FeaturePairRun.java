@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.OperationsSimulation.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.GroupReply;
@@ -13,6 +14,7 @@ import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.LostRange;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.ServerSpec;
@@ -47,7 +49,8 @@ final class FeaturePairRun implements SeededRun {
 
     /** The seed decides the order of two {@code features}. A single one overlaps the permanent loss of a region. */
     FeaturePairRun(long seed, List<Feature> features) {
-        simulation = new OperationsSimulation(seed);
+        // The production supervisor would fence the group's clients from the disks of a restored managed server.
+        simulation = new OperationsSimulation(seed, !features.contains(Feature.SERVER_MOVE));
         operations = simulation.createOperations();
         deployment = simulation.getDeployment();
         scheduler = deployment.scheduler;
@@ -70,7 +73,7 @@ final class FeaturePairRun implements SeededRun {
         if (features.size() == 1) {
             Feature feature = features.getFirst();
             new PeerLossScenario(deployment, GROUP_NAME)
-                    .run(_ -> feature.step.accept(this), feature.kind == Feature.Kind.REPLACEMENT);
+                    .run(_ -> feature.step.accept(this), simulation.getBackups(), this::stopManagedWrites);
         } else {
             overlapFeatures();
             simulation.settleJobs();
@@ -160,15 +163,30 @@ final class FeaturePairRun implements SeededRun {
                 Map.of("north", "north-" + nodeNumber, "south", "south-" + nodeNumber));
     }
 
-    /** The server must come to run only where the surviving spec puts it, and be able to write there. */
+    private void stopManagedWrites() {
+        hosts.values().forEach(host -> host.listLiveAppenders().forEach(RecordAppender::stopAppending));
+    }
+
+    /**
+     * The server must come to run only where the surviving spec puts it, and be able to write there. Only a recovery
+     * without {@code startServers} removes its driver, and then it must run nowhere.
+     */
     private void checkManagedServer() {
         if (hosts.isEmpty()) {
+            deployment.sites.forEach(site -> site.operator().checkServersStarted());
             return;
         }
         deployment.resolveGroup(GROUP_NAME);
         Site active = north.awaitStatus(GROUP_NAME).state() == CustodyState.ACTIVE ? north : south;
-        List<SimulatedHost> expectedHosts = active.awaitDetail(GROUP_NAME).spec().servers().stream()
+        boolean isRecovered = active.operator().listJobs().stream()
+                .anyMatch(
+                        job -> GROUP_NAME.equals(RegionRecord.getTarget(job).newGroup()) && RegionRecord.hasActed(job));
+        List<ServerSpec> servers = active.awaitDetail(GROUP_NAME).spec().servers().stream()
                 .filter(server -> server.name().equals(MANAGED_NAME))
+                .toList();
+        assertThat(servers).allMatch(server -> server.driver() != null || isRecovered);
+        List<SimulatedHost> expectedHosts = servers.stream()
+                .filter(server -> server.driver() != null)
                 .map(server -> hosts.get(server.hosts().get(active.region().getName())))
                 .toList();
         scheduler.runUntil(
@@ -192,6 +210,7 @@ final class FeaturePairRun implements SeededRun {
         failOverToNorth();
         scheduler.runFor(Duration.ofSeconds(20));
         StoredBlocks.flipBlock(north.region().listNodes(), Arrays.copyOf(disk.copyContent(), BLOCK_BYTES));
+        simulation.getBackups().recordDamage(new LostRange(DAMAGED_NAME, 0, BLOCK_BYTES));
     }
 
     void exhaustStateBudget() {

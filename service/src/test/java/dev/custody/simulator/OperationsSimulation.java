@@ -45,10 +45,14 @@ final class OperationsSimulation implements SeededRun {
     private List<SilenceMonitor> monitors;
 
     OperationsSimulation(long seed) {
+        this(seed, true);
+    }
+
+    OperationsSimulation(long seed, boolean mayBeManaged) {
         deployment = new Deployment(seed, List.of());
         random = deployment.scheduler.getRandom();
         sites = deployment.sites;
-        GroupSpec manual = Deployment.createSpec(GROUP_NAME, RPO_MILLIS, random.nextBoolean());
+        GroupSpec manual = Deployment.createSpec(GROUP_NAME, RPO_MILLIS, random.nextBoolean() && mayBeManaged);
         spec = Deployment.replaceServers(manual, manual.servers(), random.nextBoolean() ? Long.valueOf(4_000) : null);
         for (Site site : sites) {
             List.of(GROUP_NAME, CLONE_NAME, DRILL_NAME).forEach(groupName -> startClient(site, groupName));
@@ -69,12 +73,17 @@ final class OperationsSimulation implements SeededRun {
         createGroupWithBackup();
         runRandomOperations();
         settleJobs();
+        sites.forEach(site -> site.operator().checkServersStarted());
         checkGroups();
         new PeerLossScenario(deployment, GROUP_NAME).run();
     }
 
     Deployment getDeployment() {
         return deployment;
+    }
+
+    BackupCatalog getBackups() {
+        return backups;
     }
 
     RandomOperations createOperations() {

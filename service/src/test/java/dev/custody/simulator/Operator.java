@@ -17,6 +17,7 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.PlannedCustody;
+import dev.custody.model.RefusalReason;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -143,6 +144,7 @@ final class Operator {
      * takeovers by its operator.
      */
     void checkResults(Detail detail) {
+        checkServersStarted();
         Status status = detail.status();
         List<String> doneRequestIds = new ArrayList<>();
         List<String> reportedBackupIds = new ArrayList<>();
@@ -163,6 +165,13 @@ final class Operator {
         assertThat(detail.backups().stream().map(Backup::id))
                 .as("backups of %s in %s", status.name(), region.getName())
                 .containsExactlyInAnyOrderElementsOf(reportedBackupIds);
+    }
+
+    /** Holds with {@link SimulatedServers}, which always start. */
+    void checkServersStarted() {
+        assertThat(listJobs())
+                .map(RegionRecord::getResult)
+                .noneMatch(result -> result.reason() == RefusalReason.SERVERS_NOT_RUNNING);
     }
 
     private boolean isOwnRequest(HistoryEvent event) {

@@ -2,6 +2,7 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.control.jobs.Job;
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
@@ -46,22 +47,28 @@ final class PeerLossScenario {
     }
 
     void run() {
-        run(active -> startCustodyChange(active, deployment.getPeer(active)), false);
+        run(active -> startCustodyChange(active, deployment.getPeer(active)), null, () -> {});
     }
 
-    /** {@code startChange} receives the active region. With {@code replacesContent}, it may restore or delete the group. */
-    void run(Consumer<Site> startChange, boolean replacesContent) {
+    /**
+     * @param startChange receives the active region
+     * @param backups may be null unless {@code startChange} restores in place
+     * @param stopOtherWriters ends the writes of anything but the group's clients
+     */
+    void run(Consumer<Site> startChange, BackupCatalog backups, Runnable stopOtherWriters) {
         deployment.healLink();
         deployment.resolveGroup(groupName);
         Site active = lost.awaitStatus(groupName).state() == CustodyState.ACTIVE ? lost : remaining;
         Version mirrored = active.awaitVerifiedDisks(groupName);
-        deployment.awaitZeroLag(active, groupName);
+        deployment.awaitWritesMirrored(active, groupName, deployment.scheduler.getTimeMillis());
         transferredEpoch = active.awaitStatus(groupName).epoch();
         deployment.link.setDropFilter(this::countMessage);
         deployment.sites.forEach(site -> site.clients().get(groupName).resumeWriting());
 
+        int earlierJobCount = active.operator().listJobs().size();
         startChange.accept(active);
         loseRegion();
+        int jobCount = active.operator().listJobs().size();
 
         DiskClient client = remaining.clients().get(groupName);
         // Only a complete delta of newer custody supersedes the region's own writes.
@@ -71,14 +78,69 @@ final class PeerLossScenario {
             failBackFrom(replacement);
         }
         activateGroup();
-        if (replacesContent && remaining.awaitStatus(groupName).deleted()) {
-            recoverDeletedGroup();
+        List<Job> changeJobs = active.operator().listJobs().subList(earlierJobCount, jobCount);
+        Job restore = findUnrefusedJob(changeJobs, JobAction.RESTORE_IN_PLACE);
+        if (restore != null) {
+            checkRestore(restore, active, backups, expected);
+        } else if (findUnrefusedJob(changeJobs, JobAction.DELETE_GROUP) != null
+                && remaining.awaitStatus(groupName).deleted()) {
+            recoverDeletedGroup(active, expected);
+        } else {
+            checkDisksInclude(expected);
         }
+
+        if (findUnrefusedJob(changeJobs, JobAction.PAUSE_MIRROR) != null && active.equals(remaining)) {
+            assertThat(remaining.awaitStatus(groupName).protection()).isEqualTo(Protection.PAUSED);
+            remaining.runJob(groupName, JobAction.RESUME_MIRROR, false, JobTarget.NONE);
+        }
+        checkReprotection(replacement == null ? replaceRegion() : replacement, stopOtherWriters);
+    }
+
+    /** A job of the lost region may have acted without a result. */
+    private static Job findUnrefusedJob(List<Job> jobs, JobAction action) {
+        return jobs.stream()
+                .filter(job -> RegionRecord.getAction(job) == action
+                        && !(job.isFinished() && RegionRecord.getResult(job).outcome() == Outcome.REFUSED))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void checkDisksInclude(Version expected) {
         Version recovered = remaining.awaitVerifiedDisks(groupName);
-        assertThat(replacesContent || recovered.includes(expected))
+        assertThat(recovered.includes(expected))
                 .as("%s recovered %s, which lacks %s", groupName, recovered, expected)
                 .isTrue();
-        checkReprotection(replacement == null ? replaceRegion() : replacement);
+    }
+
+    /** The lost region's restore may not have been mirrored. The remaining region's must have kept what it replaced. */
+    private void checkRestore(Job restore, Site restoring, BackupCatalog backups, Version expected) {
+        Version source =
+                backups.getContent(RegionRecord.getTarget(restore).backupId()).version();
+        if (restoring.equals(lost)) {
+            checkDisksInclude(remaining.awaitVerifiedDisks(groupName).includes(source) ? source : expected);
+        } else if (RegionRecord.hasActed(restore)) {
+            String backupId = RegionRecord.getResult(restore).backupId();
+            assertThat(backups.tryRead(remaining, findBackup(backupId)))
+                    .as("%s is readable", backupId)
+                    .isTrue();
+            if (backups.getContent(backupId).version().includes(expected)) {
+                checkDisksInclude(source);
+            } else {
+                assertThat(expected.includes(source))
+                        .as("%s is not in backup %s, so it follows %s", expected, backupId, source)
+                        .isTrue();
+                checkDisksInclude(expected);
+            }
+        } else {
+            checkDisksInclude(expected);
+        }
+    }
+
+    private Backup findBackup(String backupId) {
+        return remaining.awaitDetail(groupName).backups().stream()
+                .filter(backup -> backup.id().equals(backupId))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void startCustodyChange(Site active, Site standby) {
@@ -165,18 +227,22 @@ final class PeerLossScenario {
     }
 
     /** Only the region that deleted the group has its final state. */
-    private void recoverDeletedGroup() {
+    private void recoverDeletedGroup(Site deleting, Version expected) {
         List<Backup> finalStates = remaining.awaitDetail(groupName).backups().stream()
                 .filter(backup -> backup.cause() == Backup.Cause.DELETE_GROUP)
                 .toList();
-        if (finalStates.isEmpty()) {
+        if (deleting.equals(lost)) {
             deployment.applySpec(remaining, Deployment.createSpec(groupName, 6_000, false));
+            assertThat(remaining.awaitVerifiedDisks(groupName).copyImage())
+                    .as("disks of the new group")
+                    .containsOnly(0);
         } else {
             var target = new JobTarget(finalStates.getLast().id(), groupName, false);
             CommandResult restore = remaining.runJob(groupName, JobAction.RESTORE_AS_GROUP, false, target);
             assertThat(restore.outcome())
                     .as("recovery without the peer: %s", restore)
                     .isEqualTo(Outcome.DONE);
+            checkDisksInclude(expected);
         }
     }
 
@@ -199,8 +265,9 @@ final class PeerLossScenario {
         }
     }
 
-    private void checkReprotection(Site replacement) {
+    private void checkReprotection(Site replacement, Runnable stopOtherWriters) {
         awaitProtection(remaining);
+        stopOtherWriters.run();
         deployment.awaitZeroLag(remaining, groupName);
         deployment.cutLink();
         replacement.forceTakeover(groupName);

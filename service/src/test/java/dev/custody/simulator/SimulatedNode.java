@@ -36,7 +36,7 @@ final class SimulatedNode {
     private InMemoryVolume volume;
     private InMemoryVolume savedVolume;
     private NodeProcess process;
-    private boolean hasBeenFull;
+    private long fullUntilMillis = Long.MIN_VALUE;
     private long maxStateBytes = StorageOptions.SMALL.maxStateBytes();
 
     SimulatedNode(String name, SimulatedRegion region, Scheduler scheduler) {
@@ -93,16 +93,17 @@ final class SimulatedNode {
         volume.crash(scheduler.getRandom());
     }
 
-    boolean hasBeenFull() {
-        return hasBeenFull;
+    boolean wasFullSince(long timeMillis) {
+        return fullUntilMillis >= timeMillis;
     }
 
     void fillVolume() {
-        hasBeenFull = true;
+        fullUntilMillis = Long.MAX_VALUE;
         volume.setCapacityBytes(0);
     }
 
     void freeVolume() {
+        fullUntilMillis = Math.min(fullUntilMillis, scheduler.getTimeMillis());
         volume.setCapacityBytes(1L << 40);
     }
 

@@ -23,11 +23,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A region's nodes, its network, and stand-ins for the parts that ZooKeeper provides. */
 final class SimulatedRegion {
+    private static final long SPACE_REPORT_DELAY_MILLIS = 3_000;
     private static final Duration AUDIT_DELAY = Duration.ofMillis(500);
 
     private final Set<AuditEvent> auditEvents = new LinkedHashSet<>();
@@ -133,9 +135,14 @@ final class SimulatedRegion {
                                         .contains(node.getProcess().id())));
     }
 
-    /** Returns whether two nodes have been full, without which no write may fail for lack of space. */
-    boolean hasLackedSpace() {
-        return nodes.stream().filter(SimulatedNode::hasBeenFull).count() >= 2;
+    /**
+     * The result tells whether a write that is sent now may fail for lack of space: two nodes are full before it is
+     * answered, or were so recently that the primary may not know otherwise.
+     */
+    BooleanSupplier watchSpaceShortage() {
+        long startMillis = scheduler.getTimeMillis() - SPACE_REPORT_DELAY_MILLIS;
+        return () ->
+                nodes.stream().filter(node -> node.wasFullSince(startMillis)).count() >= 2;
     }
 
     /** Sends a request through a random node. The future never completes if that node is or gets killed. */
