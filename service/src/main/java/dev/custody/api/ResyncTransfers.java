@@ -107,8 +107,7 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
                                 group.totalBytes() - group.receivedBytes(), group.dataHistory()))
                         .toList(),
                 intervalSeconds,
-                sumBytes(groups, ResyncProgress::receivedBytes) * 1000.0 / Math.max(1, ageMillis),
-                groups.stream().mapToInt(ResyncProgress::peerNodeCount).max().orElseThrow());
+                sumBytes(groups, ResyncProgress::receivedBytes) * 1000.0 / Math.max(1, ageMillis));
         return seconds == null ? null : Math.max(0, seconds - queryMillis / 1000.0);
     }
 

@@ -145,7 +145,7 @@ public final class DeltaTransfer implements Flow {
             awaitsRepair = false;
             scheduler.handleFlowChange();
         }
-        path.updateStripes();
+        path.getStripes().updateStripes();
         long generation = link.getConnectionGeneration(plan.peerNode());
         boolean reconnected = generation != connectionGeneration;
         connectionGeneration = generation;
@@ -215,9 +215,16 @@ public final class DeltaTransfer implements Flow {
     }
 
     @Override
+    public boolean isNodeLimited() {
+        return window.isNodeLimited(getUnsentBytes())
+                || (!isReady() && source.getReservedBytes() > 0 && getUnsentBytes() > path.getInitialWindowBytes());
+    }
+
+    @Override
     public int startChunk(TrafficClass trafficClass, int maxBytes) {
-        int estimatedBytes = (int) Math.min(maxBytes, getUnsentBytes());
-        source.requestChunk(trafficClass, maxBytes, estimatedBytes);
+        int chunkBytes = window.prepareChunk(maxBytes, getUnsentBytes());
+        int estimatedBytes = (int) Math.min(chunkBytes, getUnsentBytes());
+        source.requestChunk(trafficClass, chunkBytes, estimatedBytes);
         return estimatedBytes;
     }
 

@@ -17,19 +17,20 @@ final class SendWindow {
     /** What a transfer may have in flight beyond its bandwidth-delay product. It bounds what a crash makes it resend. */
     private static final long MAX_QUEUED_BYTES = 56 << 20;
 
+    private static final long INITIAL_WINDOW_BYTES = 4 << 20;
     private static final long RATE_INTERVAL_MILLIS = 250;
 
     /**
-     * Half the time that the region's window holds. A transfer that its own nodes limit then leaves room for the next
-     * in order. If it could fill that window, the region would take its rate for the link's (journal/real-machines.md).
+     * What a transfer may queue at its own nodes, beyond the link's delay. One that they limit then leaves room for the
+     * next in order. If it could fill the region's window, the region would take its rate for the link's.
      */
-    private static final long RECEIPT_INTERVAL_MILLIS = 200;
+    private static final long NODE_QUEUE_MILLIS = 100;
 
-    /**
-     * A full link delays each receipt by about twice that interval, so a transfer's rate is then its initial window per
-     * interval. With this one, a transfer that decides when the last group is protected still reaches 40 MB/s.
-     */
-    private static final long MIN_CRITICAL_WINDOW_BYTES = 8 << 20;
+    /** A longer queue is a larger share of a node or a link, for a transfer that decides when the last group is protected. */
+    private static final long CRITICAL_NODE_QUEUE_MILLIS = 200;
+
+    /** A stripe is opened in advance only if the transfer can fill it for this many round trips. */
+    private static final int MIN_STRIPE_ROUND_TRIP_COUNT = 4;
 
     /** {@code chargedBytes} is what the chunk costs on the link; {@code byteCount} is its uncompressed size. */
     record SentChunk(
@@ -41,9 +42,10 @@ final class SendWindow {
     private final Deque<SentChunk> chunks = new ArrayDeque<>();
     private final Map<Long, SentChunk> unreceivedChunksByEndAddress = new HashMap<>();
     private final RateEstimator acknowledgements = new RateEstimator(RATE_INTERVAL_MILLIS);
-    private final RateEstimator receipts = new RateEstimator(RECEIPT_INTERVAL_MILLIS);
+    private final RateEstimator receipts = new RateEstimator(RATE_INTERVAL_MILLIS);
     private long unacknowledgedBytes;
     private long unreceivedBytes;
+    private long receivedBytes;
     private long progressMillis;
     private long minLatencyMillis = Long.MAX_VALUE;
     private long windowBytes = MAX_QUEUED_BYTES;
@@ -68,17 +70,31 @@ final class SendWindow {
         if (isStalled()) {
             return 0;
         }
-        long initialBytes = Math.max(
-                path.getInitialWindowBytes(), scheduler.isCritical(unsentBytes) ? MIN_CRITICAL_WINDOW_BYTES : 0);
-        long maxUnreceivedBytes = initialBytes + receipts.getBytes(loop.getMonotonicMillis());
+        long intervalMillis = scheduler.getLinkStatus().delayMillis()
+                + (scheduler.isCritical(unsentBytes) ? CRITICAL_NODE_QUEUE_MILLIS : NODE_QUEUE_MILLIS);
+        long maxUnreceivedBytes =
+                INITIAL_WINDOW_BYTES + receipts.getBytesPerSecond(loop.getMonotonicMillis()) * intervalMillis / 1000;
         return Math.min(
                 Math.min(windowBytes - unacknowledgedBytes, maxUnreceivedBytes - unreceivedBytes),
                 path.getAvailableBytes());
     }
 
+    /** Returns whether most of the window is in use, after it has had time to grow. */
+    boolean isNodeLimited(long unsentBytes) {
+        return unsentBytes > 0
+                && receivedBytes > 2 * INITIAL_WINDOW_BYTES
+                && getInFlightBytes() > 2 * Math.max(0, getAvailableBytes(unsentBytes));
+    }
+
     /** A stalled transfer's chunks are lost or wait for admission, and must not keep other transfers off the link. */
     long getInFlightBytes() {
         return isStalled() ? 0 : unreceivedBytes;
+    }
+
+    /** Opens the stripes that the transfer is about to need, and returns the size of its next chunk. */
+    int prepareChunk(int maxBytes, long unsentBytes) {
+        long inFlightBytes = Math.min(path.getExpectedInFlightBytes(), unsentBytes / MIN_STRIPE_ROUND_TRIP_COUNT);
+        return (int) Math.min(maxBytes, path.getStripes().prepareChunk(inFlightBytes));
     }
 
     void addChunk(SentChunk chunk) {
@@ -96,7 +112,9 @@ final class SendWindow {
         if (chunk != null) {
             addUnreceivedBytes(chunk, -chunk.chargedBytes());
             receipts.addBytes(loop.getMonotonicMillis(), chunk.chargedBytes());
-            scheduler.recordDelivery(chunk.chargedBytes());
+            path.getStripes().recordReceipt(chunk.stripeIndex(), chunk.chargedBytes());
+            receivedBytes += chunk.chargedBytes();
+            scheduler.recordDelivery(chunk.chargedBytes(), loop.getMonotonicMillis() - chunk.sendMillis());
         }
     }
 
@@ -133,7 +151,7 @@ final class SendWindow {
 
     private void addUnreceivedBytes(SentChunk chunk, long byteCount) {
         unreceivedBytes += byteCount;
-        path.addUnreceivedBytes(chunk.stripeIndex(), byteCount);
+        path.getStripes().addUnreceivedBytes(chunk.stripeIndex(), byteCount);
     }
 
     private void addUnacknowledgedBytes(long byteCount) {

@@ -51,7 +51,7 @@ public final class CompletionForecast {
      * @param meanBytesPerSecond of all the transfers together, since they began
      */
     public static @Nullable Double predictSeconds(
-            List<Transfer> transfers, int intervalSeconds, double meanBytesPerSecond, int senderNodeCount) {
+            List<Transfer> transfers, int intervalSeconds, double meanBytesPerSecond) {
         RateHistory total = RateHistory.addHistories(
                 transfers.stream().map(Transfer::history).toList());
         double linkRate = (double) total.computeTypicalBytesPerSecond(intervalSeconds);
@@ -68,7 +68,7 @@ public final class CompletionForecast {
                 backlogs.add(new Backlog(transfer.remainingBytes(), rate));
             }
         }
-        return simulateSchedule(backlogs, linkRate, senderNodeCount);
+        return simulateSchedule(backlogs, linkRate, linkRate / usualRate);
     }
 
     /** Returns {@code usualRate} for a transfer that is not running. The last second counts if its turn has just come. */
@@ -116,14 +116,13 @@ public final class CompletionForecast {
     }
 
     /** In each step the link is full or every transfer runs at its limit, so there are at most twice the lower bound's. */
-    private static double simulateSchedule(List<Backlog> backlogs, double linkRate, int nodeCount) {
+    private static double simulateSchedule(List<Backlog> backlogs, double linkRate, double parallelFlowCount) {
         double stepSeconds = computeLowerBoundSeconds(backlogs, linkRate) / STEPS_PER_LOWER_BOUND;
         double seconds = 0;
         while (!backlogs.isEmpty()) {
             // A step that can be the last is cut to what remains.
             double elapsedSeconds = Math.min(stepSeconds, computeLowerBoundSeconds(backlogs, linkRate));
-            long criticalBytes =
-                    CriticalPath.computeCriticalBytes((long) sumBytes(backlogs), (long) linkRate, nodeCount);
+            long criticalBytes = CriticalPath.computeCriticalBytes((long) sumBytes(backlogs), parallelFlowCount);
             backlogs.sort(Comparator.comparingLong(
                     backlog -> CriticalPath.computeSortKey((long) backlog.byteCount, criticalBytes)));
             double linkBytes = linkRate * elapsedSeconds;

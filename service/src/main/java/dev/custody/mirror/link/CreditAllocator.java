@@ -23,6 +23,7 @@ final class CreditAllocator {
     private static final long ROUND_INTERVAL_MILLIS = 4;
 
     private static final long SATURATION_MILLIS = 500;
+    private static final double FLOW_COUNT_SMOOTHING_MILLIS = 2_000;
 
     record ShardId(NodeId node, int shardIndex) {}
 
@@ -31,7 +32,7 @@ final class CreditAllocator {
     private final Map<ShardId, ShardAccounts> shards = new LinkedHashMap<>();
     private final FairSelector<TrafficClass> classSelector = new FairSelector<>();
     private final Map<TrafficClass, FairSelector<ShardAccounts>> shardSelectors = new EnumMap<>(TrafficClass.class);
-    private int regionNodeCount;
+    private double parallelFlowCount;
     private long nextRoundMillis;
     private long saturatedUntilMillis;
     private boolean isRoundScheduled;
@@ -51,7 +52,6 @@ final class CreditAllocator {
             Consumer<CreditGrant> grantSender) {
         capacity.setCeiling(ceilingBytesPerSecond);
         capacity.setNodeCount(nodeCount);
-        regionNodeCount = nodeCount;
         shards.computeIfAbsent(shardId, _ -> new ShardAccounts(report, grantSender))
                 .applyReport(report, loop.getMonotonicMillis(), capacity);
         scheduleRound();
@@ -67,17 +67,24 @@ final class CreditAllocator {
     private void runRound() {
         long nowMillis = loop.getMonotonicMillis();
         isRoundScheduled = false;
-        nextRoundMillis = nowMillis + ROUND_INTERVAL_MILLIS;
         removeExpiredShards(nowMillis);
+        updateParallelFlowCount(nowMillis - nextRoundMillis + ROUND_INTERVAL_MILLIS);
+        nextRoundMillis = nowMillis + ROUND_INTERVAL_MILLIS;
         capacity.advanceTime(nowMillis);
         if (!grantRequests()) {
             saturatedUntilMillis = nowMillis + SATURATION_MILLIS;
             scheduleRound();
         }
         LinkStatus status = capacity.describeLink(nowMillis < saturatedUntilMillis);
-        long criticalBytes = CriticalPath.computeCriticalBytes(
-                countBacklogBytes(), status.deliveredBytesPerSecond(), regionNodeCount);
+        long criticalBytes = CriticalPath.computeCriticalBytes(countBacklogBytes(), parallelFlowCount);
         shards.values().forEach(shard -> shard.sendGrantIfDue(capacity.getChunkBytes(), criticalBytes, status));
+    }
+
+    private void updateParallelFlowCount(long elapsedMillis) {
+        long flowCount = shards.values().stream()
+                .mapToLong(ShardAccounts::getNodeLimitedFlowCount)
+                .sum();
+        parallelFlowCount += (flowCount - parallelFlowCount) * Math.min(1, elapsedMillis / FLOW_COUNT_SMOOTHING_MILLIS);
     }
 
     private long countBacklogBytes() {

@@ -16,6 +16,9 @@ public interface Flow {
     /** Returns false during a short local wait, for which the flow keeps its credit. */
     boolean isReady();
 
+    /** Returns whether the flow runs about as fast as its own nodes allow, so that more credit would not speed it up. */
+    boolean isNodeLimited();
+
     /**
      * Starts to send one chunk of about {@code maxBytes} at most, and returns the bytes to charge for it. The flow
      * corrects that number through {@link FlowScheduler#adjustCharge} if the chunk turns out smaller or larger.

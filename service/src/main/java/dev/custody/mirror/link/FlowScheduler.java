@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reports one shard's demand to the link coordinator, and spends the credit that it grants. Idle without flows. */
 public final class FlowScheduler {
@@ -30,6 +31,7 @@ public final class FlowScheduler {
     private int chunkBytes = LinkCapacity.MIN_CHUNK_BYTES;
     private long criticalBytes = Long.MAX_VALUE;
     private long deliveredBytes;
+    private @Nullable Long minLatencyMillis;
     private long reportSequence;
     private long nextReportMillis;
     private boolean isReportScheduled;
@@ -44,7 +46,7 @@ public final class FlowScheduler {
                 .toList();
         this.sendTask = new CoalescedTask(loop, this::startChunk);
         this.ceilingBytesPerSecond = ceilingBytesPerSecond;
-        this.status = new LinkStatus(0, false);
+        this.status = new LinkStatus(0, false, LinkDelay.MAX_WINDOW_MILLIS);
         this.nextReportMillis = loop.getMonotonicMillis();
     }
 
@@ -80,7 +82,8 @@ public final class FlowScheduler {
         handleFlowChange();
     }
 
-    public void recordDelivery(long byteCount) {
+    public void recordDelivery(long byteCount, long latencyMillis) {
+        minLatencyMillis = minLatencyMillis == null ? latencyMillis : Math.min(minLatencyMillis, latencyMillis);
         deliveredBytes += byteCount;
         handleFlowChange();
     }
@@ -123,7 +126,12 @@ public final class FlowScheduler {
                 ++reportSequence,
                 flows.stream().mapToLong(Flow::getInFlightBytes).sum(),
                 deliveredBytes,
-                queues.stream().map(queue -> queue.describeDemand(nowMillis)).toList());
+                queues.stream().map(queue -> queue.describeDemand(nowMillis)).toList(),
+                minLatencyMillis,
+                flows.stream()
+                        .filter(flow -> TrafficClass.UNPROTECTED.includes(flow.getPrecedence()) && flow.isNodeLimited())
+                        .count());
+        minLatencyMillis = null;
         regionNetwork.send(coordinator.chooseCoordinator(nowMillis), report);
         if (!flows.isEmpty() && !isRefreshScheduled) {
             isRefreshScheduled = true;

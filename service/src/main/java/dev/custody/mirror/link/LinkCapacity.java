@@ -5,15 +5,13 @@ import dev.custody.runtime.flow.TokenBucket;
 
 /**
  * The two limits on a region's sending. A token bucket holds the configured rate. A window follows a link, or a standby,
- * that delivers less: it needs no loss signal, and it keeps the queue shorter than {@link #WINDOW_MILLIS} at any rate.
+ * that delivers less: it holds the deliveries of the interval that {@link LinkDelay} sets, so it doubles every round
+ * trip until a queue forms, and needs no loss signal.
  */
 final class LinkCapacity {
     static final int MIN_CHUNK_BYTES = 64 << 10;
     private static final int MAX_CHUNK_BYTES = 1 << 20;
     private static final int CHUNKS_PER_WINDOW = 32;
-
-    /** The window is what was delivered in this time, so it doubles every round trip until a queue forms. */
-    private static final long WINDOW_MILLIS = 400;
 
     private static final long MIN_WINDOW_BYTES = 2 << 20;
 
@@ -25,7 +23,8 @@ final class LinkCapacity {
 
     private static final long BURST_MILLIS = 50;
 
-    private final RateEstimator windowDeliveries = new RateEstimator(WINDOW_MILLIS);
+    private final RateEstimator windowDeliveries = new RateEstimator(LinkDelay.MAX_WINDOW_MILLIS);
+    private final LinkDelay delay = new LinkDelay();
     private final RateEstimator recentDeliveries = new RateEstimator(1000);
     private final TokenBucket bucket;
     private long ceilingBytesPerSecond;
@@ -51,6 +50,10 @@ final class LinkCapacity {
         recentDeliveries.addBytes(nowMillis, byteCount);
     }
 
+    void recordLatency(long nowMillis, long latencyMillis) {
+        delay.recordLatency(nowMillis, latencyMillis);
+    }
+
     /** A negative {@code byteCount} is a refund. */
     void chargeTokens(long byteCount) {
         bucket.chargeTokens(byteCount);
@@ -61,7 +64,8 @@ final class LinkCapacity {
         updateMillis = nowMillis;
         bucket.refillTokens(nowMillis, ceilingBytesPerSecond / 1000.0, BURST_MILLIS);
         windowBytes = Math.max(
-                (double) (minWindowBytes + windowDeliveries.getBytes(nowMillis)),
+                (double) (minWindowBytes
+                        + windowDeliveries.getBytesPerSecond(nowMillis) * delay.getWindowMillis() / 1000),
                 windowBytes * StrictMath.pow(0.5, elapsedMillis / WINDOW_HALF_LIFE_MILLIS));
     }
 
@@ -70,12 +74,12 @@ final class LinkCapacity {
         return bucket.getTokenBytes() > 0 && outstandingBytes < windowBytes;
     }
 
-    /** A chunk occupies the link for about 15 ms, so that an urgent one never waits long behind another. */
+    /** A chunk occupies the link for at most about 15 ms, so that an urgent one never waits long behind another. */
     int getChunkBytes() {
         return Math.clamp((long) windowBytes / CHUNKS_PER_WINDOW, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     }
 
     LinkStatus describeLink(boolean isSaturated) {
-        return new LinkStatus(recentDeliveries.getBytesPerSecond(updateMillis), isSaturated);
+        return new LinkStatus(recentDeliveries.getBytesPerSecond(updateMillis), isSaturated, delay.getDelayMillis());
     }
 }

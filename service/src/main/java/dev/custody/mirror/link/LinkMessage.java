@@ -4,19 +4,27 @@ import dev.custody.model.Wire;
 import dev.custody.transport.Message;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages between a shard and its region's link coordinator. Each holds the sender's whole state in cumulative
  * counters, so the next one repairs a loss, and a new coordinator needs nothing from the previous one.
  */
 public sealed interface LinkMessage extends Message {
-    /** A shard's state, with one {@link Demand} for each {@link TrafficClass}. A grant answers it. */
+    /**
+     * A shard's state, with one {@link Demand} for each {@link TrafficClass}. A grant answers it.
+     *
+     * @param minLatencyMillis of the receipts since the previous report; null if there was none
+     * @param nodeLimitedFlowCount the unprotected flows for which {@link Flow#isNodeLimited} holds
+     */
     @Wire(13)
     record DemandReport(
             @Wire(1) long sequence,
             @Wire(2) long inFlightBytes,
             @Wire(3) long deliveredBytes,
-            @Wire(4) List<Demand> demands)
+            @Wire(4) List<Demand> demands,
+            @Wire(5) @Nullable Long minLatencyMillis,
+            @Wire(6) long nodeLimitedFlowCount)
             implements LinkMessage {
         public DemandReport {
             demands = copyPerClass(demands);

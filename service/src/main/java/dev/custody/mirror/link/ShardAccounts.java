@@ -30,6 +30,10 @@ final class ShardAccounts {
         return nowMillis - reportMillis > TIMEOUT_MILLIS;
     }
 
+    long getNodeLimitedFlowCount() {
+        return report.nodeLimitedFlowCount();
+    }
+
     long getOutstandingBytes() {
         long outstandingBytes = report.inFlightBytes();
         for (CreditAccount account : accounts) {
@@ -44,6 +48,10 @@ final class ShardAccounts {
             return;
         }
         capacity.recordDelivery(nowMillis, newReport.deliveredBytes() - report.deliveredBytes());
+        Long latencyMillis = newReport.minLatencyMillis();
+        if (latencyMillis != null) {
+            capacity.recordLatency(nowMillis, latencyMillis);
+        }
         for (int classIndex = 0; classIndex < accounts.size(); classIndex++) {
             capacity.chargeTokens(
                     accounts.get(classIndex).updateDemand(newReport.demands().get(classIndex)));

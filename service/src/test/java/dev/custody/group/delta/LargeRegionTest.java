@@ -112,6 +112,11 @@ class LargeRegionTest {
         }
 
         @Override
+        public boolean isNodeLimited() {
+            return window.isNodeLimited(getUnsentBytes());
+        }
+
+        @Override
         public int startChunk(TrafficClass trafficClass, int maxBytes) {
             int byteCount = (int) Math.min(maxBytes, getUnsentBytes());
             sentBytes += byteCount;

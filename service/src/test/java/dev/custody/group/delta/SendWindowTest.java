@@ -10,10 +10,7 @@ import dev.custody.simulation.SimulatedEventLoop;
 import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class SendWindowTest {
     private static final int MIB = 1 << 20;
@@ -23,35 +20,36 @@ class SendWindowTest {
     private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
     private long sentChunkCount;
 
-    @ParameterizedTest
-    @CsvSource({"2, 56", "4, 32", "16, 8", "64, 2", "100, 2"})
-    void startsSmallerTowardsLargerRegion(int peerNodeCount, int expectedMib) {
-        assertThat(fillWindow(createWindow(peerNodeCount))).isEqualTo(expectedMib);
+    @Test
+    void growsByItsReceiptsOnNewConnection() {
+        SendWindow window = createWindow(16 * MIB);
+        assertThat(fillWindow(window)).isEqualTo(1);
+
+        window.recordReceipt(1);
+
+        assertThat(window.getAvailableBytes(MIB)).isEqualTo(2 * MIB);
     }
 
     @Test
     void followsItsOwnRecentReceipts() {
-        SendWindow window = createWindow(64);
-        fillWindow(window);
+        SendWindow window = createWindow(PeerPath.MAX_UNACKNOWLEDGED_BYTES);
+        assertThat(fillWindow(window)).isEqualTo(4);
 
         window.recordReceipt(1);
         window.recordReceipt(2);
-        assertThat(window.getAvailableBytes(MIB)).isEqualTo(4 * MIB);
+        assertThat(window.getAvailableBytes(MIB)).isGreaterThan(2 * MIB);
 
-        scheduler.runFor(Duration.ofMillis(200));
+        scheduler.runFor(Duration.ofMillis(250));
         assertThat(window.getAvailableBytes(MIB)).isEqualTo(2 * MIB);
     }
 
-    private SendWindow createWindow(int peerNodeCount) {
-        List<String> peerNames = IntStream.rangeClosed(1, peerNodeCount)
-                .mapToObj(number -> "south-" + number)
-                .toList();
-        Network link = new NetworkFabric(scheduler).attachNode(SENDER, loop, peerNames);
+    private SendWindow createWindow(long bytesPerStripe) {
+        Network link = new NetworkFabric(scheduler).attachNode(SENDER, loop, List.of("south-1"));
         Network region = new NetworkFabric(scheduler).attachNode(SENDER, loop, List.of(SENDER.name()));
         return new SendWindow(
                 loop,
                 new LinkCoordinator(loop, () -> 1_250_000_000).attachShard(0, loop, region),
-                new PeerPath(link, "south-1", PeerPath.MAX_UNACKNOWLEDGED_BYTES));
+                new PeerPath(link, "south-1", bytesPerStripe));
     }
 
     /** Sends chunks of 1 MiB that end at the addresses 1, 2 and so on, and returns how many have been sent. */

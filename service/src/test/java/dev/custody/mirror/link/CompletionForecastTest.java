@@ -62,7 +62,7 @@ class CompletionForecastTest {
         List<Long> buckets = new ArrayList<>(Collections.nCopies(12, 5 * MB));
         var transfer = new Transfer(200 * MB, new RateHistory(buckets).addSilence(3_000));
 
-        assertThat(CompletionForecast.predictSeconds(List.of(transfer), 9, 10 * MB, NODES_PER_REGION))
+        assertThat(CompletionForecast.predictSeconds(List.of(transfer), 9, 10 * MB))
                 .isBetween(19.9, 20.1);
     }
 
@@ -75,18 +75,15 @@ class CompletionForecastTest {
                     new Transfer(0, new RateHistory(List.of(MB)).addSilence(index % 4 * RateHistory.BUCKET_MILLIS)));
         }
 
-        assertThat(CompletionForecast.predictSeconds(transfers, 2, 20 * MB, NODES_PER_REGION))
-                .isBetween(9.9, 10.1);
+        assertThat(CompletionForecast.predictSeconds(transfers, 2, 20 * MB)).isBetween(9.9, 10.1);
     }
 
     @Test
     void predictsFromSparseChunksButNotFromNone() {
         var sparse = new Transfer(10 * MB, new RateHistory(List.of(MB)).addSilence(2_000));
 
-        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 10, 0, NODES_PER_REGION))
-                .isBetween(99.0, 101.0);
-        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 1, 0, NODES_PER_REGION))
-                .isNull();
+        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 10, 0)).isBetween(99.0, 101.0);
+        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 1, 0)).isNull();
     }
 
     private static List<ModelFlow> startFlows(
@@ -121,10 +118,7 @@ class CompletionForecastTest {
                 forecasts.add(new Forecast(
                         seconds,
                         CompletionForecast.predictSeconds(
-                                transfers,
-                                Math.clamp(seconds / 2, 1, 30),
-                                (double) deliveredBytes / seconds,
-                                NODES_PER_REGION)));
+                                transfers, Math.clamp(seconds / 2, 1, 30), (double) deliveredBytes / seconds)));
             }
         }
         return forecasts;

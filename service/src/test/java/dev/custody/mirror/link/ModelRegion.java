@@ -145,6 +145,11 @@ final class ModelRegion {
         }
 
         @Override
+        public boolean isNodeLimited() {
+            return !isReady();
+        }
+
+        @Override
         public int startChunk(TrafficClass trafficClass, int maxBytes) {
             int byteCount = (int) Math.min(maxBytes, getUnsentBytes());
             long nowMicros = scheduler.getTimeMicros();
@@ -154,14 +159,15 @@ final class ModelRegion {
             linkBusyUntilMicros =
                     Math.max(linkBusyUntilMicros, nowMicros) + byteCount * 1_000_000L / linkBytesPerSecond;
             scheduler.scheduleAt(
-                    linkBusyUntilMicros + ROUND_TRIP_MICROS, () -> loop.execute(() -> acknowledgeChunk(byteCount)));
+                    linkBusyUntilMicros + ROUND_TRIP_MICROS,
+                    () -> loop.execute(() -> acknowledgeChunk(byteCount, nowMicros)));
             return byteCount;
         }
 
-        private void acknowledgeChunk(int byteCount) {
+        private void acknowledgeChunk(int byteCount, long sendMicros) {
             deliveredBytes += byteCount;
             deliveries.addBytes(scheduler.getTimeMillis(), byteCount);
-            shard.recordDelivery(byteCount);
+            shard.recordDelivery(byteCount, (scheduler.getTimeMicros() - sendMicros) / 1000);
             if (isDelivered()) {
                 completionSeconds = (scheduler.getTimeMicros() - startMicros) / 1e6;
                 shard.removeFlow(this);
