@@ -130,7 +130,7 @@ final class FakeRegion implements Region, GroupClient {
                 yield createReply(group.split ? null : RefusalReason.NO_NEWER_CUSTODY);
             }
             case GroupRequest.GetResyncProgress _ ->
-                new GroupReply.ResyncProgress(true, false, 1, 0, RateHistory.EMPTY, 0, 1, 1, group.reprotection);
+                new GroupReply.ResyncProgress(true, false, 1, 0, RateHistory.EMPTY, 0, 1, group.reprotection);
             case GroupRequest.PrioritizeResync priority -> {
                 changes.add(priority);
                 yield new GroupReply.Acknowledged();

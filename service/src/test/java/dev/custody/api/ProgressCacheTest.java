@@ -34,6 +34,6 @@ class ProgressCacheTest {
 
     private static ResyncProgress createProgress(Long... buckets) {
         return new ResyncProgress(
-                true, false, 100, 10, new RateHistory(List.of(buckets)), 0, 1, 3, Reprotection.RESYNCING);
+                true, false, 100, 10, new RateHistory(List.of(buckets)), 0, 1, Reprotection.RESYNCING);
     }
 }

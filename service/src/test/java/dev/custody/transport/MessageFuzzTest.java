@@ -159,15 +159,7 @@ final class MessageFuzzTest {
                         new GroupMessage.Response(
                                 1,
                                 new GroupReply.ResyncProgress(
-                                        true,
-                                        false,
-                                        2,
-                                        1,
-                                        new RateHistory(List.of(1L)),
-                                        1,
-                                        1,
-                                        3,
-                                        Reprotection.RESYNCING)),
+                                        true, false, 2, 1, new RateHistory(List.of(1L)), 1, 1, Reprotection.RESYNCING)),
                         new ReplicationMessage.RepairRequest(id, range),
                         new ReplicationMessage.RepairRefusal(id, range),
                         new ReplicationMessage.DiscardCopy(id, 1, 1, 1),

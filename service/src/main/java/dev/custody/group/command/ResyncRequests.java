@@ -67,7 +67,6 @@ public final class ResyncRequests {
     public GroupReply.ResyncProgress describeProgress(GroupRequest.GetResyncProgress request) {
         GroupState state = context.getCommitted();
         long ceilingBytesPerSecond = transfers.getCeilingBytesPerSecond();
-        int peerNodeCount = transfers.getLink().listNodes().size();
         if (!state.getResync().isLatest(request.requestId())) {
             return new GroupReply.ResyncProgress(
                     false,
@@ -77,7 +76,6 @@ public final class ResyncRequests {
                     RateHistory.EMPTY,
                     0,
                     ceilingBytesPerSecond,
-                    peerNodeCount,
                     computeReprotection(request.requestId()));
         }
         boolean isComplete = !state.getCustody().isResyncing();
@@ -91,7 +89,6 @@ public final class ResyncRequests {
                 RateHistory.fromEstimator(resyncDataBytes, context.getLoop().getMonotonicMillis()),
                 mirror.getReceiver().countResyncLinkBytes(request.intervalMillis()),
                 ceilingBytesPerSecond,
-                peerNodeCount,
                 computeReprotection(request.requestId()));
     }
 

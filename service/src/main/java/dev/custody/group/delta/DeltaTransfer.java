@@ -217,7 +217,7 @@ public final class DeltaTransfer implements Flow {
     @Override
     public boolean isNodeLimited() {
         return window.isNodeLimited(getUnsentBytes())
-                || (!isReady() && source.getReservedBytes() > 0 && getUnsentBytes() > path.getInitialWindowBytes());
+                || (!isReady() && source.getReservedBytes() > 0 && getUnsentBytes() > SendWindow.INITIAL_WINDOW_BYTES);
     }
 
     @Override
@@ -247,7 +247,7 @@ public final class DeltaTransfer implements Flow {
     private void sendChunk(ChunkSource.Chunk chunk) {
         isBlockedByDamage = false;
         unsentBytes = Math.max(0, unsentBytes - chunk.byteCount());
-        int stripeIndex = path.chooseStripe();
+        int stripeIndex = path.getStripes().chooseStripe();
         long endAddress = chunk.endAddress();
         window.addChunk(new SentChunk(
                 endAddress,

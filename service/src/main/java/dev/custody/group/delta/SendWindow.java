@@ -17,7 +17,7 @@ final class SendWindow {
     /** What a transfer may have in flight beyond its bandwidth-delay product. It bounds what a crash makes it resend. */
     private static final long MAX_QUEUED_BYTES = 56 << 20;
 
-    private static final long INITIAL_WINDOW_BYTES = 4 << 20;
+    static final long INITIAL_WINDOW_BYTES = 4 << 20;
     private static final long RATE_INTERVAL_MILLIS = 250;
 
     /**

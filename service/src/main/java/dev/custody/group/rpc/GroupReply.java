@@ -142,7 +142,6 @@ public sealed interface GroupReply {
             @Wire(5) RateHistory dataHistory,
             @Wire(6) long recentLinkBytes,
             @Wire(7) long ceilingBytesPerSecond,
-            @Wire(8) int peerNodeCount,
             @Wire(9) Reprotection reprotection)
             implements GroupReply {
         /** Returns this progress as it is {@code elapsedMillis} later, if nothing has arrived. */
@@ -155,7 +154,6 @@ public sealed interface GroupReply {
                     dataHistory.addSilence(elapsedMillis),
                     recentLinkBytes,
                     ceilingBytesPerSecond,
-                    peerNodeCount,
                     reprotection);
         }
     }

@@ -136,7 +136,7 @@ final class ModelPrimaries implements GroupClient {
                         null,
                         1);
             case GroupRequest.GetResyncProgress _ ->
-                new GroupReply.ResyncProgress(true, true, 0, 0, RateHistory.EMPTY, 0, 1, 1, Reprotection.PROTECTED);
+                new GroupReply.ResyncProgress(true, true, 0, 0, RateHistory.EMPTY, 0, 1, Reprotection.PROTECTED);
             case GroupRequest.StandDown command -> standDown(primary, command);
             case GroupRequest.AbortAttempt abort -> {
                 primary.abortedAttempt = Math.max(primary.abortedAttempt, abort.attemptNumber());
