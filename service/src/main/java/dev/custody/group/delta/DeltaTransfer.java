@@ -215,9 +215,8 @@ public final class DeltaTransfer implements Flow {
     }
 
     @Override
-    public boolean isNodeLimited() {
-        return window.isNodeLimited(getUnsentBytes())
-                || (!isReady() && source.getReservedBytes() > 0 && getUnsentBytes() > SendWindow.INITIAL_WINDOW_BYTES);
+    public long getNodeLimitedBytesPerSecond() {
+        return window.getNodeLimitedBytesPerSecond(getUnsentBytes(), !isReady());
     }
 
     @Override

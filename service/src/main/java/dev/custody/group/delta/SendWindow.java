@@ -79,11 +79,12 @@ final class SendWindow {
                 path.getAvailableBytes());
     }
 
-    /** Returns whether most of the window is in use, after it has had time to grow. */
-    boolean isNodeLimited(long unsentBytes) {
-        return unsentBytes > 0
-                && receivedBytes > 2 * INITIAL_WINDOW_BYTES
-                && getInFlightBytes() > 2 * Math.max(0, getAvailableBytes(unsentBytes));
+    /** Returns the rate of receipts if the window or the source limits it, after the window has had time to grow; otherwise 0. */
+    long getNodeLimitedBytesPerSecond(long unsentBytes, boolean isSourceBusy) {
+        boolean isLimited = unsentBytes > 0
+                && receivedBytes > INITIAL_WINDOW_BYTES
+                && (isSourceBusy || getInFlightBytes() > 2 * Math.max(0, getAvailableBytes(unsentBytes)));
+        return isLimited ? receipts.getBytesPerSecond(loop.getMonotonicMillis()) : 0;
     }
 
     /** A stalled transfer's chunks are lost or wait for admission, and must not keep other transfers off the link. */

@@ -9,6 +9,7 @@ import java.util.Arrays;
  */
 final class StripeSet {
     private static final int MAX_STRIPE_COUNT = 48;
+    private static final int MIN_CHUNK_BYTES = 64 << 10;
 
     /** Opening takes a few round trips, so stripes are opened ahead of their use. */
     private static final int STRIPE_GROWTH_FACTOR = 2;
@@ -50,7 +51,7 @@ final class StripeSet {
         }
         expectedInFlightBytes = Math.max(expectedInFlightBytes, inFlightBytes);
         openStripes(Math.max(unreceivedBytes, expectedInFlightBytes));
-        return getWindowBytes(countNeededStripes() - 1);
+        return Math.max(MIN_CHUNK_BYTES, getWindowBytes(countNeededStripes() - 1));
     }
 
     void addUnreceivedBytes(int stripeIndex, long byteCount) {

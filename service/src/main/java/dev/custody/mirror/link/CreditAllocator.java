@@ -23,7 +23,6 @@ final class CreditAllocator {
     private static final long ROUND_INTERVAL_MILLIS = 4;
 
     private static final long SATURATION_MILLIS = 500;
-    private static final double FLOW_COUNT_SMOOTHING_MILLIS = 2_000;
 
     record ShardId(NodeId node, int shardIndex) {}
 
@@ -32,7 +31,7 @@ final class CreditAllocator {
     private final Map<ShardId, ShardAccounts> shards = new LinkedHashMap<>();
     private final FairSelector<TrafficClass> classSelector = new FairSelector<>();
     private final Map<TrafficClass, FairSelector<ShardAccounts>> shardSelectors = new EnumMap<>(TrafficClass.class);
-    private double parallelFlowCount;
+    private final CriticalPath criticalPath = new CriticalPath();
     private long nextRoundMillis;
     private long saturatedUntilMillis;
     private boolean isRoundScheduled;
@@ -68,7 +67,11 @@ final class CreditAllocator {
         long nowMillis = loop.getMonotonicMillis();
         isRoundScheduled = false;
         removeExpiredShards(nowMillis);
-        updateParallelFlowCount(nowMillis - nextRoundMillis + ROUND_INTERVAL_MILLIS);
+        criticalPath.recordRates(
+                shards.values().stream()
+                        .flatMap(shard -> shard.getNodeLimitedRates().stream())
+                        .toList(),
+                nowMillis - nextRoundMillis + ROUND_INTERVAL_MILLIS);
         nextRoundMillis = nowMillis + ROUND_INTERVAL_MILLIS;
         capacity.advanceTime(nowMillis);
         if (!grantRequests()) {
@@ -76,15 +79,9 @@ final class CreditAllocator {
             scheduleRound();
         }
         LinkStatus status = capacity.describeLink(nowMillis < saturatedUntilMillis);
-        long criticalBytes = CriticalPath.computeCriticalBytes(countBacklogBytes(), parallelFlowCount);
+        long criticalBytes = CriticalPath.computeCriticalBytes(
+                countBacklogBytes(), criticalPath.estimateParallelFlowCount(status.deliveredBytesPerSecond()));
         shards.values().forEach(shard -> shard.sendGrantIfDue(capacity.getChunkBytes(), criticalBytes, status));
-    }
-
-    private void updateParallelFlowCount(long elapsedMillis) {
-        long flowCount = shards.values().stream()
-                .mapToLong(ShardAccounts::getNodeLimitedFlowCount)
-                .sum();
-        parallelFlowCount += (flowCount - parallelFlowCount) * Math.min(1, elapsedMillis / FLOW_COUNT_SMOOTHING_MILLIS);
     }
 
     private long countBacklogBytes() {

@@ -16,8 +16,8 @@ public interface Flow {
     /** Returns false during a short local wait, for which the flow keeps its credit. */
     boolean isReady();
 
-    /** Returns whether the flow runs about as fast as its own nodes allow, so that more credit would not speed it up. */
-    boolean isNodeLimited();
+    /** Returns the flow's rate if its own nodes limit it, so that more credit would not raise it; otherwise 0. */
+    long getNodeLimitedBytesPerSecond();
 
     /**
      * Starts to send one chunk of about {@code maxBytes} at most, and returns the bytes to charge for it. The flow

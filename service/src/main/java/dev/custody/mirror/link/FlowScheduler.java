@@ -129,8 +129,9 @@ public final class FlowScheduler {
                 queues.stream().map(queue -> queue.describeDemand(nowMillis)).toList(),
                 minLatencyMillis,
                 flows.stream()
-                        .filter(flow -> TrafficClass.UNPROTECTED.includes(flow.getPrecedence()) && flow.isNodeLimited())
-                        .count());
+                        .map(Flow::getNodeLimitedBytesPerSecond)
+                        .filter(rate -> rate > 0)
+                        .toList());
         minLatencyMillis = null;
         regionNetwork.send(coordinator.chooseCoordinator(nowMillis), report);
         if (!flows.isEmpty() && !isRefreshScheduled) {

@@ -15,7 +15,7 @@ public sealed interface LinkMessage extends Message {
      * A shard's state, with one {@link Demand} for each {@link TrafficClass}. A grant answers it.
      *
      * @param minLatencyMillis of the receipts since the previous report; null if there was none
-     * @param nodeLimitedFlowCount the unprotected flows for which {@link Flow#isNodeLimited} holds
+     * @param nodeLimitedRates the positive values of {@link Flow#getNodeLimitedBytesPerSecond}
      */
     @Wire(13)
     record DemandReport(
@@ -24,10 +24,11 @@ public sealed interface LinkMessage extends Message {
             @Wire(3) long deliveredBytes,
             @Wire(4) List<Demand> demands,
             @Wire(5) @Nullable Long minLatencyMillis,
-            @Wire(6) long nodeLimitedFlowCount)
+            @Wire(6) List<Long> nodeLimitedRates)
             implements LinkMessage {
         public DemandReport {
             demands = copyPerClass(demands);
+            nodeLimitedRates = List.copyOf(nodeLimitedRates);
         }
     }
 

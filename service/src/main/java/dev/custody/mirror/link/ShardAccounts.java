@@ -30,8 +30,8 @@ final class ShardAccounts {
         return nowMillis - reportMillis > TIMEOUT_MILLIS;
     }
 
-    long getNodeLimitedFlowCount() {
-        return report.nodeLimitedFlowCount();
+    List<Long> getNodeLimitedRates() {
+        return report.nodeLimitedRates();
     }
 
     long getOutstandingBytes() {

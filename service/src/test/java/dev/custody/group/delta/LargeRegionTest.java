@@ -112,8 +112,8 @@ class LargeRegionTest {
         }
 
         @Override
-        public boolean isNodeLimited() {
-            return window.isNodeLimited(getUnsentBytes());
+        public long getNodeLimitedBytesPerSecond() {
+            return window.getNodeLimitedBytesPerSecond(getUnsentBytes(), false);
         }
 
         @Override

@@ -253,8 +253,8 @@ final class StormModel {
         }
 
         @Override
-        public boolean isNodeLimited() {
-            return window.isNodeLimited(getUnsentBytes());
+        public long getNodeLimitedBytesPerSecond() {
+            return window.getNodeLimitedBytesPerSecond(getUnsentBytes(), false);
         }
 
         @Override

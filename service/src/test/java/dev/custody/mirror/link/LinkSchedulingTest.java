@@ -60,11 +60,11 @@ class LinkSchedulingTest {
     void startsLargestFlowEarlyIfItCannotFillLink() {
         var region = new ModelRegion(3, 10 * RATE, 10 * RATE);
         ModelFlow largest = region.startFlow(11, 2000 * MB, RESYNC);
-        largest.sourceBytesPerSecond = 200 * MB;
         List<ModelFlow> flows = new ArrayList<>(List.of(largest));
         for (int flowIndex = 0; flowIndex < 80; flowIndex++) {
             flows.add(region.startFlow(flowIndex % 11, 100 * MB, RESYNC));
         }
+        flows.forEach(flow -> flow.sourceBytesPerSecond = 200 * MB);
 
         region.runUntilDelivered(flows);
 

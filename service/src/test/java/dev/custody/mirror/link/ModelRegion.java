@@ -145,8 +145,8 @@ final class ModelRegion {
         }
 
         @Override
-        public boolean isNodeLimited() {
-            return !isReady();
+        public long getNodeLimitedBytesPerSecond() {
+            return isReady() ? 0 : sourceBytesPerSecond;
         }
 
         @Override
