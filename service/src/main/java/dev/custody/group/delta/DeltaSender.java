@@ -162,6 +162,9 @@ public final class DeltaSender {
 
     public void handleFeedback(ChunkFeedback feedback) {
         if (transfer != null) {
+            if (transfer.bypassesLog()) {
+                context.yieldToBulkTransfer();
+            }
             transfer.handleFeedback(feedback);
         }
     }

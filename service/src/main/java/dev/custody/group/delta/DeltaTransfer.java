@@ -104,6 +104,10 @@ public final class DeltaTransfer implements Flow {
         return remainingBlockCount * BLOCK_BYTES;
     }
 
+    boolean bypassesLog() {
+        return bypassesLog;
+    }
+
     public boolean isBlockedByDamage() {
         return isBlockedByDamage;
     }

@@ -64,6 +64,9 @@ public final class Maintenance {
     private int maxPackedRunCount;
     private long bulkRunBytes;
 
+    /** True for the first checkpoint interval, during which the groups' state machines declare their staging layers. */
+    private boolean isStarting = true;
+
     /** {@code groups} is a live view of the shard's groups. */
     public Maintenance(StorageContext context, ShardLoad load, Collection<? extends RewriteTarget> groups) {
         this.context = context;
@@ -84,6 +87,7 @@ public final class Maintenance {
                 .toList();
         reclaimer.adoptGeneration(firstSegmentNumber, Run.sumBytes(referenceRuns));
         groups.forEach(this::planPackedRewrites);
+        context.loop().schedule(context.options().checkpointInterval(), () -> isStarting = false);
         context.loop().scheduleRepeatedly(CHECK_INTERVAL, this::runPeriodicCheck);
     }
 
@@ -137,7 +141,7 @@ public final class Maintenance {
         return seriesCount > 0
                 && seriesCount <= MAX_DEFERRED_SERIES_COUNT
                 && load.hasSpareSpace()
-                && (load.hasBulkTransfer() || group.getTree().hasBulkRuns(group.getStagingLayerId()));
+                && (isStarting || load.hasBulkTransfer() || group.getTree().hasBulkRuns(group.getStagingLayerId()));
     }
 
     private static Predicate<Run> selectMovableRuns(boolean defersBulkRuns) {

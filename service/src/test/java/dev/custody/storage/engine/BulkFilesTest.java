@@ -246,6 +246,10 @@ class BulkFilesTest {
             commitChunk(chunkIndex);
             fixture.finishBackgroundWork();
         }
+        fixture.restart();
+        fixture.scheduler.runFor(Duration.ofSeconds(5));
+        fixture.getLayers().setStagingLayerSource(() -> STAGING);
+        fixture.finishBackgroundWork();
         fixture.getLayers().setStagingLayerSource(() -> Layers.EMPTY);
         for (int second = 0; second < 120; second++) {
             fixture.getStore().recordBulkTransfer();
