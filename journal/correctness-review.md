@@ -167,3 +167,17 @@ a JVM property, its only implementation is a test class, and no code sets a prop
 - A takeover entry of 0.1.0 cannot replay as a recovery from a backup, because 0.1.0 refused a takeover without a snapshot.
 - A delayed `DiscardCopy` cannot erase a replica that has rejoined, because its session ID is lower.
 - Labels are normalized outside `GroupSpec`, so decoding cannot merge two specs and shift the numbers of `SharedValues`.
+
+## Review of the oracles changed for feature pairs
+
+A reader who wrote none of these changes compared each with the check that it replaced. Five of six were weaker. Restoring them
+revealed no fault of the product.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `DiskSet` accepted `NO_SPACE` once two nodes had been full | Weaker: for the rest of the run, and for reads too | Only for a write, with two nodes full between 3 s before it and its reply |
+| `BackupCatalog` ignored `lostRanges` | Weaker: any label could claim any loss | A label may list only the block that the run damaged |
+| `RegionRecord.hasActed` includes `servers_not_running` | Right, and the history must still match exactly. But a false `servers_not_running` used to fail the run | That result fails every run whose simulated servers always start |
+| `PeerLossScenario` skipped its check of the newest data for restores and deletions | Weaker: any version passed, even after a refused restore | The disks hold the newest data or the restore's source. The remaining region's restore keeps what it replaced, its deletion is recovered whole, and a group created again is empty |
+| `RequestCheck` groups the requests that share an ID | Stricter. For a single request the counts are the same, but now per region, and a failover excuses one takeover in the peer's log instead of any changes | Unchanged |
+| `GroupWriter` excuses a failed fence after an unanswered write through another gateway | Weaker: any error was excused, and each rejected fence excused the next | Only a closed connection is excused, and a fence that a running gateway rejected excuses none |

@@ -26,14 +26,27 @@ taken over may now create the group while no peer node is reachable, and keeps t
 - **Trimmed data in space checks.** A reseed of 4 KiB was refused for lack of 2 MiB. Counting in every report would slow each resync, so
   only a stand-down whose estimate does not fit asks the peer to count, for up to 4 s. The link's order still uses the estimate.
 
-## Open: further seeds
+## Further seeds
 
-Seeds 1 and 2 fail in 6 of the 361 cases. These causes are read from the traces, and not yet confirmed by a change.
+Seeds 1 and 2 failed in 6 of the 361 cases. Two had a cause in the product, and four in the scenario.
 
-| Features, seed | Probable cause |
-|---|---|
-| `PAUSE` and a lost region, 1 | The scenario never resumes the mirror |
-| `SERVER_MOVE` and a lost region, 2 | The managed server keeps writing, so the scenario never sees a lag of 0 |
-| `SERVER_MOVE`, `GROUP_RECOVERY`, 1 | The check expects a server that the restore made unmanaged |
-| `SERVER_MOVE`, `RESTORE_IN_PLACE`, 2 | The restored spec gives the client's disks to a managed server, which fences the client |
-| `GROUP_DELETION` or `GROUP_RECOVERY` and a lost region, 1 | The name is used 3 ms after the takeover, before a reachable replacement has confirmed it |
+| Features | Cause | Change |
+|---|---|---|
+| `GROUP_DELETION` or `GROUP_RECOVERY`, and a lost region | Product. Just after the takeover, the name was refused with `group_exists` on the lost peer's last record | The region queries the peer first, for up to 4 s |
+| `PAUSE` and a lost region | A pause outlasts a takeover and a replacement, and the scenario never resumed the mirror | It requires `paused`, and resumes |
+| `SERVER_MOVE` and a lost region | Under the managed server's continuous writes, no sample had a lag of 0 | The first wait uses the age. The server stops writing before the last |
+| `SERVER_MOVE`, `GROUP_RECOVERY` | A restore without `--start-servers` removes the driver, as documented | Only then may the driver be absent, and the server must run nowhere |
+| `SERVER_MOVE`, `RESTORE_IN_PLACE` | The restored spec gave the client's disks to a managed server, so its writes got `WRITER_FENCED` | The client's server is unmanaged from the start in these runs |
+
+The guess for the first row was a replacement that had not answered yet. That was half of it: one run had no replacement, and its
+peer had been lost 2.7 s earlier, while a node counts as reachable for 3 s. Retrying in the scenario would have hidden both.
+
+Afterwards seeds 0 to 25 of all pairs passed, seeds 0 to 59 of the lost-region cases, and `SimulationTest` with
+`simulator.seedCount=1500`, all under the [stricter checks](correctness-review.md#review-of-the-oracles-changed-for-feature-pairs).
+
+## A lost quorum and `--timeout`
+
+With two of three nodes killed, commands with `--timeout 5s` took 19 to 27 s: every job lookup waited 15 s for an election, and
+each step started the timeout again. With one deadline for the command, `takeover`, `mirror resume` and `job watch` take 6.2 s, and
+`backup hold --request-id`, which makes two lookups, 12.6 s (one run each, on a loaded machine). A call in flight is still awaited,
+because `--timeout 0s` must submit its job and print it.
