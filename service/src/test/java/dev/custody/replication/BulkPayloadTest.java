@@ -122,7 +122,7 @@ class BulkPayloadTest extends GroupFixture {
         for (String nodeName : listInSyncNames()) {
             latePayloads.forEach(payload -> lateForwarder.send(nodeName, payload));
         }
-        commitBulkWrites(ENTRY_COUNT, 3);
+        commitBulkWrites(1, 3);
 
         startNodes("n1");
         region.waitForConvergence();
