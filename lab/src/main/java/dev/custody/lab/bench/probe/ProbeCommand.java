@@ -49,7 +49,7 @@ public final class ProbeCommand implements Callable<Integer> {
     @Option(
             names = "--connections",
             paramLabel = "COUNT",
-            defaultValue = "24",
+            defaultValue = "6",
             description = "Parallel connections from the source.")
     private int streamCount;
 

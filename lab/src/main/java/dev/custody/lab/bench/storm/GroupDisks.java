@@ -15,7 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** One thread's NBD connections to the disks of a group or of a backup, opened on first use. */
 final class GroupDisks implements Closeable {
-    static final int QUEUE_DEPTH = 32;
+    /** With 32, a round trip of 3 ms between machines limited the load of one group to about 40 MB/s. */
+    static final int QUEUE_DEPTH = 128;
 
     private record PendingWrite(DiskWrite write, CompletableFuture<Void> reply) {}
 
