@@ -37,4 +37,25 @@ Whenever the thread was the bottleneck, passes grew and small messages waited. S
 | At most 1 MiB per pass | 100 Gb/s | 8.0 Gb/s | 83 / 93 ms |
 
 The bound stays, because a wrong delay distorts every protocol while a lower ceiling is visible in the counters. Whether
-it costs throughput is not settled by single runs. Not tried: separate reading and writing threads per direction.
+it costs throughput is not settled by single runs.
+
+## Reaching 10 Gb/s
+
+At 7.9 Gb/s the emulator, and not the service, would have limited a storm. Several independent relays per direction would
+need a shared fair queue, so they were not built. One thread still reads, which keeps the cap and the queue exact, and three write.
+
+On an idle 8-vCPU machine, alternating, with the probe's 12 connections, 80 ms, and two transfers of 5 GB in each run:
+
+| Version | Cap | MB/s; the cap and the last round trip allow 1,225 | Round trip, median / maximum, ms |
+|---|---|---|---|
+| One thread | 10 Gb/s | 1,028, 1,151; 1,106, 886; 991, 1,014 | 82 / 83, 95, 84 |
+| One reader, three writers | 10 Gb/s | 1,151, 1,211; 1,212, 1,198; 1,213, 1,210 | 82 / 83, 105, 96 |
+| The same, one connection | 10 Gb/s | 1,157, 1,145 | 81 / 83 |
+| One thread | 100 Gb/s | 1,235, 1,186 | 82 / 89 |
+| One reader, three writers | 100 Gb/s | 1,649, 1,720 | 82 / 93 |
+
+## Descriptors
+
+At 16 + 16 nodes the emulator exhausted 20,000 descriptors, and halted. By calculation its 4,096 connections need 8,192, and a heal
+adds up to 256 abandoned attempts from each of 32 backlogs, at two descriptors each. It now stops accepting at 90% of the limit,
+until the abandoned connections have closed.

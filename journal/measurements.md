@@ -3,7 +3,7 @@
 ## Problem
 
 Timings on the shared development machine varied by more than most changes gained. The 32-vCPU figures in
-[Performance](../docs/performance.md) therefore come from fresh, idle virtual machines, one for each batch below. The product
+[Performance](performance-0.1.0.md) therefore come from fresh, idle virtual machines, one for each batch below. The product
 changed between batches.
 
 | Batch | Newest commit | Figures |

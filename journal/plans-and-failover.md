@@ -40,7 +40,7 @@ knew only `release` as a way to inherit the peer's writes.
 
 ## Measured
 
-The times in docs/performance.md come from a machine with four to six runnable threads per core. During the failover of 4,000
+The times in journal/performance-0.1.0.md come from a machine with four to six runnable threads per core. During the failover of 4,000
 groups the six nodes used 101 CPU-seconds, which is 25 ms a group with their idle work. A profile of one node had 704 samples and no
 dominant method; the largest part was the primaries' periodic `advance`, at 16%. Nothing was tuned.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Every earlier figure came from three or four nodes a region on one machine. That cannot show what depends on the number of
-nodes, on nodes of unequal speed, or on a file system that a node has to itself. docs/performance.md has the hardware and the
+nodes, on nodes of unequal speed, or on a file system that a node has to itself. journal/performance-0.1.0.md has the hardware and the
 final figures.
 
 ## Following the deployment page

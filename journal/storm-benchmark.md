@@ -59,7 +59,7 @@ All on a machine with a load average of 35 to 85 on 32 cores.
 
 ## The first full-size runs
 
-The figures are in docs/performance.md, "On 8 cores". What they showed:
+The figures are in journal/performance-0.1.0.md, "On 8 cores". What they showed:
 
 - The region-wide scheduler gains nothing over the baseline at 400 Mb/s on 3+3 nodes, where per-shard ordering was already close.
   With servers writing it was no better, and in one run worse (last fence 4.8 against 1.9 s). Its gain is at 64 nodes.

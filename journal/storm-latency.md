@@ -63,7 +63,7 @@ Together, and with the concurrent changes to storage and transfer, in alternatin
 | Largest resident node, MiB | 1,209, 1,097, 1,252 | 897, 915, 946 |
 
 **The target is still missed on 8 cores.** The 24 loops need 11 to 15 CPU-seconds in the first 4 s, and wait three times as
-long for a core. The reference also fell, partly because the machine's speed varied. [Performance](../docs/performance.md) has the 32-core figures.
+long for a core. The reference also fell, partly because the machine's speed varied. [Performance](performance-0.1.0.md) has the 32-core figures.
 
 ## JVM options
 
