@@ -34,6 +34,33 @@ class ResyncSnapshotTest {
         assertThat(firstProtected.lagSeconds()).isZero();
     }
 
+    @Test
+    void makesTheSendersBackgroundWorkYieldOnlyToAnUnprotectedGroup() {
+        PairFixture pair = new PairFixture(1, 1 << 20);
+        pair.awaitMirrored();
+        pair.writeBytes(pair.north, 16 * BLOCK_BYTES);
+        pair.awaitMirrored();
+        assertThat(hasBulkTransfer(pair.north)).isFalse();
+        pair.cutLink();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        pair.writeBytes(pair.north, 16 * BLOCK_BYTES);
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.south, status -> status.protection() == Protection.SPLIT);
+
+        pair.south.operator().submitJob(JobAction.RESYNC, false, pair.south.awaitStatus(PairFixture.GROUP_NAME));
+
+        pair.scheduler.runUntil(
+                "the sender's bulk transfer", () -> hasBulkTransfer(pair.north), Duration.ofSeconds(10));
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(hasBulkTransfer(pair.north)).isFalse();
+    }
+
+    private static boolean hasBulkTransfer(Site site) {
+        return site.region().listNodes().stream()
+                .anyMatch(node -> node.getProcess().store().hasBulkTransfer());
+    }
+
     private static void setDiskDelay(Site site, Duration delay) {
         site.region().listNodes().forEach(node -> node.getProcess().loop().setMaxBackgroundDelay(delay));
     }

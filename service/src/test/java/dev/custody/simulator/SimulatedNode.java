@@ -13,6 +13,7 @@ import dev.custody.model.NodeId;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.storage.ShardStore;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.engine.DiskShardStore;
 import java.time.Duration;
@@ -25,6 +26,7 @@ final class SimulatedNode {
     record NodeProcess(
             NodeId id,
             SimulatedEventLoop loop,
+            ShardStore store,
             GroupClient client,
             Gateway gateway,
             JobController jobs,
@@ -73,14 +75,13 @@ final class SimulatedNode {
                 new LinkCoordinator(loop, () -> LINK_BYTES_PER_SECOND).attachShard(0, loop, context.regionNetwork());
         TransferOptions options = TransferOptions.SMALL.withSkippingOfUnchangedBlocks(id.bootId() % 4 == 0);
         var transfers = new TransferScheduler(loop, context.linkNetwork(), flows, options);
-        Shard shard = new Shard(
-                context,
-                DiskShardStore.open(loop, volume, StorageOptions.SMALL.withMaxStateBytes(maxStateBytes)),
-                transfers);
+        ShardStore store = DiskShardStore.open(loop, volume, StorageOptions.SMALL.withMaxStateBytes(maxStateBytes));
+        Shard shard = new Shard(context, store, transfers);
         loop.execute(shard::start);
         process = new NodeProcess(
                 id,
                 loop,
+                store,
                 shard.getClient(),
                 new Gateway(loop, shard.getClient(), context.catalog(), shard.getLocalClients()),
                 new JobController(region.getJobStore(), shard.getClient(), loop),

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class BulkWriter {
     private static final int MAX_JOB_COUNT = 8;
-    private static final int MAX_JOB_BYTES = 4 << 20;
+
+    /** A log sync queues in the device behind the running jobs. journal/bulk-writer.md compares sizes. */
+    private static final int MAX_JOB_BYTES = 2 << 20;
 
     private static final class PendingWrite {
         final LogRecord record;
