@@ -58,7 +58,8 @@ final class GroupTable {
 
     static String formatProtection(MergedGroup group) {
         return formatEnum(group.protection())
-                + (group.writeRestriction() == WriteRestriction.NONE
+                + (group.writeRestriction() != WriteRestriction.PACED
+                                && group.writeRestriction() != WriteRestriction.HELD
                         ? ""
                         : ", writes " + formatEnum(group.writeRestriction()));
     }
