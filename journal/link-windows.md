@@ -36,6 +36,20 @@ Change 1 is the gain in time: without slow start in the model, the old and new c
 a FIFO link of 400 Mb/s from 325 to about 50 ms. With a queue for each connection, as in the table, a small chunk overtakes, and 140 to 180 ms
 remain. Changes 3 and 4 remove constants; their times were not separated.
 
+## Measured
+
+On 32 + 32 machines the median was 3.5 s, in one unverified run. Its last group took 161 s, through a node for which the probe gave 20 MB/s.
+The verified runs below had 3 + 3 nodes with TLS and 80 ms, on one shared 32-core machine at load averages of 11 to 73.
+
+| Mean / last, s | Before | After |
+|---|---|---|
+| 600 groups, 2 GB, 10 Gb/s, default write sizes | 2.2 / 6.7 | **2.5 / 9.3** |
+| The same with writes of 256 KiB | 1.5 / 4.0, 1.5 / 4.0, 1.3 / 3.7 | **2.7 / 8.3**, 1.3 / 3.5, 1.4 / 4.1, 1.4 / 4.2 |
+| 600 groups, 1 GB, 400 Mb/s, survivors writing 15 MB/s | 2.5 / 24.8 | 2.6 / 24.1 |
+| One group, 3 GB, 10 Gb/s | 10.8 | 8.3 |
+
+The two slow runs also had the slowest stand-downs, which suggests other load. That `LinkDelay` takes a starved CPU for a queue was not ruled out.
+
 ## What was tried
 
 | Option | Result |
