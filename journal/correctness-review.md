@@ -181,3 +181,23 @@ revealed no fault of the product.
 | `PeerLossScenario` skipped its check of the newest data for restores and deletions | Weaker: any version passed, even after a refused restore | The disks hold the newest data or the restore's source. The remaining region's restore keeps what it replaced, its deletion is recovered whole, and a group created again is empty |
 | `RequestCheck` groups the requests that share an ID | Stricter. For a single request the counts are the same, but now per region, and a failover excuses one takeover in the peer's log instead of any changes | Unchanged |
 | `GroupWriter` excuses a failed fence after an unanswered write through another gateway | Weaker: any error was excused, and each rejected fence excused the next | Only a closed connection is excused, and a fence that a running gateway rejected excuses none |
+
+## Review of the bulk path and the write queue
+
+A reader who wrote none of it read the concurrent bulk writer, archive references, forwarded payloads, bulk loops, the write queue
+and the send windows, and found no data loss, wrong result, halt or permanent stall. The changed tests compare as follows.
+
+| Test | Verdict |
+|---|---|
+| `LinkSchedulingTest.startsLargestFlowEarlyIfItCannotFillLink` | **Weaker.** All flows are now slow, instead of only the largest. The old workload takes 26.3 s against the limit of 21 s, a regression that remains. The new workload still fails without the critical path |
+| `BulkFilesTest.foldsDuringLongSeeding...`, now `foldsDuringEndlessCatchUp...` | **Weaker, by design.** The old workload leaves 40 bulk files against the limit of 24. One delta's files and manifest now grow with its size; only a layer with over 16 deltas has the old bound |
+| `StoreModelTest` | Weaker only for a group with an unsynced bulk entry, as the store's contract now is. It also checks each group's own sync |
+| `SendWindowTest` | The initial window no longer depends on the node count, so that case is gone. One equality became a lower bound, which is weaker |
+| `SyncTrackingStore`, `WriteThrottleTest`, `AdmissionQueueTest`, `CompletionForecastTest`, `LargeRegionTest` | As strict |
+
+Reading refuted these suspicions:
+
+- A reference is logged only after its record is synced. Truncations and terms queue behind it, and a checkpoint captures only logged state.
+- No ordinary path brings a block with a wrong checksum to `BulkJob`. A chunk is verified when it is decoded or decompressed, a catch-up verifies each record that it reads, and a lost block's marker counts as valid.
+- A payload cannot join another term's entry, because a follower accepts only its own primary's term and boot ID.
+- A write that waits for a clone's gap cannot block the copy that fills it, because chunks have a separate queue.
