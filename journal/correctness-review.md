@@ -201,3 +201,10 @@ Reading refuted these suspicions:
 - No ordinary path brings a block with a wrong checksum to `BulkJob`. A chunk is verified when it is decoded or decompressed, a catch-up verifies each record that it reads, and a lost block's marker counts as valid.
 - A payload cannot join another term's entry, because a follower accepts only its own primary's term and boot ID.
 - A write that waits for a clone's gap cannot block the copy that fills it, because chunks have a separate queue.
+
+## The feature pairs' replaced checks
+
+A reader who did not write them checked the four replacements of 05171650. Each removes an expectation that the product's documented
+behaviour contradicts: protection while paused, a lag of 0 under a continuous writer, a driver after a recovery without
+`--start-servers`, and an unmanaged writer on a managed disk. The final comparison of the disks is unchanged, and restores and
+deletions, which had skipped the check of the newest data, now have one.
