@@ -59,3 +59,7 @@ On an idle 8-vCPU machine, alternating, with the probe's 12 connections, 80 ms, 
 At 16 + 16 nodes the emulator exhausted 20,000 descriptors, and halted. By calculation its 4,096 connections need 8,192, and a heal
 adds up to 256 abandoned attempts from each of 32 backlogs, at two descriptors each. It now stops accepting at 90% of the limit,
 until the abandoned connections have closed.
+
+The first version of that limit passed its unit test, and still reached 20,000 in a 16 + 16 storm with a 70 s cut. It counted a
+connection as closed at `close()`, but a socket keeps its descriptor until every selector has removed its key. Waiting for that,
+the same storm peaked at 18,184 descriptors and was verified.

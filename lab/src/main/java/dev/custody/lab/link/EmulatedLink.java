@@ -8,10 +8,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.ClosedChannelException;
+import java.nio.channels.ClosedSelectorException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -27,6 +29,8 @@ final class EmulatedLink implements Closeable {
 
     /** Autotuning would let one socket absorb tens of seconds of a slow link's traffic. */
     private static final int RECEIVE_BUFFER_BYTES = 512 << 10;
+
+    private static final int DEREGISTRATION_POLL_MILLIS = 5;
 
     private final LinkDirection northToSouth;
     private final LinkDirection southToNorth;
@@ -84,13 +88,13 @@ final class EmulatedLink implements Closeable {
 
     @Override
     public void close() throws IOException {
+        northToSouth.close();
+        southToNorth.close();
         connectors.shutdownNow();
         connectors.close();
         for (ServerSocketChannel listener : listeners) {
             listener.close();
         }
-        northToSouth.close();
-        southToNorth.close();
     }
 
     static InetSocketAddress toLoopbackAddress(int port) {
@@ -112,22 +116,29 @@ final class EmulatedLink implements Closeable {
         }
     }
 
+    /** Owns both sockets. They stay open until both streams have ended, so a half-close is relayed as one. */
     private void relayConnection(SocketChannel client, LinkConfiguration.Route route) {
-        try {
+        try (client;
+                SocketChannel target = SocketChannel.open()) {
             // The TCP handshake that a real link would need.
             Thread.sleep(getStatus().rttMillis());
             waitUntilHealed();
-            SocketChannel target = SocketChannel.open(toLoopbackAddress(route.targetPort()));
+            target.connect(toLoopbackAddress(route.targetPort()));
             target.setOption(StandardSocketOptions.SO_RCVBUF, RECEIVE_BUFFER_BYTES);
             for (SocketChannel socket : List.of(client, target)) {
                 socket.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
             }
-            RelayedConnection connection = new RelayedConnection(client, target, connectionPermits::release);
-            (route.targetInNorth() ? southToNorth : northToSouth).addStream(connection, client, target);
-            (route.targetInNorth() ? northToSouth : southToNorth).addStream(connection, target, client);
-        } catch (IOException | InterruptedException exception) {
-            LOG.debug("cannot reach targetPort={}", route.targetPort(), exception);
-            RelayedConnection.closeSocket(client);
+            var openStreams = new CountDownLatch(2);
+            (route.targetInNorth() ? southToNorth : northToSouth).addStream(openStreams, client, target);
+            (route.targetInNorth() ? northToSouth : southToNorth).addStream(openStreams, target, client);
+            openStreams.await();
+            // Closing a registered socket would not free its descriptor before the permit is released.
+            while (client.isRegistered() || target.isRegistered()) {
+                Thread.sleep(DEREGISTRATION_POLL_MILLIS);
+            }
+        } catch (IOException | InterruptedException | ClosedSelectorException exception) {
+            LOG.debug("cannot relay to targetPort={}", route.targetPort(), exception);
+        } finally {
             connectionPermits.release();
         }
     }

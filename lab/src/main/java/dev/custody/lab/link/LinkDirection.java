@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -45,10 +46,10 @@ final class LinkDirection extends SelectorLoop {
         startThread(name + "-read");
     }
 
-    synchronized void addStream(RelayedConnection connection, SocketChannel source, SocketChannel destination)
+    synchronized void addStream(CountDownLatch openStreams, SocketChannel source, SocketChannel destination)
             throws IOException {
         nextLineIndex = (nextLineIndex + 1) % DELAY_LINE_COUNT;
-        new RelayedStream(connection, source, destination, this, delayLines.get(nextLineIndex), bufferedBytes)
+        new RelayedStream(openStreams, source, destination, this, delayLines.get(nextLineIndex), bufferedBytes)
                 .setReadInterest(true);
         wakeThread();
     }

@@ -8,6 +8,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ final class RelayedStream extends FairQueue.Flow {
     /** Five times the bytes in flight at 10 Gb/s with an 80 ms round trip. */
     private static final long MAX_DIRECTION_BUFFER_BYTES = 256L << 20;
 
-    private final RelayedConnection connection;
+    private final CountDownLatch openStreams;
     private final SocketChannel source;
     private final SocketChannel destination;
     private final SelectionKey sourceKey;
@@ -36,14 +37,14 @@ final class RelayedStream extends FairQueue.Flow {
     private boolean closed;
 
     RelayedStream(
-            RelayedConnection connection,
+            CountDownLatch openStreams,
             SocketChannel source,
             SocketChannel destination,
             LinkDirection direction,
             DelayLine delayLine,
             AtomicLong directionBufferedBytes)
             throws IOException {
-        this.connection = connection;
+        this.openStreams = openStreams;
         this.source = source;
         this.destination = destination;
         this.directionBufferedBytes = directionBufferedBytes;
@@ -127,7 +128,7 @@ final class RelayedStream extends FairQueue.Flow {
             destinationKey.cancel();
             // A closed socket keeps its descriptor until each selector has removed the cancelled key.
             sourceKey.selector().wakeup();
-            connection.releaseStream();
+            openStreams.countDown();
         }
     }
 
