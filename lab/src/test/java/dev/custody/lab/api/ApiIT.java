@@ -1,5 +1,6 @@
 package dev.custody.lab.api;
 
+import static dev.custody.lab.harness.JobAssertions.assertUnchangedByRetry;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -129,12 +130,12 @@ class ApiIT {
                         new JobRequest("resync", JobAction.RESYNC, GroupSelection.ALL, false, false, null, null)));
         JobView done = retryConcurrently(2);
         assertThat(done.results()).extracting(JobView.Result::outcome).containsOnly(Outcome.DONE);
-        assertThat(north.submitJob(createResync(3))).isEqualTo(done);
+        assertUnchangedByRetry(north.submitJob(createResync(3)), done);
 
         awaitGroups(south, status -> status.protection() == Protection.PROTECTED);
         splitGroups(north, "takeover-2");
         runJob(south, new JobRequest("takeover-3", JobAction.TAKEOVER, GroupSelection.ALL, false, false, null, 1));
-        assertThat(retryConcurrently(3)).isEqualTo(done);
+        assertUnchangedByRetry(retryConcurrently(3), done);
         assertThat(listGroups(north)).allMatch(group -> group.status().state() == CustodyState.ACTIVE);
         assertOneBackupPerGroup(done);
     }

@@ -1,5 +1,6 @@
 package dev.custody.lab.scenarios;
 
+import static dev.custody.lab.harness.JobAssertions.assertUnchangedByRetry;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.REGIONS;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
@@ -275,13 +276,7 @@ class CrashedResyncIT {
                 .skip(Math.max(0, finishedJobs.size() - 2))
                 .toList()) {
             submitConcurrently(job.getKey(), job.getValue().attempt() + 2);
-            assertThat(scenario.waitForJob(NORTH, job.getKey().requestId()))
-                    .as(
-                            "%s is unchanged, apart from its groups' protection",
-                            job.getKey().requestId())
-                    .usingRecursiveComparison()
-                    .ignoringFields("state", "unprotectedGroups")
-                    .isEqualTo(job.getValue());
+            assertUnchangedByRetry(scenario.waitForJob(NORTH, job.getKey().requestId()), job.getValue());
         }
         assertThat(scenario.readStatuses(NORTH, groupNames).values().stream()
                         .map(GroupView.Status::state)

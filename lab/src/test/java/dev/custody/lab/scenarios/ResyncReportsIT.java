@@ -1,5 +1,6 @@
 package dev.custody.lab.scenarios;
 
+import static dev.custody.lab.harness.JobAssertions.assertUnchangedByRetry;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.REGIONS;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
@@ -194,7 +195,7 @@ class ResyncReportsIT {
             throws IOException {
         JobRequest retry = Scenario.createRetry(request, expectedJob.attempt() + 1);
         assertThat(Polling.waitUntil(Scenario.TIMEOUT, Duration.ofMillis(250), () -> {
-                    assertThat(scenario.runJob(NORTH, retry)).isEqualTo(expectedJob);
+                    assertUnchangedByRetry(scenario.runJob(NORTH, retry), expectedJob);
                     scenario.assertRefused(NORTH, JobAction.RESYNC, GROUP_NAME, RefusalReason.ALREADY_STANDBY);
                     return condition.isMet();
                 }))
