@@ -68,3 +68,33 @@ Each ran once, on 32 shared cores, and none violated a promise. The first three 
 | 206 | `--operations --groups 12 --faults isolate,isolate,pause --tls` | 70 | 31,561 | 39, 319 | 76 |
 | 207 | `--audit-rpo --faults kill,pause` | 67 | 6,404 | 0, 182 | 0 |
 | 208 | `--strict-rpo --nodes 4 --groups 16` | 116 | 103,585 | 27, 2,215 | 72 |
+
+## The repeated check on a822d2ba
+
+After the last changes to the service for 0.2.0, a reviewer who had written neither it nor the checker repeated the check with new
+seeds. Each ran once, on 32 shared cores whose load average reached 195. None violated a promise, and seeds 9312 and 9315 skipped
+none of the 23. The checker and [Guarantees](../docs/guarantees.md) list the same 23, and the gaps above remain.
+
+| Seed | Options | Seconds | Acknowledged writes | Abandoned writes: held, delayed | Answers with an ID conflict |
+|---|---|---|---|---|---|
+| 9311 | | 196 | 55,499 | 29, 1,074 | 48 |
+| 9312 | `--operations --groups 16` | 286 | 95,859 | 62, 2,778 | 354 |
+| 9313 | `--audit-rpo --faults kill,pause` | 97 | 4,009 | 2, 191 | 0 |
+| 9314 | `--audit-rpo --strict-rpo --faults kill,region_kill` | 135 | 3,254 | 0, 172 | 0 |
+| 9315 | `--operations --groups 12 --faults isolate,isolate,pause --tls` | 101 | 24,613 | 38, 342 | 66 |
+
+The checker's groups diverge by at most 6.3 MB. That exceeds the 4 MiB from which a delta bypasses the log, but is far below the
+staging budget of 48 MiB, and the history does not say which deltas took the bulk path. Two storms therefore tested that path:
+
+```sh
+./custody bench storm --groups 4 --skew 1 --mirrored-bytes 50MB --survivor-bytes 1GB --loser-bytes 50MB \
+    --link-rate 1gbit --tls --kill-after 3s --timeout 3m --kill-side SIDE --seed SEED
+```
+
+| Seed | Side | Unprotected groups whose primary was killed | Last group protected, s | Link MB | Verified disks |
+|---|---|---|---|---|---|
+| 9316 | `loser` | 2 | 10.7 | 1,027 | All 24 |
+| 9317 | `survivor` | 2 | 10.1 | 1,005 | All 24 |
+
+In seed 9316, both remaining standby nodes fell back to direct delivery 2 s after the kill, each because the other had rejected a
+session. No run paused, isolated, wiped or rolled back a node during a delta of that size.
