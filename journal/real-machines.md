@@ -1,4 +1,4 @@
-# Runs on 64 + 64 machines
+# Runs on real machines
 
 ## Problem
 
@@ -73,3 +73,67 @@ recovered. The others had low ages, and presumably had a primary on a failed nod
 
 In the first write test at 64 nodes, half of the clients started one round later than the others, so random and sequential
 rounds overlapped. The rounds were repeated from a common start time.
+
+## The bulk path of 0.2.0, on 3 + 3 and 32 + 32 machines
+
+docs/performance.md has the commands. The plan was three alternating runs of each build. A storm took 6 to 8 minutes with its
+load and verification, so each build got one. The same machines' probe rate varied by a factor of 2 within the hour.
+
+### The limit is a node's network
+
+We expected the disk or the event loop to limit one transfer. `dd` with `O_DIRECT` wrote 0.9 to 3.1 GB/s of zeroes, and during a
+transfer the disks were 7 to 12% busy and the receiving primary's loop 29%. That primary's output stayed at 115 to 125 MB/s for both
+followers together. The probe, on the same four machines, in MB/s:
+
+| Probe | `fan_out` | `chain` | `scatter` |
+|---|---|---|---|
+| 2 GB, 6 connections | 70 | 98 | 160 |
+| 24 connections | 52 | 47 | 110 |
+| 96 connections | 80 | 48 | 55 |
+| 24 connections, no disks | 47 | 72 | 157 |
+
+The probe's `scatter` enters at all three replicas. Custody scatters from the primary, so one pair of machines still carries every
+byte across the link, as in `chain`. Entering at all three is the next gain, of about 2 times.
+
+### One group of 2 GB
+
+The runs are in order, all on the same machines. Only the first had mirrored data, 100 MB.
+
+| Build | Seconds | The next probe: `chain`, `scatter`, MB/s |
+|---|---|---|
+| Before the changes to the bulk path | 40.6 | |
+| The primary scatters the payloads | 26.0 | |
+| A fixed chain instead | 29.7 | |
+| Scattering, I/O threads, and windows from measured delay (not verified) | 38.3 | 37, 62 |
+| 0.1.0 | 55.4 | 76, 121 |
+| 0.2.0 with power losses, see below | 58.9 | 58, 124 |
+| 0.2.0 | 46.7 | |
+| The fixed chain again | 33.9 | |
+
+**0.2.0 is slower than the builds that had only the new delivery.** The sender of the chain
+retransmitted 9% of its bytes. That of 0.2.0 sent about 4% more than arrived. We suspect that the window from measured delay is too
+small for a lone transfer on this path. It was not isolated from the other changes.
+
+### 600 groups, 30 GB
+
+| Build | Stand-down | Median | Mean | p99 | Last, s | Worst error of the estimate |
+|---|---|---|---|---|---|---|
+| An intermediate one (not verified) | | 3.5 | | | 161 | |
+| 0.1.0 | 0.96 | 6.5 | 8.9 | 39.2 | 81.7 | 111% |
+| 0.2.0 | 1.44 | 2.9 | 5.2 | 26.4 | 65.1 | 166% |
+| 0.2.0, the busiest replica destroyed at 14 s | 0.82 | 2.9 | 5.0 | 25.9 | 69.9 | 89% |
+
+- In the first run the largest group moved at 21 MB/s, which looked like a collapsed window. The probe got 20 MB/s between the same
+  two machines. Both were replaced before the other runs.
+- The losing region's placement was the same for the last groups of every run, but the sources differed. In the run of 0.1.0 one node sent both of the
+  last two groups, 5.6 GB in all against 4.0, so the gain for the last group is not established.
+- The busiest replica stores 8.1 GB, where the mean is 2.8. Even at 200 MB/s it needs 1.7 times the link's 24 s. Reaching the link's
+  limit on such machines requires striping a group over more nodes.
+- Without any fault, the third run fell back to direct delivery at least four times, after a follower rejected a session.
+- A load host was lost in the last run. Another verified its groups, from copies of its own `load` and `serve` results, which record no writes.
+- The benchmark of 0.2.0 cannot verify nodes of 0.1.0, which refuse its query for backups. The `verify` phase of 0.1.0 did that.
+
+### Power loss
+
+During one group's resync, the standby's primary lost power and its unsynced writes after 9 s, the whole region after 24 s, and
+the whole region again just after `protected`. It then took over during a cut, and all disks and the backup matched the model.
