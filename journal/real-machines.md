@@ -77,7 +77,7 @@ rounds overlapped. The rounds were repeated from a common start time.
 ## The bulk path of 0.2.0, on 3 + 3 and 32 + 32 machines
 
 docs/performance.md has the commands. The plan was three alternating runs of each build. A storm took 6 to 8 minutes with its
-load and verification, so each build got one. The same machines' probe rate varied by a factor of 2 within the hour.
+load and verification, so each build got one without faults. The same machines' probe rate varied by a factor of 2 within the hour.
 
 ### The limit is a node's network
 
@@ -109,10 +109,12 @@ The runs are in order, all on the same machines. Only the first had mirrored dat
 | 0.2.0 with power losses, see below | 58.9 | 58, 124 |
 | 0.2.0 | 46.7 | |
 | The fixed chain again | 33.9 | |
+| 0.2.0 again | 30.2 | |
 
-**0.2.0 is slower than the builds that had only the new delivery.** The sender of the chain
-retransmitted 9% of its bytes. That of 0.2.0 sent about 4% more than arrived. We suspect that the window from measured delay is too
-small for a lone transfer on this path. It was not isolated from the other changes.
+After the run of 46.7 s we suspected that the new window was too small for a lone transfer. The last run does not support that.
+The fourth to seventh runs were simultaneous with a storm on other machines, and the rest were not. Within each set, without faults, the
+new path is 1.2 to 1.6 times as fast as the old, which is no more than two runs of 0.2.0 differ by. With the chain, the sender
+retransmitted 9% of its bytes.
 
 ### 600 groups, 30 GB
 
