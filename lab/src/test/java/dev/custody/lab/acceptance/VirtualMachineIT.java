@@ -57,7 +57,7 @@ class VirtualMachineIT {
 
         operator.splitGroup(SOUTH);
         waitForOrders(console, countOrders(console) + 5);
-        String backupId = operator.resyncGroup(NORTH);
+        String backupId = operator.resyncGroup(NORTH, "protected");
 
         assertThat(listMachines(NORTH)).isEmpty();
         assertThat(listMachines(SOUTH)).hasSize(1);
@@ -156,7 +156,15 @@ class VirtualMachineIT {
                   disks: [{name: system, size: 64MiB}, {name: data, size: 64MiB}]}]}]
                 """.formatted(driverSettings, HOST));
         cluster.runCustody("group", "apply", "-f", file.toString()).assertSuccess();
-        operator.waitFor("mirrored");
+        // A running guest keeps the lag above 0. The snapshot with this spec also holds every earlier write.
+        var client = cluster.getLocalCluster().createClient();
+        var expectedSpec =
+                client.getRegion(NORTH).findGroup("orders").orElseThrow().spec();
+        Operator.awaitCondition("the standby has the spec")
+                .untilAsserted(() -> assertThat(
+                                client.getRegion(SOUTH).findGroup("orders").map(detail -> detail.spec()))
+                        .contains(expectedSpec));
+        operator.waitFor("protected");
     }
 
     private List<ManagedProcess> listMachines(String region) throws IOException {

@@ -67,12 +67,17 @@ public final class Operator {
 
     /** Heals the link, stands {@code loser} down, waits until the standby is current, and returns the backup's ID. */
     public String resyncGroup(String loser) throws IOException {
+        return resyncGroup(loser, "mirrored");
+    }
+
+    /** A survivor that keeps writing is never mirrored, so its {@code condition} is protected. */
+    public String resyncGroup(String loser, String condition) throws IOException {
         healLink(loser);
         JsonNode result = cluster.runCustodyJson("resync", groupName, "--stand-down", loser, "--yes")
                 .requiredAt("/results/0");
         assertThat(result.required("outcome").asText()).isEqualTo("done");
         assertThat(getState(loser)).isEqualTo("standby");
-        waitFor("mirrored");
+        waitFor(condition);
         assertNotFlagged();
         return result.required("backup_id").asText();
     }

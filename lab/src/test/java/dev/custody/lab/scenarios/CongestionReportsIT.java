@@ -74,7 +74,7 @@ class CongestionReportsIT {
         scenario.raiseEpochs(NORTH, splitNames);
         Scenario.runForEach(splitGroups, group -> group.appendWrites(NORTH, 2, 48 * KIB * BACKLOG_SECONDS / 14));
         scenario.limitLink(2L * LINK_BYTES_PER_SECOND);
-        List<Tuple> initialTerms = scenario.listTerms();
+        List<Tuple> initialTerms = scenario.listTermsAfterHandovers();
 
         try (var _ = new WriteLoad(NORTH, healthyGroups, 1_000, Duration.ofMillis(100))) {
             scenario.standDown(SOUTH, splitGroups);

@@ -209,6 +209,14 @@ final class Scenario {
                 .toList();
     }
 
+    /** A rebalancing after the groups' creation hands primaries over later, which raises their terms without a failover. */
+    List<Tuple> listTermsAfterHandovers() {
+        waitUntilAsserted(() -> assertThat(REGIONS.stream()
+                        .flatMap(region -> getApi(region).queryGroups(GroupSelection.ALL).groups().stream()))
+                .allMatch(group -> group.replicas().getFirst().equals(group.primary())));
+        return listTerms();
+    }
+
     void waitUntilReplicated(String region, List<String> groupNames) {
         waitForGroups(region, groupNames, group -> group.inSyncReplicas().size() == ClusterOptions.MIN_NODE_COUNT);
     }
