@@ -208,3 +208,10 @@ A reader who did not write them checked the four replacements of 05171650. Each 
 behaviour contradicts: protection while paused, a lag of 0 under a continuous writer, a driver after a recovery without
 `--start-servers`, and an unmanaged writer on a managed disk. The final comparison of the disks is unchanged, and restores and
 deletions, which had skipped the check of the newest data, now have one.
+
+## Open: a connection flood briefly exceeds the descriptor budget
+
+`HostLimitsIT` once counted 2,522 descriptors, where connections may take 2,304 of 4,096. Sampling every 10 ms in another run showed a
+peak of 2,809, so the product is at fault, and the test passes when its single count misses the peak. The port is not identified.
+The suspects close a refused connection on another thread than the one that accepts: ZooKeeper's client and election ports, and the
+recovery port. The bulk loops also take descriptors for each core, which `DescriptorBudget` does not count.
