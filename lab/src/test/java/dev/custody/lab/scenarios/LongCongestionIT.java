@@ -51,7 +51,7 @@ class LongCongestionIT {
                         List.of(GroupModel.defineServer("1GiB")))));
         scenario.limitLink((long) HEAP_MEBIBYTES * MIB / durationSeconds / 2);
         scenario.standDown(NORTH, List.of(group));
-        var initialTerms = scenario.listTermsAfterHandovers();
+        var initialTerms = scenario.listTerms();
 
         int writeCount = HEAP_MEBIBYTES * 5 / 2;
         try (var load = new WriteLoad(
