@@ -209,9 +209,14 @@ behaviour contradicts: protection while paused, a lag of 0 under a continuous wr
 `--start-servers`, and an unmanaged writer on a managed disk. The final comparison of the disks is unchanged, and restores and
 deletions, which had skipped the check of the newest data, now have one.
 
-## Open: a connection flood briefly exceeds the descriptor budget
+## A connection flood exceeded the descriptor budget
 
-`HostLimitsIT` once counted 2,522 descriptors, where connections may take 2,304 of 4,096. Sampling every 10 ms in another run showed a
-peak of 2,809, so the product is at fault, and the test passes when its single count misses the peak. The port is not identified.
-The suspects close a refused connection on another thread than the one that accepts: ZooKeeper's client and election ports, and the
-recovery port. The bulk loops also take descriptors for each core, which `DescriptorBudget` does not count.
+`HostLimitsIT` sometimes counted 2,407 to 2,522 descriptors, where connections may take 2,304 of 4,096. The first guess was a brief peak,
+from ports that close a refused connection on another thread than the one that accepts. Flooding one port at a time with 2,500
+connections showed something worse: with TLS, ZooKeeper's client port held all 2,500. ZooKeeper reads its handshake limit in the
+constructor, before it knows that the port is secure, and so never enables it. The test probably passed whenever the 10 s handshake timeout
+had closed those sockets before its count.
+
+The port now uses the same `ConnectionLimit` as the others, and the test opens 2,500 connections to it instead of 600. The first guess was
+right for the recovery port (103 descriptors for a limit of 64), whose listener now waits for each close. The bulk loops took three
+descriptors for each core without a bound, and are now part of `DescriptorBudget`.

@@ -27,5 +27,8 @@ public final class DescriptorBudget {
 
     public static final int MAX_ZOOKEEPER_CLIENT_COUNT = LIMIT / 32;
 
+    /** An event loop takes three descriptors, from the remaining tenth. */
+    public static final int MAX_BULK_LOOP_COUNT = LIMIT / 256;
+
     private DescriptorBudget() {}
 }

@@ -54,7 +54,12 @@ public final class ShardLoops implements AutoCloseable {
         shardLoops = IntStream.range(0, Shards.COUNT)
                 .mapToObj(index -> createLoop("shard" + index))
                 .toList();
-        bulkLoops = IntStream.range(0, Runtime.getRuntime().availableProcessors())
+        bulkLoops = IntStream.range(
+                        0,
+                        Math.clamp(
+                                DescriptorBudget.MAX_BULK_LOOP_COUNT,
+                                1,
+                                Runtime.getRuntime().availableProcessors()))
                 .mapToObj(index -> createLoop("bulk" + index))
                 .toList();
     }

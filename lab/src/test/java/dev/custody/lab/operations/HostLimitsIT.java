@@ -91,7 +91,9 @@ class HostLimitsIT {
         try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
             ports.forEach(port -> executor.execute(() -> {
                 try {
-                    for (int index = 0; index < (port == node.nbdPort() ? 2500 : 600); index++) {
+                    for (int index = 0;
+                            index < (port == node.nbdPort() || port == member.clientPort() ? 2500 : 600);
+                            index++) {
                         var socket = new Socket();
                         sockets.add(socket);
                         socket.connect(

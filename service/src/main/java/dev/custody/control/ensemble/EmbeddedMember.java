@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +40,6 @@ public final class EmbeddedMember implements Closeable {
                         "zookeeper.preAllocSize", "1024")
                 .forEach(System::setProperty);
         System.setProperty("zookeeper.maxCnxns", Integer.toString(DescriptorBudget.MAX_ZOOKEEPER_CLIENT_COUNT));
-        System.setProperty(
-                NettyServerCnxnFactory.OUTSTANDING_HANDSHAKE_LIMIT,
-                Integer.toString(DescriptorBudget.MAX_HANDSHAKE_COUNT));
         QuorumPeerConfig.setStandaloneEnabled(false);
     }
 

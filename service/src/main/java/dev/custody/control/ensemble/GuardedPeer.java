@@ -2,12 +2,14 @@ package dev.custody.control.ensemble;
 
 import dev.custody.control.ensemble.MemberReport.Phase;
 import dev.custody.runtime.DescriptorBudget;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.zookeeper.common.IOUtils;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -37,6 +39,7 @@ final class GuardedPeer extends QuorumPeer {
 
     private final History requiredHistory;
     private final ZKDatabase database;
+    private final ServerCnxnFactory clientListener;
     private volatile boolean synchronizedOnce;
     private volatile @Nullable History electingHistory;
 
@@ -65,7 +68,7 @@ final class GuardedPeer extends QuorumPeer {
         // Otherwise the quorum and election ports bind the member's host, which must then be bindHost.
         setQuorumListenOnAllIPs(clientAddress.getAddress().isAnyLocalAddress());
         setMultiAddressEnabled(false);
-        ServerCnxnFactory clientListener = ServerCnxnFactory.createFactory();
+        clientListener = ServerCnxnFactory.createFactory();
         clientListener.configure(
                 clientAddress, UNLIMITED_CONNECTIONS_PER_HOST, DEFAULT_BACKLOG, EnsembleTls.isEnabled());
         setCnxnFactory(clientListener);
@@ -88,6 +91,15 @@ final class GuardedPeer extends QuorumPeer {
             return Phase.ELECTING;
         }
         return getZabState() == ZabState.BROADCAST ? Phase.SERVING : Phase.SYNCHRONIZING;
+    }
+
+    @Override
+    public synchronized void start() {
+        super.start();
+        if (clientListener instanceof NettyServerCnxnFactory factory) {
+            Channel listener = factory.getParentChannel();
+            listener.pipeline().addFirst(new ClientHandshakeLimit(listener));
+        }
     }
 
     @Override

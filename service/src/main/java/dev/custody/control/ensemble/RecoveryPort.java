@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.apache.zookeeper.common.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,8 +26,8 @@ final class RecoveryPort implements Closeable {
     private static final int MAX_REPORT_BYTES = 64 << 10;
 
     private final ServerSocket listener = new ServerSocket();
-    private final ConnectionLimit<Socket> limit =
-            new ConnectionLimit<>("recovery_port", DescriptorBudget.MAX_HANDSHAKE_COUNT, IOUtils::closeStream);
+    private final ConnectionLimit<Thread> limit =
+            new ConnectionLimit<>("recovery_port", DescriptorBudget.MAX_HANDSHAKE_COUNT, RecoveryPort::stopSender);
 
     RecoveryPort(InetSocketAddress address) throws IOException {
         listener.setReuseAddress(true);
@@ -76,9 +75,11 @@ final class RecoveryPort implements Closeable {
                 try {
                     Socket socket = listener.accept();
                     // A client that stalls its TLS handshake must not delay the others.
-                    if (limit.tryAddConnection(socket)) {
-                        Thread.startVirtualThread(() -> sendReport(socket, reportSource));
-                    }
+                    Thread sender = Thread.ofVirtual()
+                            .name(socket.toString())
+                            .unstarted(() -> sendReport(socket, reportSource));
+                    limit.tryAddConnection(sender);
+                    sender.start();
                 } catch (IOException exception) {
                     LOG.debug("cannot accept a connection", exception);
                 }
@@ -106,7 +107,17 @@ final class RecoveryPort implements Closeable {
         } catch (IOException exception) {
             LOG.debug("cannot send a report", exception);
         } finally {
-            limit.removeConnection(accepted);
+            limit.removeConnection(Thread.currentThread());
+        }
+    }
+
+    /** A socket keeps its descriptor until the thread that is blocked on it has run, so this waits for that thread. */
+    private static void stopSender(Thread sender) {
+        sender.interrupt();
+        try {
+            sender.join();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
     }
 
