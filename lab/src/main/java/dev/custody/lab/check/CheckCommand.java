@@ -8,6 +8,7 @@ import dev.custody.lab.check.faults.NodeIsolation;
 import dev.custody.lab.check.faults.RpoAudits;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.HistoryFile;
+import dev.custody.lab.check.recording.Workload;
 import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.LocalCluster;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Parameters;
 /** {@code custody check}. Each subcommand ends by checking the history, and exits with 1 if it violates a promise. */
 @Command(name = "check", description = "Record what clients see while nodes fail, and test it against the promises.")
 final class CheckCommand {
-    /** Slower than the writers, so that takeovers and faults often find a delta half transferred. */
+    /** Slower than the writers, so that takeovers and faults often find a delta half transferred. The rate grows with the disks. */
     private static final LinkSettings LINK = new LinkSettings(40, 32_000_000);
 
     @Command(name = "run", description = "Start a local cluster, and record a history under seeded faults.")
@@ -59,8 +60,10 @@ final class CheckCommand {
         if (faults.contains(FaultKind.ISOLATE)) {
             NodeIsolation.checkNamespace();
         }
-        var options = new ClusterOptions(nodeCount, LINK, Map.of()).withTls(tls);
         HistoryFile history = workload.createHistory(true);
+        var link = new LinkSettings(
+                LINK.rttMillis(), LINK.rateBitsPerSecond() * (workload.diskBytes / Workload.MIN_DISK_BYTES));
+        var options = new ClusterOptions(nodeCount, link, Map.of()).withTls(tls);
         try (history;
                 ScopedCluster scope = ScopedCluster.start(null, options)) {
             LocalCluster cluster = scope.getCluster();

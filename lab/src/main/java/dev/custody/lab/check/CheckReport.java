@@ -1,6 +1,7 @@
 package dev.custody.lab.check;
 
 import dev.custody.api.model.GroupHistory;
+import dev.custody.api.model.GroupView;
 import dev.custody.lab.check.history.Event;
 import dev.custody.lab.check.history.Event.BackupImage;
 import dev.custody.lab.check.history.Event.Fault;
@@ -14,6 +15,8 @@ import dev.custody.lab.check.verification.HistoryChecker;
 import dev.custody.lab.check.verification.Promise;
 import dev.custody.lab.check.verification.Violation;
 import dev.custody.model.AuditEvent;
+import dev.custody.model.CustodyState;
+import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -49,6 +52,15 @@ record CheckReport(Map<String, Long> counts, List<Violation> violations, List<Pr
                         .map(backup -> backup.label().id())
                         .distinct()
                         .count());
+        counts.put(
+                "largest_unprotected_delta_bytes",
+                HistoryChecker.selectEvents(events, StatusSample.class)
+                        .map(StatusSample::status)
+                        .filter(status ->
+                                status.state() != CustodyState.STANDBY && status.protection() != Protection.PROTECTED)
+                        .mapToLong(GroupView.Status::remainingBytes)
+                        .max()
+                        .orElse(0));
         counts.put("faults", HistoryChecker.selectEvents(events, Fault.class).count());
         counts.put(
                 "resizes",

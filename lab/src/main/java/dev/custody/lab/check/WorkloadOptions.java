@@ -1,9 +1,11 @@
 package dev.custody.lab.check;
 
+import dev.custody.cli.UnitConverters.Size;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.lab.check.history.Event.Start;
 import dev.custody.lab.check.history.HistoryFile;
 import dev.custody.lab.check.recording.Recorder;
+import dev.custody.lab.check.recording.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +25,14 @@ final class WorkloadOptions {
     int groupCount = 8;
 
     @Option(
+            names = "--disk-size",
+            paramLabel = "SIZE",
+            converter = Size.class,
+            description =
+                    "The size of each disk, with which the largest writes grow. Default: 2MiB. Use 32MiB to test bulk transfers.")
+    long diskBytes = Workload.MIN_DISK_BYTES;
+
+    @Option(
             names = "--operations",
             description =
                     "Also fail over, apply plans, restore, drill, resize, pause, copy and delete, with automatic takeover on.")
@@ -34,13 +44,20 @@ final class WorkloadOptions {
     boolean usesStrictRpo;
 
     Recorder createRecorder(ClusterClient client, HistoryFile history) {
-        return new Recorder(client, history, seed, groupCount, usesAllOperations, usesStrictRpo);
+        return new Recorder(
+                client,
+                history,
+                new Workload(seed, groupCount, Math.toIntExact(diskBytes), usesAllOperations, usesStrictRpo));
     }
 
     HistoryFile createHistory(boolean faultsRecorded) throws IOException {
         if (groupCount < 2 || groupCount > MAX_GROUP_COUNT) {
             throw new IllegalArgumentException(
                     "groups=%d must be between 2 and %d".formatted(groupCount, MAX_GROUP_COUNT));
+        }
+        if (diskBytes <= 0 || diskBytes > Workload.MAX_DISK_BYTES || diskBytes % Workload.MIN_DISK_BYTES != 0) {
+            throw new IllegalArgumentException(
+                    "disk-size=%d must be a multiple of 2MiB, from 2MiB to 1GiB".formatted(diskBytes));
         }
         if (Files.exists(historyFile)) {
             throw new IllegalArgumentException("history=%s already exists; choose another file".formatted(historyFile));

@@ -13,11 +13,10 @@ final class CellCodec {
     static final int CELL_BYTES = Long.BYTES;
     static final int DISK_COUNT = 3;
 
-    /** The checked part of a disk. It is followed by one block that only takes fence writes. */
-    static final int CHECKED_BYTES = 2 << 20;
-
     static final int BLOCK_BYTES = 4096;
-    static final int CELLS_PER_DISK = CHECKED_BYTES / CELL_BYTES;
+
+    /** The distance between the first cells of two disks, whatever their size. */
+    static final int CELLS_PER_DISK = Workload.MAX_DISK_BYTES / CELL_BYTES;
 
     private final long groupSalt;
 

@@ -42,7 +42,7 @@ final class CloneClient {
         this.group = group;
         this.jobs = jobs;
         this.random = random;
-        this.generator = new RoundGenerator(random, lastId);
+        this.generator = new RoundGenerator(random, lastId, context.workload.diskBytes());
     }
 
     /** A drill's first content is unknown, so it is read before any write. */
@@ -110,8 +110,8 @@ final class CloneClient {
             return null;
         }
         return RecordingContext.retryStep(() -> {
-            try (var disks =
-                    DiskConnections.connectBackup(context.chooseGateway(clone.region(), random), group, backupId)) {
+            try (var disks = DiskConnections.connectBackup(
+                    context.workload, context.chooseGateway(clone.region(), random), group, backupId)) {
                 return disks.readImage();
             }
         });
@@ -142,8 +142,8 @@ final class CloneClient {
                         round.stream().map(RoundGenerator.PlannedWrite::cells).toList())
                 .toList();
         List<CellRun> image = RecordingContext.retryStep(() -> {
-            try (var disks =
-                    DiskConnections.connectClone(context.chooseGateway(clone.region(), random), group, clone.name())) {
+            try (var disks = DiskConnections.connectClone(
+                    context.workload, context.chooseGateway(clone.region(), random), group, clone.name())) {
                 disks.fenceEarlierWriters();
                 for (List<CellRun> round : rounds) {
                     DiskConnections.awaitReply(

@@ -23,31 +23,37 @@ final class DiskConnections implements Closeable {
     private final List<NbdClient> clients = new ArrayList<>();
     private final CellCodec codec;
     private final String gatewayName;
+    private final int diskBytes;
 
-    private DiskConnections(String group, String gatewayName) {
+    private DiskConnections(String group, String gatewayName, int diskBytes) {
         codec = new CellCodec(group);
         this.gatewayName = gatewayName;
+        this.diskBytes = diskBytes;
     }
 
     String getGatewayName() {
         return gatewayName;
     }
 
-    static DiskConnections connectGroup(Gateway gateway, String group, long epoch) throws IOException {
-        return connectExports(gateway, group, disk -> group + "/" + disk + "@" + epoch);
-    }
-
-    static DiskConnections connectClone(Gateway gateway, String group, String cloneName) throws IOException {
-        return connectExports(gateway, group, disk -> cloneName + "/" + disk);
-    }
-
-    static DiskConnections connectBackup(Gateway gateway, String group, String backupId) throws IOException {
-        return connectExports(gateway, group, disk -> "backup:" + backupId + "/" + disk);
-    }
-
-    private static DiskConnections connectExports(Gateway gateway, String group, Function<String, String> formatExport)
+    static DiskConnections connectGroup(Workload workload, Gateway gateway, String group, long epoch)
             throws IOException {
-        var connections = new DiskConnections(group, gateway.name());
+        return connectExports(workload, gateway, group, disk -> group + "/" + disk + "@" + epoch);
+    }
+
+    static DiskConnections connectClone(Workload workload, Gateway gateway, String group, String cloneName)
+            throws IOException {
+        return connectExports(workload, gateway, group, disk -> cloneName + "/" + disk);
+    }
+
+    static DiskConnections connectBackup(Workload workload, Gateway gateway, String group, String backupId)
+            throws IOException {
+        return connectExports(workload, gateway, group, disk -> "backup:" + backupId + "/" + disk);
+    }
+
+    private static DiskConnections connectExports(
+            Workload workload, Gateway gateway, String group, Function<String, String> formatExport)
+            throws IOException {
+        var connections = new DiskConnections(group, gateway.name(), workload.diskBytes());
         try {
             for (int diskIndex = 0; diskIndex < CellCodec.DISK_COUNT; diskIndex++) {
                 String export = formatExport.apply(CellCodec.formatDiskName(diskIndex));
@@ -77,7 +83,7 @@ final class DiskConnections implements Closeable {
     /** After this returns, no unanswered write of an earlier connection may take effect. */
     void fenceEarlierWriters() throws IOException {
         for (NbdClient client : clients) {
-            awaitReply(client.writeAsync(CellCodec.CHECKED_BYTES, new byte[] {1}), RecordingContext.STALL_TIMEOUT);
+            awaitReply(client.writeAsync(diskBytes, new byte[] {1}), RecordingContext.STALL_TIMEOUT);
         }
     }
 
@@ -98,9 +104,12 @@ final class DiskConnections implements Closeable {
     List<CellRun> readImage() throws IOException {
         List<CellRun> image = new ArrayList<>();
         for (int diskIndex = 0; diskIndex < CellCodec.DISK_COUNT; diskIndex++) {
-            int startCell = diskIndex * CellCodec.CELLS_PER_DISK;
-            var disk = new CellRun(startCell, startCell + CellCodec.CELLS_PER_DISK, CellRun.ZERO);
-            image.addAll(awaitReply(readCells(disk), RecordingContext.STALL_TIMEOUT));
+            for (int offset = 0; offset < diskBytes; offset += Workload.MIN_DISK_BYTES) {
+                int startCell = diskIndex * CellCodec.CELLS_PER_DISK + offset / CellCodec.CELL_BYTES;
+                var cells = new CellRun(
+                        startCell, startCell + Workload.MIN_DISK_BYTES / CellCodec.CELL_BYTES, CellRun.ZERO);
+                image.addAll(awaitReply(readCells(cells), RecordingContext.STALL_TIMEOUT));
+            }
         }
         return image;
     }

@@ -92,7 +92,8 @@ final class GroupAudit {
     private void recordFinalImage(String region) throws IOException {
         context.history.appendEvent(RecordingContext.retryStep(() -> {
             long epoch = getStatus(region).epoch();
-            try (var disks = DiskConnections.connectGroup(context.chooseGateway(region, random), group, epoch)) {
+            try (var disks = DiskConnections.connectGroup(
+                    context.workload, context.chooseGateway(region, random), group, epoch)) {
                 return new FinalImage(group, region, epoch, disks.readImage());
             }
         }));

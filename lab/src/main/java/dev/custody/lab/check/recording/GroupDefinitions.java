@@ -17,9 +17,8 @@ final class GroupDefinitions {
     private GroupDefinitions() {}
 
     /** {@code growingBytes} is null for a run with custody changes only, which has no such disk and no automatic takeover. */
-    static GroupFile.Group defineGroup(
-            String group, String region, @Nullable Long growingBytes, boolean usesStrictRpo) {
-        String diskSize = Integer.toString(CellCodec.CHECKED_BYTES + CellCodec.BLOCK_BYTES);
+    static GroupFile.Group defineGroup(String group, String region, @Nullable Long growingBytes, Workload workload) {
+        String diskSize = Integer.toString(workload.diskBytes() + CellCodec.BLOCK_BYTES);
         List<GroupFile.Disk> disks = new ArrayList<>();
         for (int diskIndex = 0; diskIndex < CellCodec.DISK_COUNT; diskIndex++) {
             disks.add(new GroupFile.Disk(CellCodec.formatDiskName(diskIndex), diskSize));
@@ -33,7 +32,7 @@ final class GroupDefinitions {
                 region,
                 null,
                 Recorder.RPO.toSeconds() + "s",
-                usesStrictRpo ? GroupSpec.RpoPolicy.STRICT : null,
+                workload.usesStrictRpo() ? GroupSpec.RpoPolicy.STRICT : null,
                 null,
                 List.of(new GroupFile.Server("server", null, null, null, null, disks)),
                 growingBytes == null ? null : Recorder.AUTO_TAKEOVER.toSeconds() + "s",

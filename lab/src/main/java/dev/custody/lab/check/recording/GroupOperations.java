@@ -202,8 +202,7 @@ final class GroupOperations {
     }
 
     private ApplyResult.Change applySize(String region, long sizeBytes) throws IOException {
-        var file =
-                new GroupFile(List.of(GroupDefinitions.defineGroup(group, region, sizeBytes, context.usesStrictRpo)));
+        var file = new GroupFile(List.of(GroupDefinitions.defineGroup(group, region, sizeBytes, context.workload)));
         ApplyResult.GroupChange result = context.client
                 .getRegion(region)
                 .applyGroups(file, false)

@@ -64,7 +64,7 @@ final class GroupWriter {
         long connectMicros = context.history.getNowMicros();
         DiskConnections disks;
         try {
-            disks = DiskConnections.connectGroup(gateway, group, epoch);
+            disks = DiskConnections.connectGroup(context.workload, gateway, group, epoch);
         } catch (IOException _) {
             // The node is down or paused, or the status is out of date.
             return;
@@ -111,7 +111,7 @@ final class GroupWriter {
     }
 
     private boolean isAttachable(Gateway gateway, long epoch) {
-        try (var _ = DiskConnections.connectGroup(gateway, group, epoch)) {
+        try (var _ = DiskConnections.connectGroup(context.workload, gateway, group, epoch)) {
             return true;
         } catch (IOException _) {
             return false;
@@ -125,7 +125,7 @@ final class GroupWriter {
                 .toList();
         readers.forEach(reader -> Thread.startVirtualThread(reader::readUntilStopped));
         boolean usesShortTimeout = random.nextBoolean();
-        var generator = new RoundGenerator(random, lastId);
+        var generator = new RoundGenerator(random, lastId, context.workload.diskBytes());
         try {
             while (!context.isWorkloadStopped()) {
                 writeRound(

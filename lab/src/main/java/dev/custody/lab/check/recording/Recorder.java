@@ -46,19 +46,13 @@ public final class Recorder {
     private final boolean usesAllOperations;
 
     /** The groups are named after {@code seed}, and must not exist. */
-    public Recorder(
-            ClusterClient client,
-            HistoryFile history,
-            long seed,
-            int groupCount,
-            boolean usesAllOperations,
-            boolean usesStrictRpo) {
-        this.usesAllOperations = usesAllOperations;
-        context = new RecordingContext(client, history, usesStrictRpo);
-        groups = IntStream.range(0, groupCount)
-                .mapToObj(index -> "check-%d-%d".formatted(seed, index))
+    public Recorder(ClusterClient client, HistoryFile history, Workload workload) {
+        usesAllOperations = workload.usesAllOperations();
+        context = new RecordingContext(client, history, workload);
+        groups = IntStream.range(0, workload.groupCount())
+                .mapToObj(index -> "check-%d-%d".formatted(workload.seed(), index))
                 .toList();
-        random = new Random(seed);
+        random = new Random(workload.seed());
     }
 
     /** Runs the workload until {@code faultSchedule} returns, and then records each group's final state. */
@@ -144,7 +138,7 @@ public final class Recorder {
                         groups.get(index),
                         regions.get(index % regions.size()),
                         usesAllOperations ? Long.valueOf(CellCodec.BLOCK_BYTES) : null,
-                        context.usesStrictRpo))
+                        context.workload))
                 .toList());
         var applier = new GroupApplier(context.client, new Deadline(RecordingContext.STALL_TIMEOUT), _ -> {});
         for (GroupApplier.Result result : applier.applyFile(file, false)) {

@@ -42,14 +42,14 @@ final class RecordingContext {
 
     final ClusterClient client;
     final HistoryFile history;
-    final boolean usesStrictRpo;
+    final Workload workload;
     private final Map<String, List<Gateway>> gatewaysByRegion = new HashMap<>();
     private final Map<GroupInRegion, GroupView.Status> latestStatuses = new ConcurrentHashMap<>();
     private final Map<String, Long> highestSessionEpochs = new ConcurrentHashMap<>();
     private volatile boolean workloadStopped;
 
-    RecordingContext(ClusterClient client, HistoryFile history, boolean usesStrictRpo) {
-        this.usesStrictRpo = usesStrictRpo;
+    RecordingContext(ClusterClient client, HistoryFile history, Workload workload) {
+        this.workload = workload;
         this.client = client;
         this.history = history;
         for (String region : client.listRegionNames()) {
@@ -131,7 +131,7 @@ final class RecordingContext {
     void recordBackupImage(BackupView backup, Random random) throws IOException {
         history.appendEvent(retryStep(() -> {
             try (var disks = DiskConnections.connectBackup(
-                    chooseGateway(backup.storedIn(), random), backup.group(), backup.id())) {
+                    workload, chooseGateway(backup.storedIn(), random), backup.group(), backup.id())) {
                 return new Event.BackupImage(backup.group(), backup.storedIn(), backup, disks.readImage());
             }
         }));

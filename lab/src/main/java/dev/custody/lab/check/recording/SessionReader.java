@@ -51,7 +51,7 @@ final class SessionReader {
     private void readUntilFailure() throws IOException {
         long connectMicros = context.history.getNowMicros();
         var failed = new AtomicBoolean();
-        try (var disks = DiskConnections.connectGroup(gateway, session.group(), session.epoch())) {
+        try (var disks = DiskConnections.connectGroup(context.workload, gateway, session.group(), session.epoch())) {
             while (!isStopped() && !failed.get()) {
                 long startMicros = context.history.getNowMicros();
                 var _ = disks.readCells(chooseCells()).whenComplete((runs, failure) -> {
@@ -74,7 +74,8 @@ final class SessionReader {
         CellRun write = getLatestWrite.get();
         int diskStart = CellCodec.getDiskIndex(write) * CellCodec.CELLS_PER_DISK;
         int startCell = Math.max(diskStart, write.startCell() - MAX_READ_CELL_COUNT / 2);
-        int endCell = Math.min(diskStart + CellCodec.CELLS_PER_DISK, startCell + MAX_READ_CELL_COUNT);
+        int endCell = Math.min(
+                diskStart + context.workload.diskBytes() / CellCodec.CELL_BYTES, startCell + MAX_READ_CELL_COUNT);
         return new CellRun(startCell, endCell, CellRun.ZERO);
     }
 
