@@ -51,9 +51,8 @@ final class Gateways {
         return new GroupDisks(this, region, selectGateway(group, region), group.getName());
     }
 
-    GroupDisks openBackupDisks(StormGroup group, String backupId) {
-        return new GroupDisks(
-                this, group.getLoserRegion(), selectGateway(group, group.getLoserRegion()), "backup:" + backupId);
+    GroupDisks openBackupDisks(StormGroup group, String region, String backupId) {
+        return new GroupDisks(this, region, selectGateway(group, region), "backup:" + backupId);
     }
 
     /** {@code gatewayIndex} is taken modulo the number of the region's gateways. */

@@ -128,14 +128,20 @@ final class LoadHost implements Closeable {
         cluster.takeOverGroups(listGroups(workloads), StormGroup::getLoserRegion);
         timer.finishPhase("audit_takeover");
         var verifier = new StormVerifier(cluster.listBulkGateways(listGroups(workloads)), parameters, logs);
-        Map<String, List<String>> backupIdsByGroup = cluster.listBackupIds(listGroups(splitWorkloads));
+        Map<String, List<String>> backupIdsByGroup =
+                cluster.listBackupIds(listGroups(splitWorkloads), StormGroup::getLoserRegion);
+        Map<String, List<String>> copyIdsByGroup =
+                cluster.listBackupIds(listGroups(splitWorkloads), StormGroup::survivorRegion);
         List<ParallelTasks.Action> comparisons = new ArrayList<>();
         for (GroupWorkload workload : sortLargestFirst(workloads, GroupWorkload::survivorWrites)) {
             comparisons.add(() -> verifier.verifySurvivor(workload));
             comparisons.add(() -> verifier.verifyStandby(workload));
             if (workload.group().split()) {
+                String groupName = workload.group().getName();
                 comparisons.add(() -> verifier.verifyBackup(
-                        workload, backupIdsByGroup.getOrDefault(workload.group().getName(), List.of())));
+                        workload,
+                        backupIdsByGroup.getOrDefault(groupName, List.of()),
+                        copyIdsByGroup.getOrDefault(groupName, List.of())));
             }
         }
         ParallelTasks.runForEach(comparisons, StormCluster.CONCURRENT_GROUP_COUNT, ParallelTasks.Action::runAction);

@@ -22,11 +22,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the link and the processes of a local cluster during the resync, and kills a node if asked to. It cuts the
+ * Measures the link and the processes of a local cluster from the heal on, and kills a node if asked to. It cuts the
  * link the moment the last group is protected, so that what is verified afterwards is what {@code protected} claimed.
  */
 final class MachineMeter implements TimedResync.Listener, Closeable {
-    /** Counted from the resync command until the last group was protected. */
+    /** Counted from the heal until the audit's cut. */
     record Readings(
             long linkBytes,
             long northToSouthBytes,
@@ -58,6 +58,10 @@ final class MachineMeter implements TimedResync.Listener, Closeable {
     public void startMeasurement() throws IOException {
         readUsage(initialUsageByNode);
         initialLink = link.getStatus();
+    }
+
+    @Override
+    public void handleCommand() {
         if (killDelay != null) {
             killTask = ParallelTasks.startTask(() -> killNode(killDelay));
         }

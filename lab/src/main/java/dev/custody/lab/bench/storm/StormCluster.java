@@ -160,9 +160,16 @@ final class StormCluster {
                 entry -> operations.runJob(requestId, action, entry.getKey(), selectGroups(entry.getValue()), false));
     }
 
-    /** Returns, by group name, the backups that the losing regions hold. */
-    Map<String, List<String>> listBackupIds(List<StormGroup> groups) {
-        return groups.stream().collect(Collectors.groupingBy(StormGroup::getLoserRegion)).entrySet().stream()
+    /** Waits until each group's surviving region holds the copy of its backup. */
+    void awaitBackupCopies(List<StormGroup> groups) throws IOException {
+        waitUntil(
+                "not every backup has a copy in the surviving region",
+                () -> listBackupIds(groups, StormGroup::survivorRegion).size() == groups.size());
+    }
+
+    /** Returns, by group name, the backups that the region of {@code getRegion} holds. */
+    Map<String, List<String>> listBackupIds(List<StormGroup> groups, Function<StormGroup, String> getRegion) {
+        return groups.stream().collect(Collectors.groupingBy(getRegion)).entrySet().stream()
                 .flatMap(entry ->
                         client
                                 .getRegion(entry.getKey())

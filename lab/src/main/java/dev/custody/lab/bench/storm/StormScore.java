@@ -23,9 +23,11 @@ import org.jspecify.annotations.Nullable;
  * null if the run did not measure it.
  */
 record StormScore(
+        double decisionDelaySeconds,
         double standDownSeconds,
         @Nullable Fencing fencing,
         Distribution protectionSeconds,
+        @Nullable Double lastBackupCopySeconds,
         Distribution samplingErrorSeconds,
         long relapsedGroupCount,
         LinkLimit linkLimit,
@@ -70,9 +72,11 @@ record StormScore(
                 .streamLatencySeconds(resync.commandNanos(), resync.endNanos())
                 .toArray());
         return new StormScore(
+                toSeconds(resync.commandNanos() - resync.healNanos()),
                 toSeconds(resync.stoodDownNanos() - resync.commandNanos()),
                 parameters.loserWriteIntervalMillis() == 0 ? null : measureFencing(record),
                 protection,
+                resync.copiedNanos() == null ? null : toSeconds(resync.copiedNanos() - resync.commandNanos()),
                 Distribution.summarizeValues(samples.stream()
                         .mapToDouble(sample -> toSeconds(sample.protectedNanos() - sample.unprotectedNanos()))),
                 samples.stream().filter(Sample::relapsed).count(),

@@ -57,6 +57,15 @@ final class StormSummary {
                 protection.p99(),
                 protection.max(),
                 score.relapsedGroupCount());
+        addRow(
+                "From the heal",
+                "command %.2f s, mean %.2f s, last %.2f s",
+                score.decisionDelaySeconds(),
+                score.decisionDelaySeconds() + protection.mean(),
+                score.decisionDelaySeconds() + protection.max());
+        if (score.lastBackupCopySeconds() != null) {
+            addRow("Backups in both regions", "%.2f s", score.lastBackupCopySeconds());
+        }
         Distribution error = score.samplingErrorSeconds();
         addRow(
                 "Sampling",

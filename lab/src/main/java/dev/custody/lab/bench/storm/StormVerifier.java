@@ -40,18 +40,28 @@ final class StormVerifier {
         }
     }
 
-    /** The backup must hold every acknowledged write of the losing side. It may hold the one that was refused. */
-    void verifyBackup(GroupWorkload workload, List<String> backupIds) throws IOException {
-        if (backupIds.size() != 1) {
-            mismatches.add("backup %s: found backupIds=%s, expected one"
-                    .formatted(workload.group().getName(), backupIds));
+    /** {@code copyIds} are the backups in the surviving region, which the audit's cut may have left without one. */
+    void verifyBackup(GroupWorkload workload, List<String> backupIds, List<String> copyIds) throws IOException {
+        boolean hasCopy = parameters.awaitsCopies() || !copyIds.isEmpty();
+        if (backupIds.size() != 1 || (hasCopy && !copyIds.equals(backupIds))) {
+            mismatches.add("backup %s: found backupIds=%s and copyIds=%s, expected one ID"
+                    .formatted(workload.group().getName(), backupIds, copyIds));
             return;
         }
-        try (GroupDisks disks = gateways.openBackupDisks(workload.group(), backupIds.getFirst())) {
+        compareBackup("backup", workload, workload.group().getLoserRegion(), backupIds.getFirst());
+        if (hasCopy) {
+            compareBackup("backup copy", workload, workload.group().survivorRegion(), backupIds.getFirst());
+        }
+    }
+
+    /** The backup must hold every acknowledged write of the losing side. It may hold the one that was refused. */
+    private void compareBackup(String copyName, GroupWorkload workload, String region, String backupId)
+            throws IOException {
+        try (GroupDisks disks = gateways.openBackupDisks(workload.group(), region, backupId)) {
             int acknowledgedCount = countAcknowledged(workload, Side.LOSER);
             int prefixCount =
                     findPrefix(disks, workload.loserSchedule().listWrites(acknowledgedCount + 1), acknowledgedCount);
-            compareDisks("backup", disks, workload, Side.LOSER, prefixCount);
+            compareDisks(copyName, disks, workload, Side.LOSER, prefixCount);
         }
     }
 

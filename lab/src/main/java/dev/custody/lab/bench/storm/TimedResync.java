@@ -14,11 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The measured part of a storm, from the heal until every group is protected. The times are those of {@link StormClock}.
  *
  * @param stoodDownNanos when the answer arrived that every losing side is sealed
+ * @param copiedNanos when the answer arrived that both regions hold every backup; null if that was not awaited
  * @param samplesByGroupIndex of every written group
  * @param placements of the split groups, just before the command
  */
@@ -27,31 +29,38 @@ record TimedResync(
         long commandNanos,
         long stoodDownNanos,
         long endNanos,
+        @Nullable Long copiedNanos,
         Map<Integer, ProtectionSampler.Sample> samplesByGroupIndex,
         List<EstimateSampler.Estimate> estimates,
         List<TransferPlacement> placements) {
     private static final Duration END_POLL_INTERVAL = Duration.ofMillis(5);
 
-    /** Called just before the resync command, and as soon as every group is protected. */
+    /** Called at the heal, just before the resync command, and as soon as nothing more is awaited. */
     interface Listener {
         Listener NONE = new Listener() {};
 
         default void startMeasurement() throws IOException {}
 
+        default void handleCommand() {}
+
         default void finishMeasurement() throws IOException {}
     }
 
-    /** Like an operator, it issues the resync once both regions show the split. */
+    /** Like an operator, it issues the resync once both regions show the split and the decision delay has passed. */
     static TimedResync runResync(
             StormCluster cluster, StormParameters parameters, long healNanos, Listener listener, PhaseTimer timer)
             throws IOException {
         List<StormGroup> splitGroups = StormGroup.listSplitGroups(parameters);
+        listener.startMeasurement();
         try (var unsplitSampler = new ProtectionSampler(cluster, StormGroup.listUnsplitGroups(parameters), healNanos)) {
             cluster.awaitSplits(splitGroups);
             List<TransferPlacement> placements = TransferPlacement.queryPlacements(cluster, splitGroups);
             timer.finishPhase("detect_split");
+            Polling.sleepFor(
+                    Duration.ofMillis(parameters.decisionDelayMillis()).minusNanos(StormClock.readNanos() - healNanos));
+            timer.finishPhase("decision_delay");
             String requestId = UUID.randomUUID().toString();
-            listener.startMeasurement();
+            listener.handleCommand();
             long commandNanos = StormClock.readNanos();
             try (var splitSampler = new ProtectionSampler(cluster, splitGroups, commandNanos);
                     var estimateSampler = new EstimateSampler(cluster, requestId, splitGroups)) {
@@ -59,6 +68,11 @@ record TimedResync(
                 long stoodDownNanos = StormClock.readNanos();
                 awaitProtection(cluster.getTimeout(), splitSampler, unsplitSampler);
                 long endNanos = StormClock.readNanos();
+                Long copiedNanos = null;
+                if (parameters.awaitsCopies()) {
+                    cluster.awaitBackupCopies(splitGroups);
+                    copiedNanos = StormClock.readNanos();
+                }
                 listener.finishMeasurement();
                 Map<Integer, ProtectionSampler.Sample> samples = new HashMap<>(splitSampler.getSamples());
                 samples.putAll(unsplitSampler.getSamples());
@@ -68,6 +82,7 @@ record TimedResync(
                         commandNanos,
                         stoodDownNanos,
                         endNanos,
+                        copiedNanos,
                         samples,
                         estimateSampler.listEstimates(),
                         placements);

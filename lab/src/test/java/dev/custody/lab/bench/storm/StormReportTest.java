@@ -73,7 +73,14 @@ class StormReportTest {
         var record = new StormRecord(
                 new double[] {2},
                 new TimedResync(
-                        99 * SECOND, 100 * SECOND, 101 * SECOND, 110 * SECOND, Map.of(0, sample), ESTIMATES, List.of()),
+                        99 * SECOND,
+                        100 * SECOND,
+                        101 * SECOND,
+                        110 * SECOND,
+                        null,
+                        Map.of(0, sample),
+                        ESTIMATES,
+                        List.of()),
                 new ServerLogs(Map.of(0, survivorLog), Map.of(0, loserLog), 110 * SECOND),
                 new Verification(List.of(), Map.of(0, standbyWriteCount), 6),
                 null);

@@ -102,6 +102,18 @@ public final class StormOptions {
     private Duration cutDuration;
 
     @Option(
+            names = "--decision-delay",
+            paramLabel = "DURATION",
+            defaultValue = "0s",
+            description = "From the heal to the resync command, which also waits until both regions show the split.")
+    private Duration decisionDelay;
+
+    @Option(
+            names = "--await-copies",
+            description = "Before the audit, wait until both regions hold every backup, and time that.")
+    private boolean awaitsCopies;
+
+    @Option(
             names = "--write-rate",
             paramLabel = "SIZE",
             defaultValue = "0",
@@ -173,6 +185,8 @@ public final class StormOptions {
                 data,
                 survivor,
                 cutDuration.toMillis(),
+                decisionDelay.toMillis(),
+                awaitsCopies,
                 writeBytesPerSecond,
                 unsplitWriteBytesPerSecond,
                 Objects.requireNonNullElse(writtenDisksPerGroup, maxDisksPerGroup),

@@ -27,6 +27,8 @@ public record StormParameters(
         DataKind data,
         Survivor survivor,
         long cutDurationMillis,
+        long decisionDelayMillis,
+        boolean awaitsCopies,
         long writeBytesPerSecond,
         long unsplitWriteBytesPerSecond,
         int writtenDisksPerGroup,
