@@ -17,6 +17,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.PeerBranchStatus;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -69,7 +70,10 @@ record GroupDescriber(
                         ? null
                         : fork.snapshot().timeMillis(),
                 state.findLastWriteMillis(),
-                transfers.getCeilingBytesPerSecond());
+                transfers.getCeilingBytesPerSecond(),
+                custody.isSplit()
+                        ? new PeerBranchStatus(mirror.computeAgeSeconds(), 0, divergedSize.dataBytes(), 0, null)
+                        : null);
     }
 
     GroupReply.Detail buildDetail(@Nullable String afterBackupId) {

@@ -91,7 +91,11 @@ public record Backup(
         /** The only kind that expires. */
         @Wire(4)
         @Stored("DELETE_GROUP")
-        DELETE_GROUP
+        DELETE_GROUP,
+        /** The newest snapshot that the peer mirrored during a split. Its seal time is when the peer took it. */
+        @Wire(5)
+        @Stored("PEER_BRANCH")
+        PEER_BRANCH
     }
 
     public boolean hasExpired(long nowMillis) {

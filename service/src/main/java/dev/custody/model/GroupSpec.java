@@ -2,6 +2,7 @@ package dev.custody.model;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param autoTakeoverMillis the peer's silence after which the standby takes over. It saves the operator's reaction
  *     time, and is null by default because every link cut then splits the group (journal/automatic-takeover.md).
+ * @param splitMirroring whether the sides of a split mirror into peer branches; absent, and so true, in data of 0.1.0
  */
 public record GroupSpec(
         @Wire(1) @Stored("name") String name,
@@ -17,7 +19,13 @@ public record GroupSpec(
         @Wire(4) @Stored("rpoPolicy") RpoPolicy rpoPolicy,
         @Wire(5) @Stored("labels") Map<String, String> labels,
         @Wire(6) @Stored("servers") List<ServerSpec> servers,
-        @Wire(7) @Stored("autoTakeoverMillis") @Nullable Long autoTakeoverMillis) {
+        @Wire(7) @Stored("autoTakeoverMillis") @Nullable Long autoTakeoverMillis,
+        @Wire(8) @Stored("splitMirroring") Boolean splitMirroring) {
+
+    public GroupSpec {
+        splitMirroring = Objects.requireNonNullElse(splitMirroring, true);
+    }
+
     public GroupSpec(
             String name,
             int priority,
@@ -25,7 +33,7 @@ public record GroupSpec(
             RpoPolicy rpoPolicy,
             Map<String, String> labels,
             List<ServerSpec> servers) {
-        this(name, priority, rpoMillis, rpoPolicy, labels, servers, null);
+        this(name, priority, rpoMillis, rpoPolicy, labels, servers, null, true);
     }
     /** Whether writers are slowed to hold the recovery point objective. */
     public enum RpoPolicy {
@@ -44,7 +52,7 @@ public record GroupSpec(
 
     /** The result never takes over automatically, because it is a clone or a deleted group. */
     public GroupSpec withServers(String newName, List<ServerSpec> newServers) {
-        return new GroupSpec(newName, priority, rpoMillis, rpoPolicy, labels, newServers);
+        return new GroupSpec(newName, priority, rpoMillis, rpoPolicy, labels, newServers, null, splitMirroring);
     }
 
     /** Only a deleted group has no servers. Its log stays, for its backups and for a later group of the same name. */

@@ -693,7 +693,7 @@ components:
         request_id: {type: string}
         operator: {type: string}
         spec: {$ref: '#/components/schemas/GroupSpec'}
-        cause: {type: string, enum: [stand_down, restore_in_place, delete_group]}
+        cause: {type: string, enum: [stand_down, restore_in_place, delete_group, peer_branch]}
         held: {type: boolean}
         stored_in:
           description: The region that holds this backup or copy
@@ -769,6 +769,9 @@ components:
           type: string
         rpo_millis: {type: integer, format: int64, description: In place of rpo; a GroupSpec is therefore a valid group}
         auto_takeover_millis: {type: [integer, 'null'], format: int64, description: In place of auto_takeover}
+        split_mirroring:
+          description: Whether each side of a split, and each stand-down's backup, is also stored in the other region; default true
+          type: boolean
     GroupFile.Server:
       type: object
       additionalProperties: false
@@ -1245,6 +1248,7 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         servers: {type: array, items: {$ref: '#/components/schemas/ServerSpec'}}
         auto_takeover_millis: {type: [integer, 'null'], format: int64}
+        split_mirroring: {type: boolean}
     ServerSpec:
       type: object
       properties:

@@ -103,7 +103,8 @@ final class FakeRegion implements Region, GroupClient {
                 false,
                 null,
                 null,
-                1);
+                1,
+                null);
     }
 
     /** Each page holds one backup. */

@@ -228,7 +228,8 @@ public final class InMemoryGroup {
                 false,
                 null,
                 null,
-                1);
+                1,
+                null);
         return new GroupReply.Detail(status, spec, List.of(), List.of(backup), false);
     }
 }

@@ -102,7 +102,8 @@ final class AutomaticTakeoverTest {
                 spec.rpoPolicy(),
                 spec.labels(),
                 spec.servers(),
-                PERIOD.toMillis());
+                PERIOD.toMillis(),
+                true);
         pair.north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(enabled, false));
         pair.awaitMirrored();
         pair.scheduler.runFor(Duration.ofSeconds(2));

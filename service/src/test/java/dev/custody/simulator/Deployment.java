@@ -57,7 +57,8 @@ final class Deployment {
                 spec.rpoPolicy(),
                 spec.labels(),
                 servers,
-                autoTakeoverMillis);
+                autoTakeoverMillis,
+                spec.splitMirroring());
     }
 
     static GroupSpec replacePolicy(GroupSpec spec, GroupSpec.RpoPolicy policy) {

@@ -26,7 +26,8 @@ public record GroupFile(@Nullable List<Group> groups) {
             @Nullable List<Server> servers,
             @Nullable String autoTakeover,
             @Nullable Long rpoMillis,
-            @Nullable Long autoTakeoverMillis) {
+            @Nullable Long autoTakeoverMillis,
+            @Nullable Boolean splitMirroring) {
         public Group(
                 @Nullable String name,
                 @Nullable String activeRegion,
@@ -35,7 +36,7 @@ public record GroupFile(@Nullable List<Group> groups) {
                 GroupSpec.@Nullable RpoPolicy rpoPolicy,
                 @Nullable Map<String, String> labels,
                 @Nullable List<Server> servers) {
-            this(name, activeRegion, priority, rpo, rpoPolicy, labels, servers, null, null, null);
+            this(name, activeRegion, priority, rpo, rpoPolicy, labels, servers, null, null, null, null);
         }
     }
 

@@ -76,7 +76,8 @@ public final class GroupFileValidator {
                 convertList("server", group.servers(), MAX_SERVER_COUNT, GroupFile.Server::name, this::convertServer),
                 autoTakeover == null
                         ? null
-                        : addLocation("auto_takeover", () -> parseMillis(autoTakeover, MIN_AUTO_TAKEOVER)));
+                        : addLocation("auto_takeover", () -> parseMillis(autoTakeover, MIN_AUTO_TAKEOVER)),
+                requireNonNullElse(group.splitMirroring(), true));
         checkGroupTotals(spec);
         return new ValidGroup(spec, activeRegion);
     }

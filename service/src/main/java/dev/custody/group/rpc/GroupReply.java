@@ -7,6 +7,7 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.model.Reprotection;
 import dev.custody.model.ServerCondition;
@@ -40,6 +41,7 @@ public sealed interface GroupReply {
      * @param requestRecordCount how many records the request table has ever received
      * @param lastWriteTimeMillis null if there has been no write since the region was last standby
      * @param linkBytesPerSecond the configured ceiling of the region's sending direction
+     * @param peerBranch null unless the group is split, or this region holds a branch of its peer
      */
     @Wire(1)
     record Status(
@@ -68,7 +70,8 @@ public sealed interface GroupReply {
             @Wire(22) boolean deleted,
             @Wire(23) @Nullable Long forkTimeMillis,
             @Wire(24) @Nullable Long lastWriteTimeMillis,
-            @Wire(25) long linkBytesPerSecond)
+            @Wire(25) long linkBytesPerSecond,
+            @Wire(27) @Nullable PeerBranchStatus peerBranch)
             implements GroupReply {}
 
     /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first. */

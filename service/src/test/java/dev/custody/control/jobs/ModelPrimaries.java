@@ -134,7 +134,8 @@ final class ModelPrimaries implements GroupClient {
                         false,
                         null,
                         null,
-                        1);
+                        1,
+                        null);
             case GroupRequest.GetResyncProgress _ ->
                 new GroupReply.ResyncProgress(true, true, 0, 0, RateHistory.EMPTY, 0, 1, Reprotection.PROTECTED);
             case GroupRequest.StandDown command -> standDown(primary, command);

@@ -37,6 +37,7 @@ final class GroupDefinitions {
                 List.of(new GroupFile.Server("server", null, null, null, null, disks)),
                 growingBytes == null ? null : Recorder.AUTO_TAKEOVER.toSeconds() + "s",
                 null,
+                null,
                 null);
     }
 }
