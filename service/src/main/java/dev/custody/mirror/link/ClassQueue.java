@@ -40,7 +40,7 @@ final class ClassQueue {
 
     void applyGrant(CreditGrant grant) {
         limitBytes = grant.limitBytes().get(trafficClass.getIndex());
-        criticalBytes = grant.criticalBytes();
+        criticalBytes = trafficClass == TrafficClass.UNPROTECTED ? grant.criticalBytes() : Long.MAX_VALUE;
     }
 
     void adjustCharge(long byteCount) {

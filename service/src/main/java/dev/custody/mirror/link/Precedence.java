@@ -3,11 +3,12 @@ package dev.custody.mirror.link;
 /**
  * A flow's position in the schedule.
  *
- * @param rank orders unprotected flows, lowest first
+ * @param rank orders the flows of an ordered class, lowest first
  * @param weight the flow's share of a class that is not ordered
  */
 public record Precedence(TrafficClass trafficClass, int rank, double weight) {
-    public static final Precedence BACKGROUND = new Precedence(TrafficClass.BACKGROUND, 0, 1);
+    /** Goes before the background flows of every group priority. */
+    public static final Precedence BACKGROUND = createBackground(0);
 
     private static final long MIN_SLACK_MILLIS = 15_000;
     private static final long MAX_SLACK_MILLIS = 60_000;
@@ -26,5 +27,10 @@ public record Precedence(TrafficClass trafficClass, int rank, double weight) {
     /** Within one {@code priority}, groups that never split go before resyncs. */
     public static Precedence createUnprotected(int priority, boolean isResync) {
         return new Precedence(TrafficClass.UNPROTECTED, 2 * priority + (isResync ? 1 : 0), 1);
+    }
+
+    /** For a flow that uses the link time that the other classes leave. */
+    public static Precedence createBackground(int priority) {
+        return new Precedence(TrafficClass.BACKGROUND, priority, 1);
     }
 }

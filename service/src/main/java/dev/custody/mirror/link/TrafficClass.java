@@ -13,6 +13,7 @@ public enum TrafficClass {
     /** The flows of {@link #UNPROTECTED} again, with equal shares, so that the strict order starves none of them. */
     AGING(1),
 
+    /** Peer branches and copies of backups, in strict order. */
     BACKGROUND(0.2);
 
     static final List<TrafficClass> ALL = List.of(values());
@@ -34,7 +35,7 @@ public enum TrafficClass {
 
     /** Returns whether flows go by rank and then fewest remaining bytes, rather than sharing by weight. */
     boolean isOrdered() {
-        return this == UNPROTECTED;
+        return this == UNPROTECTED || this == BACKGROUND;
     }
 
     boolean includes(Precedence precedence) {

@@ -112,6 +112,24 @@ class LinkSchedulingTest {
     }
 
     @Test
+    void fillsIdleLinkWithBackgroundFlowsByPriorityThenSize() {
+        var region = new ModelRegion(3, RATE, RATE);
+        List<ModelFlow> flows = List.of(
+                region.startFlow(9, 300 * MB, Precedence.createBackground(1)),
+                region.startFlow(4, 100 * MB, Precedence.createBackground(5)),
+                region.startFlow(2, 200 * MB, Precedence.createBackground(5)),
+                region.startFlow(4, 400 * MB, Precedence.createBackground(5)));
+
+        region.runUntilDelivered(flows);
+
+        double limitSeconds = 0;
+        for (ModelFlow flow : flows) {
+            limitSeconds += (double) flow.totalBytes / RATE;
+            assertThat(flow.completionSeconds).isBetween(limitSeconds, 1.03 * limitSeconds + 0.5);
+        }
+    }
+
+    @Test
     void givesUnprotectedGroupsOneFifthAndStarvesNone() {
         var region = new ModelRegion(3, RATE, RATE);
         ModelFlow protectedFlow = region.startFlow(1, ENDLESS_BYTES, PROTECTED);
