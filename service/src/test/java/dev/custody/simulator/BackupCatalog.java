@@ -2,6 +2,7 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.GroupReply.Detail;
 import dev.custody.model.Backup;
 import dev.custody.model.LostRange;
 import java.time.Duration;
@@ -27,6 +28,13 @@ final class BackupCatalog {
 
     BackupCatalog(GroupOracle versions) {
         this.versions = versions;
+    }
+
+    /** Lists the backups of the region's own writes, without its copies of the peer's. */
+    static List<Backup> listOriginals(Detail detail, String regionName) {
+        return detail.backups().stream()
+                .filter(backup -> backup.region().equals(regionName))
+                .toList();
     }
 
     Content getContent(String backupId) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply.Detail;
 import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.model.Backup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -56,12 +57,10 @@ final class ContinuityChecks implements ClientChecks {
                 .filter(event -> List.of("release", "failover").contains(event.action()))
                 .count();
         boolean followsRelease = releaseCount > knownReleaseCount;
-        if (detail.backups().size() > knownBackupCount) {
+        List<Backup> backups = BackupCatalog.listOriginals(detail, regionName);
+        if (backups.size() > knownBackupCount) {
             expectedBackups.add(new ExpectedBackup(
-                    detail.backups().get(knownBackupCount).id(),
-                    acknowledged,
-                    unanswered,
-                    followsRelease || !hasAttached));
+                    backups.get(knownBackupCount).id(), acknowledged, unanswered, followsRelease || !hasAttached));
         } else if (followsRelease || !hasAttached) {
             assertThat(found.includes(acknowledged))
                     .as("%s, which lacks acknowledged %s", context, acknowledged)
@@ -71,7 +70,7 @@ final class ContinuityChecks implements ClientChecks {
                     .as("%s, expected acknowledged %s or one of %s", context, acknowledged, unanswered)
                     .isTrue();
         }
-        knownBackupCount = detail.backups().size();
+        knownBackupCount = backups.size();
         knownReleaseCount = releaseCount;
         hasAttached = true;
     }

@@ -31,7 +31,8 @@ final class CustodyChecks {
     /** Each stand-down followed a strictly higher takeover of the peer, and labelled its backup with its own epoch. */
     private static void checkStandDowns(Detail local, Detail peer, String regionName) {
         long heldEpoch = 0;
-        Iterator<Backup> backups = local.backups().iterator();
+        Iterator<Backup> backups =
+                BackupCatalog.listOriginals(local, regionName).iterator();
         for (HistoryEvent event : local.history()) {
             if (event.action().equals("stand_down")) {
                 Backup backup = backups.next();

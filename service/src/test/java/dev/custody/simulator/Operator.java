@@ -162,7 +162,8 @@ final class Operator {
         assertThat(detail.history().stream().filter(this::isOwnRequest).map(HistoryEvent::requestId))
                 .as("requests that changed %s in %s", status.name(), region.getName())
                 .containsExactlyInAnyOrderElementsOf(doneRequestIds);
-        assertThat(detail.backups().stream().map(Backup::id))
+        assertThat(BackupCatalog.listOriginals(detail, region.getName()).stream()
+                        .map(Backup::id))
                 .as("backups of %s in %s", status.name(), region.getName())
                 .containsExactlyInAnyOrderElementsOf(reportedBackupIds);
     }

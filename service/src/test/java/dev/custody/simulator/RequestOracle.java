@@ -87,6 +87,8 @@ record RequestOracle(RegionRecord local, RegionRecord peer, BackupCatalog backup
         expectedIds.addAll(listTargetIds(peer.listDoneJobs(JobAction.COPY_BACKUP)));
         expectedIds.removeAll(listTargetIds(local.listDoneJobs(JobAction.DELETE_BACKUP)));
         Set<String> allowedIds = new HashSet<>(expectedIds);
+        peer.listDoneJobs(JobAction.RESYNC, JobAction.RESEED)
+                .forEach(job -> allowedIds.add(getResult(job).backupId()));
         allowedIds.addAll(listTargetIds(peer.listOwnJobs().stream()
                 .filter(job -> getAction(job) == JobAction.COPY_BACKUP
                         && List.of(Outcome.DONE, Outcome.FAILED)

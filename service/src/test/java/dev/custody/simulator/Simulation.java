@@ -115,7 +115,9 @@ final class Simulation implements SeededRun {
 
     private int countBackups(String groupName) {
         return sites.stream()
-                .mapToInt(site -> site.awaitStatus(groupName).backupCount())
+                .mapToInt(site -> BackupCatalog.listOriginals(
+                                site.awaitDetail(groupName), site.region().getName())
+                        .size())
                 .sum();
     }
 

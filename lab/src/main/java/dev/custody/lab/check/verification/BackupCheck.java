@@ -36,12 +36,15 @@ final class BackupCheck {
     /** A group's requests for backups do not overlap in a region, so the order of their answers is that of their effects. */
     private static void checkList(GroupRecord record, StoredBackups stored) {
         Set<@Nullable String> expectedIds = new HashSet<>();
+        Set<@Nullable String> secondCopyIds = new HashSet<>();
         Set<@Nullable String> heldIds = new HashSet<>();
         for (JobAnswer answer : record.listCompletedRequests()) {
             String backupId = answer.targetBackupId();
             if (!answer.region().equals(stored.region())) {
                 if (answer.action() == JobAction.COPY_BACKUP) {
                     expectedIds.add(backupId);
+                } else if (GroupRecord.isStandDown(answer)) {
+                    secondCopyIds.add(answer.result().backupId());
                 }
             } else if (GroupRecord.createsBackup(answer)) {
                 expectedIds.add(answer.result().backupId());
@@ -56,6 +59,8 @@ final class BackupCheck {
                 }
             }
         }
+        secondCopyIds.retainAll(stored.backupIds());
+        expectedIds.addAll(secondCopyIds);
         if (!expectedIds.equals(new HashSet<>(stored.backupIds()))) {
             record.reportViolation(
                     Promise.KEPT_BACKUP,
