@@ -2,6 +2,7 @@ package dev.custody.group;
 
 import dev.custody.custody.PeerRecord;
 import dev.custody.group.command.SpaceReservations;
+import dev.custody.group.delta.ChunkRelay;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
@@ -40,6 +41,7 @@ public final class Shard {
     private final ShardServices services;
     private final RoutingGroupClient client;
     private final ReplicaManager replicaManager;
+    private final ChunkRelay chunkRelay;
     private final LocalClients localClients = new LocalClients();
 
     public Shard(ShardContext context, ShardStore store, TransferScheduler transfers) {
@@ -66,6 +68,7 @@ public final class Shard {
                 context.catalog(),
                 services.store(),
                 (groupId, layers, encodedState) -> new GroupReplica(groupId, layers, encodedState, services));
+        this.chunkRelay = new ChunkRelay(context.regionNetwork(), replicaManager);
     }
 
     /** Prepares the codec of log entries, so that no event loop does so during the first custody change. */
@@ -111,6 +114,7 @@ public final class Shard {
             case GroupMessage.RetryLater retry -> client.handleRetryLater(retry);
             case GroupMessage.ClientsQuery query -> services.attachments().answerQuery(sender.name(), query);
             case GroupMessage.ClientsAnswer answer -> services.attachments().handleAnswer(sender.name(), answer);
+            case GroupMessage.RelayedChunk relayed -> deliverToPrimary(relayed.peerNode(), relayed.chunk());
             case GroupMessage.ForwardedQuery(String peerNode, CustodyQuery query) ->
                 deferReport(query, () -> deliverToPrimary(peerNode, query));
         }
@@ -127,6 +131,9 @@ public final class Shard {
 
     /** Chunks and their feedback are not deferred, because their timing is the scheduler's measure of the link. */
     private void handleMirrorMessage(NodeId sender, MirrorMessage message) {
+        if (message instanceof MirrorMessage.DeltaChunk chunk) {
+            chunkRelay.relayChunk(sender.name(), chunk);
+        }
         if (message instanceof CustodyQuery || message instanceof MirrorMessage.CustodyAnswer) {
             deferReport(message, () -> routeMirrorMessage(sender, message));
         } else {

@@ -3,6 +3,7 @@ package dev.custody.mirror;
 import dev.custody.model.Backup;
 import dev.custody.model.LostRange;
 import dev.custody.model.Wire;
+import dev.custody.replication.PayloadSharing;
 import dev.custody.transport.Message;
 import java.util.List;
 import java.util.UUID;
@@ -43,6 +44,7 @@ public sealed interface MirrorMessage extends Message {
      * @param precedingAddress the end of the previous chunk on this stripe, which has arrived unless it was lost
      * @param bypassesLog whether the standby should store the blocks in bulk files
      * @param completed the target snapshot, in the last chunk only
+     * @param sharing if not null, the chunk is sent to its entry node, which passes it to the standby's other replicas
      */
     @Wire(8)
     record DeltaChunk(
@@ -55,8 +57,34 @@ public sealed interface MirrorMessage extends Message {
             @Wire(7) long endAddress,
             @Wire(8) ChunkPayload payload,
             @Wire(9) boolean bypassesLog,
-            @Wire(10) @Nullable Snapshot completed)
+            @Wire(10) @Nullable Snapshot completed,
+            @Wire(15) @Nullable PayloadSharing sharing)
             implements MirrorMessage {
+        public DeltaChunk(
+                UUID groupId,
+                Delta delta,
+                long round,
+                int stripeIndex,
+                long precedingAddress,
+                long startAddress,
+                long endAddress,
+                ChunkPayload payload,
+                boolean bypassesLog,
+                @Nullable Snapshot completed) {
+            this(
+                    groupId,
+                    delta,
+                    round,
+                    stripeIndex,
+                    precedingAddress,
+                    startAddress,
+                    endAddress,
+                    payload,
+                    bypassesLog,
+                    completed,
+                    null);
+        }
+
         @Override
         public boolean isBulk() {
             return true;
@@ -76,6 +104,7 @@ public sealed interface MirrorMessage extends Message {
             return withPayload(ChunkPayload.EMPTY);
         }
 
+        /** The result has no {@code sharing}, whose ID stands for the old payload. */
         public DeltaChunk withPayload(ChunkPayload newPayload) {
             return new DeltaChunk(
                     groupId,
@@ -142,13 +171,19 @@ public sealed interface MirrorMessage extends Message {
             @Wire(3) long round,
             @Wire(4) long endAddress) implements ChunkFeedback {}
 
-    /** The blocks below {@code stagedAddress} are committed. {@code gap} means that the sender must continue from there. */
+    /**
+     * The blocks below {@code stagedAddress} are committed.
+     *
+     * @param gap the sender must continue from {@code stagedAddress}
+     * @param entryNodes the nodes for the {@link PayloadSharing} of further chunks
+     */
     @Wire(12)
     record ChunkAcknowledgement(
             @Wire(1) UUID groupId,
             @Wire(2) UUID targetId,
             @Wire(3) long round,
             @Wire(4) long stagedAddress,
-            @Wire(5) boolean gap)
+            @Wire(5) boolean gap,
+            @Wire(15) List<String> entryNodes)
             implements ChunkFeedback {}
 }

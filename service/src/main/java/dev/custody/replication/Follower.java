@@ -50,7 +50,7 @@ final class Follower implements Role {
         ackedPlacementVersion = replica.getPlacement().version();
         ackTask = new CoalescedTask(context.loop(), this::sendAck);
         applyTask = new CoalescedTask(context.loop(), this::applyEntries);
-        joiner = new PayloadJoiner(context::getTickCount);
+        joiner = new PayloadJoiner(context, replica);
     }
 
     NodeId getPrimaryNode() {
@@ -133,7 +133,7 @@ final class Follower implements Role {
         applyTask.close();
     }
 
-    private void receiveJoinedEntries() {
+    void receiveJoinedEntries() {
         for (AppendEntries append = joiner.pollAppend(matchIndex);
                 append != null;
                 append = joiner.pollAppend(matchIndex)) {

@@ -115,9 +115,20 @@ final class FollowerProgress {
         }
     }
 
-    /** See {@link PayloadTracker#assignDelivery}. Only the window bounds a follower that commits do not wait for. */
-    Delivery assignDelivery(long index, int byteCount) {
-        return isNearlyCaughtUp() ? payloads.assignDelivery(index, byteCount) : Delivery.INLINE;
+    Delivery chooseDelivery() {
+        return logSender != null && logSender.acceptsPayloads() ? payloads.chooseDelivery() : Delivery.INLINE;
+    }
+
+    PayloadTracker getPayloads() {
+        return payloads;
+    }
+
+    /** Resends the payloads that another follower, which has failed, may not have forwarded. */
+    void handleForwarderFailure() {
+        payloads.endFallback();
+        if (payloads.hasUnackedPayloads()) {
+            startLogSession(log.getLastIndex());
+        }
     }
 
     void sendUpdates() {

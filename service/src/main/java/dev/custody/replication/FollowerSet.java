@@ -3,6 +3,7 @@ package dev.custody.replication;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.replication.PayloadTracker.Delivery;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -116,8 +117,19 @@ final class FollowerSet {
         return !isRequired(sender);
     }
 
-    void distributePayload(BlockBatch blocks) {
-        context.payloadRouter().distributePayload(primary, blocks, followers.values());
+    /** See {@link ReplicatedLog#listEntryNodes}. */
+    List<String> listEntryNodes() {
+        List<NodeId> nodes = new ArrayList<>(List.of(context.localNode()));
+        nodes.addAll(listFollowers(follower -> follower.chooseDelivery() == Delivery.FORWARDED));
+        return nodes.stream().map(NodeId::name).toList();
+    }
+
+    void distributePayload(BlockBatch blocks, @Nullable PayloadSharing sharing) {
+        // An entry node that has failed since may have reached the primary alone.
+        boolean isShared = sharing != null
+                && (sharing.entryNode().equals(context.localNode().name())
+                        || context.detector().isAvailable(sharing.entryNode()));
+        context.payloadRouter().distributePayload(primary, blocks, isShared ? sharing : null, followers.values());
     }
 
     void sendUpdates() {
@@ -220,6 +232,7 @@ final class FollowerSet {
             if (!targets.contains(follower.getNode())) {
                 followers.remove(follower.getNode());
                 follower.close();
+                followers.values().forEach(FollowerProgress::handleForwarderFailure);
             }
         }
         targets.forEach(node -> followers.computeIfAbsent(node, _ -> new FollowerProgress(context, primary, node)));

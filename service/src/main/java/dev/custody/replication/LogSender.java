@@ -73,6 +73,11 @@ final class LogSender {
         return reachedEnd;
     }
 
+    /** Only the window bounds a follower that commits do not wait for, and payloads are outside it. */
+    boolean acceptsPayloads() {
+        return streaming && isAwaited();
+    }
+
     boolean isWaitingForWindow() {
         return waitingForWindow;
     }
@@ -231,7 +236,8 @@ final class LogSender {
                 entries,
                 sentCommitIndex,
                 sentConfirmationRound,
-                ackRequested);
+                ackRequested,
+                payloads.listSharedPayloads(nextIndex, entries.size()));
         if (ackRequested) {
             context.outbox().send(followerNode, append);
         } else {

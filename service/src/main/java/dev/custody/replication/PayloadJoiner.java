@@ -2,6 +2,7 @@ package dev.custody.replication;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
+import dev.custody.replication.ReplicationMessage.PayloadReference;
 import dev.custody.storage.LogEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +20,18 @@ final class PayloadJoiner {
     /** A payload counts as lost after the silence for which its forwarder would count as failed. */
     static final int TIMEOUT_TICKS = FailureDetector.SUSPICION_TICKS;
 
-    private final LongSupplier tickCounter;
+    /** While other payloads arrive, it may be queued behind them. This is below the time after which a transfer restarts. */
+    static final int CONGESTED_TIMEOUT_TICKS = 4 * TIMEOUT_TICKS;
+
+    private final ReplicationContext context;
+    private final Replica replica;
     private final Queue<AppendEntries> appends = new ArrayDeque<>();
     private final NavigableMap<Long, BlockBatch> payloadsByIndex = new TreeMap<>();
     private long waitStartTick;
 
-    PayloadJoiner(LongSupplier tickCounter) {
-        this.tickCounter = tickCounter;
+    PayloadJoiner(ReplicationContext context, Replica replica) {
+        this.context = context;
+        this.replica = replica;
     }
 
     /** A reference is a bulk entry without blocks. It exists only in messages. */
@@ -36,14 +41,14 @@ final class PayloadJoiner {
 
     void addAppend(AppendEntries append) {
         if (appends.isEmpty()) {
-            waitStartTick = tickCounter.getAsLong();
+            waitStartTick = context.getTickCount();
         }
         appends.add(append);
     }
 
     void addPayload(long index, BlockBatch blocks) {
         if (isEmpty()) {
-            waitStartTick = tickCounter.getAsLong();
+            waitStartTick = context.getTickCount();
         }
         payloadsByIndex.put(index, blocks);
     }
@@ -61,6 +66,12 @@ final class PayloadJoiner {
         if (append == null) {
             return null;
         }
+        for (PayloadReference reference : append.sharedPayloads()) {
+            BlockBatch blocks = context.payloadCache().removePayload(replica.getGroupId(), reference.payloadId());
+            if (blocks != null) {
+                payloadsByIndex.put(reference.index(), blocks);
+            }
+        }
         List<LogEntry> entries = new ArrayList<>(append.entries().size());
         for (LogEntry entry : append.entries()) {
             if (!entry.isBulk() || entry.blocks() != null || entry.index() <= matchIndex) {
@@ -71,7 +82,7 @@ final class PayloadJoiner {
                 return null;
             }
         }
-        waitStartTick = tickCounter.getAsLong();
+        waitStartTick = context.getTickCount();
         return appends.remove().withEntries(entries);
     }
 
@@ -85,12 +96,18 @@ final class PayloadJoiner {
 
     /** Returns whether a reference has waited too long for its payload, or a payload for any message of the primary. */
     boolean hasTimedOut() {
-        return !isEmpty() && tickCounter.getAsLong() - waitStartTick > TIMEOUT_TICKS;
+        long waitTicks = isEmpty() ? 0 : context.getTickCount() - waitStartTick;
+        return waitTicks > CONGESTED_TIMEOUT_TICKS || (waitTicks > TIMEOUT_TICKS && !mayBeCongested());
     }
 
     void discardMessages() {
         appends.clear();
         payloadsByIndex.clear();
+    }
+
+    private boolean mayBeCongested() {
+        return context.getTickCount() - context.payloadRouter().getLastArrivalTick() <= TIMEOUT_TICKS
+                && replica.getPlacement().inSync().stream().allMatch(context.detector()::isAlive);
     }
 
     private static LogEntry replaceBlocks(LogEntry entry, @Nullable BlockBatch blocks) {

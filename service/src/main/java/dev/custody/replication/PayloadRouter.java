@@ -1,12 +1,14 @@
 package dev.custody.replication;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.replication.PayloadTracker.Delivery;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.transport.Network;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends and forwards the payloads of new bulk entries on the bulk stripes. It has no window: payloads go only to
@@ -19,21 +21,43 @@ final class PayloadRouter {
     private static final int MAX_STRIPE_COUNT = 4;
 
     private final Network network;
+    private long lastArrivalTick;
 
     PayloadRouter(Network network) {
         this.network = network;
     }
 
-    /** Sends {@code blocks}, the payload of the last entry of {@code primary}, to the followers that can take it. */
-    void distributePayload(Primary primary, BlockBatch blocks, Collection<FollowerProgress> followers) {
+    /** Returns when the shard last received a payload of any group. */
+    long getLastArrivalTick() {
+        return lastArrivalTick;
+    }
+
+    void recordArrival(long tick) {
+        lastArrivalTick = tick;
+    }
+
+    /** Sends {@code blocks}, the payload of the last entry of {@code primary}, to the followers that can take it and lack it. */
+    void distributePayload(
+            Primary primary,
+            BlockBatch blocks,
+            @Nullable PayloadSharing sharing,
+            Collection<FollowerProgress> followers) {
         long index = primary.getLastIndex();
         List<String> chain = new ArrayList<>();
         for (FollowerProgress follower : followers) {
             String nodeName = follower.getNode().name();
-            switch (follower.assignDelivery(index, blocks.getBytes().length)) {
-                case FORWARDED -> chain.add(nodeName);
-                case DIRECT -> sendAlongChain(primary, blocks, List.of(nodeName));
-                case INLINE -> {}
+            Delivery delivery = follower.chooseDelivery();
+            if (delivery == Delivery.FORWARDED
+                    && sharing != null
+                    && sharing.nodes().contains(nodeName)) {
+                follower.getPayloads().addPayload(index, blocks.getBytes().length, sharing.payloadId());
+            } else if (delivery != Delivery.INLINE) {
+                follower.getPayloads().addPayload(index, blocks.getBytes().length, null);
+                if (delivery == Delivery.FORWARDED) {
+                    chain.add(nodeName);
+                } else {
+                    sendAlongChain(primary, blocks, List.of(nodeName));
+                }
             }
         }
         if (!chain.isEmpty()) {
@@ -47,10 +71,13 @@ final class PayloadRouter {
     void forwardPayload(BulkPayload payload) {
         if (!payload.remainingNodes().isEmpty()) {
             String nodeName = payload.remainingNodes().getFirst();
-            int openStripeCount =
-                    network.openStripes(nodeName, Math.clamp(payload.stripeIndex(), 1, MAX_STRIPE_COUNT) + 1);
-            network.send(nodeName, payload.createNextHop(openStripeCount - 1));
+            network.send(nodeName, payload.createNextHop(openStripe(nodeName, payload.stripeIndex())));
         }
+    }
+
+    /** Returns an open stripe to {@code nodeName}, preferably {@code stripeIndex}. */
+    int openStripe(String nodeName, int stripeIndex) {
+        return network.openStripes(nodeName, Math.floorMod(stripeIndex - 1, MAX_STRIPE_COUNT) + 2) - 1;
     }
 
     private void sendAlongChain(Primary primary, BlockBatch blocks, List<String> chain) {

@@ -1,11 +1,14 @@
 package dev.custody.replication;
 
 import dev.custody.model.NodeId;
+import dev.custody.replication.ReplicationMessage.PayloadReference;
 import dev.custody.storage.LogEntry;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,9 +29,11 @@ final class PayloadTracker {
         INLINE
     }
 
+    private record SentPayload(int byteCount, @Nullable UUID sharedId) {}
+
     private final ReplicationContext context;
     private final NodeId node;
-    private final NavigableMap<Long, Integer> unackedBytesByIndex = new TreeMap<>();
+    private final NavigableMap<Long, SentPayload> unackedByIndex = new TreeMap<>();
     private Delivery fallback = Delivery.DIRECT;
     private long fallbackEndTick;
 
@@ -37,44 +42,64 @@ final class PayloadTracker {
         this.node = node;
     }
 
-    /** Chooses the delivery of the entry at {@code index}, and records its payload unless that is inline. */
-    Delivery assignDelivery(long index, int byteCount) {
-        Delivery delivery = context.outbox().isCreditWithheldBy(node) ? Delivery.INLINE : getDelivery();
-        if (delivery != Delivery.INLINE) {
-            unackedBytesByIndex.put(index, byteCount);
-            context.outbox().addPayloadBytes(node, byteCount);
-        }
-        return delivery;
+    Delivery chooseDelivery() {
+        return context.outbox().isCreditWithheldBy(node) ? Delivery.INLINE : getDelivery();
+    }
+
+    /** Records that the entry at {@code index} needs only a reference. {@code sharedId} is null for a {@code BulkPayload}. */
+    void addPayload(long index, int byteCount, @Nullable UUID sharedId) {
+        unackedByIndex.put(index, new SentPayload(byteCount, sharedId));
+        context.outbox().addPayloadBytes(node, byteCount);
     }
 
     /** Returns {@code entries} with a reference for each one whose payload has been sent. */
     List<LogEntry> replaceWithReferences(List<LogEntry> entries) {
-        if (unackedBytesByIndex.isEmpty()) {
+        if (unackedByIndex.isEmpty()) {
             return entries;
         }
         return entries.stream()
-                .map(entry ->
-                        unackedBytesByIndex.containsKey(entry.index()) ? PayloadJoiner.createReference(entry) : entry)
+                .map(entry -> unackedByIndex.containsKey(entry.index()) ? PayloadJoiner.createReference(entry) : entry)
                 .toList();
+    }
+
+    List<PayloadReference> listSharedPayloads(long firstIndex, int entryCount) {
+        if (unackedByIndex.isEmpty()) {
+            return List.of();
+        }
+        List<PayloadReference> references = new ArrayList<>();
+        unackedByIndex.subMap(firstIndex, firstIndex + entryCount).forEach((index, payload) -> {
+            if (payload.sharedId() != null) {
+                references.add(new PayloadReference(index, payload.sharedId()));
+            }
+        });
+        return references;
+    }
+
+    boolean hasUnackedPayloads() {
+        return !unackedByIndex.isEmpty();
+    }
+
+    void endFallback() {
+        fallbackEndTick = 0;
     }
 
     /** Forgets the payloads up to {@code lastIndex}. */
     void releasePayloads(long lastIndex) {
-        while (!unackedBytesByIndex.isEmpty() && unackedBytesByIndex.firstKey() <= lastIndex) {
-            Map.Entry<Long, Integer> payload = unackedBytesByIndex.pollFirstEntry();
-            context.outbox().addPayloadBytes(node, -payload.getValue());
+        while (!unackedByIndex.isEmpty() && unackedByIndex.firstKey() <= lastIndex) {
+            SentPayload payload = unackedByIndex.pollFirstEntry().getValue();
+            context.outbox().addPayloadBytes(node, -payload.byteCount());
         }
     }
 
     /** Falls back by one step if the session that the follower rejected has unacknowledged payloads. */
     void recordRejection() {
-        if (!unackedBytesByIndex.isEmpty()) {
+        if (hasUnackedPayloads()) {
             fallback = getDelivery() == Delivery.FORWARDED ? Delivery.DIRECT : Delivery.INLINE;
             fallbackEndTick = context.getTickCount() + FALLBACK_TICKS;
             LOG.info(
                     "node={} rejected a session with payloadCount={} unacknowledged; falling back to delivery={}",
                     node.name(),
-                    unackedBytesByIndex.size(),
+                    unackedByIndex.size(),
                     fallback);
         }
     }

@@ -9,6 +9,7 @@ import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaExport;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -81,9 +82,14 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     @Override
-    public void appendBulk(byte[] command, BlockBatch blocks) {
+    public void appendBulk(byte[] command, BlockBatch blocks, @Nullable PayloadSharing sharing) {
         appendEntry(new LogEntry(term, log.getLastIndex() + 1, command, blocks, true));
-        followers.distributePayload(blocks);
+        followers.distributePayload(blocks, sharing);
+    }
+
+    @Override
+    public List<String> listEntryNodes() {
+        return followers.listEntryNodes();
     }
 
     @Override

@@ -137,6 +137,12 @@ final class Replica {
         }
     }
 
+    void joinSharedPayloads() {
+        if (role instanceof Follower follower) {
+            follower.receiveJoinedEntries();
+        }
+    }
+
     void receiveFromFollower(NodeId sender, FollowerMessage message) {
         if (role instanceof Primary primary && message.term() == primary.getTerm()) {
             primary.receive(sender, message);

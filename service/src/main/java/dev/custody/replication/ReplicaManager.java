@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
@@ -15,6 +16,7 @@ import dev.custody.replication.ReplicationMessage.RepairRequest;
 import dev.custody.replication.ReplicationMessage.ReplicaMessage;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import dev.custody.replication.ReplicationMessage.RevokeLease;
+import dev.custody.replication.ReplicationMessage.SharedPayload;
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.CorruptDataException;
@@ -68,6 +70,7 @@ public final class ReplicaManager {
                 new LeaseTable(loop, detector, outbox),
                 outbox,
                 new PayloadRouter(network),
+                new PayloadCache(detector::getTickCount),
                 new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT),
                 new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT),
                 new HandoverPacer(loop),
@@ -98,6 +101,19 @@ public final class ReplicaManager {
                 .filter(placement -> placement.inSync().contains(context.localNode()))
                 .filter(placement -> countRemainingMembers(placement) >= Placements.getMinInSyncCount(placement))
                 .count();
+    }
+
+    /** Keeps {@code blocks} for the log entry that may refer to them. */
+    public void holdPayload(UUID groupId, UUID payloadId, BlockBatch blocks) {
+        runOnReplica(groupId, replica -> {
+            context.payloadCache().addPayload(groupId, payloadId, blocks);
+            replica.joinSharedPayloads();
+        });
+    }
+
+    /** Returns one of the stripes that carry payloads to {@code nodeName}. Consecutive {@code selector}s use them in turn. */
+    public int openPayloadStripe(String nodeName, int selector) {
+        return context.payloadRouter().openStripe(nodeName, selector + 1);
     }
 
     private long countRemainingMembers(Placement placement) {
@@ -141,6 +157,7 @@ public final class ReplicaManager {
         boolean hasNewSuspect = context.detector().advanceTick();
         context.leases().removeReplacedBoots();
         context.outbox().handleTick();
+        context.payloadCache().evictPayloads();
         List.copyOf(hasNewSuspect ? replicas.values() : context.unsettledReplicas())
                 .forEach(Replica::reconcileState);
     }
@@ -173,8 +190,12 @@ public final class ReplicaManager {
             batch.messages().forEach(replicaMessage -> receiveReplicaMessage(sender, replicaMessage));
             context.outbox().recordBatch(sender, batch);
         } else if (message instanceof BulkPayload payload) {
+            context.payloadRouter().recordArrival(context.getTickCount());
             context.payloadRouter().forwardPayload(payload);
             runOnReplica(payload.groupId(), replica -> replica.receivePayload(payload));
+        } else if (message instanceof SharedPayload payload) {
+            context.payloadRouter().recordArrival(context.getTickCount());
+            holdPayload(payload.groupId(), payload.payloadId(), payload.blocks());
         }
     }
 

@@ -3,6 +3,7 @@ package dev.custody.replication;
 import dev.custody.model.BlockBatch;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.LogEntry;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +28,15 @@ public interface ReplicatedLog {
     /** Appends and replicates an entry at {@code getLastIndex() + 1}. It is never applied inside this call. */
     void append(byte[] command, @Nullable BlockBatch blocks);
 
-    /** Like {@link #append}, for an entry that {@link LogEntry#isBulk}. The caller must bound their uncommitted bytes. */
-    void appendBulk(byte[] command, BlockBatch blocks);
+    /**
+     * Like {@link #append}, for an entry that {@link LogEntry#isBulk}. The caller must bound their uncommitted bytes.
+     *
+     * @param sharing how exactly these {@code blocks} have been sent to followers, if they have
+     */
+    void appendBulk(byte[] command, BlockBatch blocks, @Nullable PayloadSharing sharing);
+
+    /** Lists the nodes for a {@link PayloadSharing}: this one, then the followers that take shared payloads now. */
+    List<String> listEntryNodes();
 
     /**
      * Runs {@code callback} as soon as all the entries appended so far are committed and applied, before any later entry

@@ -20,6 +20,7 @@ record ReplicationContext(
         LeaseTable leases,
         Outbox outbox,
         PayloadRouter payloadRouter,
+        PayloadCache payloadCache,
         PermitQueue importPermits,
         PermitQueue exportPermits,
         HandoverPacer handovers,

@@ -52,6 +52,11 @@ public sealed interface ReplicationMessage extends Message {
         public boolean isBulk() {
             return messages.stream().anyMatch(Message::isBulk);
         }
+
+        @Override
+        public boolean hasValidChecksums() {
+            return messages.stream().allMatch(Message::hasValidChecksums);
+        }
     }
 
     /**
@@ -80,12 +85,43 @@ public sealed interface ReplicationMessage extends Message {
             return stripeIndex;
         }
 
+        @Override
+        public boolean hasValidChecksums() {
+            return blocks.hasValidChecksums();
+        }
+
         /** Returns the message for the first of {@code remainingNodes}. */
         BulkPayload createNextHop(int nextStripeIndex) {
             List<String> laterNodes = List.copyOf(remainingNodes.subList(1, remainingNodes.size()));
             return new BulkPayload(groupId, term, index, primaryBootId, laterNodes, nextStripeIndex, blocks);
         }
     }
+
+    /** Blocks that a later {@link PayloadReference} may name. See {@link PayloadSharing}. */
+    @Wire(50)
+    record SharedPayload(
+            @Wire(1) UUID groupId,
+            @Wire(2) UUID payloadId,
+            @Wire(3) int stripeIndex,
+            @Wire(4) BlockBatch blocks) implements ReplicationMessage {
+        @Override
+        public boolean isBulk() {
+            return true;
+        }
+
+        @Override
+        public int getStripeIndex() {
+            return stripeIndex;
+        }
+
+        @Override
+        public boolean hasValidChecksums() {
+            return blocks.hasValidChecksums();
+        }
+    }
+
+    /** The blocks of the entry at {@code index} are those of a {@link SharedPayload}. */
+    record PayloadReference(@Wire(1) long index, @Wire(2) UUID payloadId) {}
 
     /** A message about one group. It travels only inside a {@link ReplicationBatch}. */
     sealed interface ReplicaMessage extends ReplicationMessage {
@@ -156,8 +192,19 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(6) List<LogEntry> entries,
             @Wire(7) long commitIndex,
             @Wire(8) long confirmationRound,
-            @Wire(9) boolean ackRequested)
+            @Wire(9) boolean ackRequested,
+            @Wire(10) List<PayloadReference> sharedPayloads)
             implements PrimaryMessage {
+        @Override
+        public boolean hasValidChecksums() {
+            for (LogEntry entry : entries) {
+                if (entry.isBulk() && entry.blocks() != null && !entry.blocks().hasValidChecksums()) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
         AppendEntries withEntries(List<LogEntry> newEntries) {
             return new AppendEntries(
                     groupId,
@@ -168,7 +215,8 @@ public sealed interface ReplicationMessage extends Message {
                     newEntries,
                     commitIndex,
                     confirmationRound,
-                    ackRequested);
+                    ackRequested,
+                    sharedPayloads);
         }
     }
 

@@ -77,7 +77,7 @@ final class CheckedStateMachine implements StateMachine {
     }
 
     void writeBulkValue(long value) {
-        appendValue(value, 0, log::appendBulk);
+        appendValue(value, 0, (command, blocks) -> log.appendBulk(command, blocks, null));
     }
 
     private void appendValue(long value, int paddingBytes, BiConsumer<byte[], BlockBatch> appender) {

@@ -8,6 +8,7 @@ import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.BlockBatch;
+import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.Failpoint;
 import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
@@ -121,7 +122,7 @@ final class ChunkReceiver {
         }
         BlockBatch blocks = chunk.payload().blocks();
         if (chunk.bypassesLog()) {
-            context.proposeBulk(target.createCommand(chunk), blocks);
+            context.proposeBulk(target.createCommand(chunk), blocks, chunk.sharing());
         } else {
             context.propose(target.createCommand(chunk), blocks);
         }
@@ -146,9 +147,16 @@ final class ChunkReceiver {
 
     private void acknowledgeAfterCommit(Arrival offer, long stagedAddress, boolean gap) {
         DeltaChunk chunk = offer.chunk();
-        var acknowledgement =
-                new ChunkAcknowledgement(chunk.groupId(), chunk.delta().targetId(), chunk.round(), stagedAddress, gap);
-        context.getLog().runAfterCommit(() -> sendFeedback(offer, acknowledgement));
+        ReplicatedLog log = context.getLog();
+        log.runAfterCommit(() -> sendFeedback(
+                offer,
+                new ChunkAcknowledgement(
+                        chunk.groupId(),
+                        chunk.delta().targetId(),
+                        chunk.round(),
+                        stagedAddress,
+                        gap,
+                        log.listEntryNodes())));
     }
 
     private void sendFeedback(Arrival arrival, ChunkFeedback feedback) {

@@ -2,6 +2,7 @@ package dev.custody.group.delta;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.group.delta.SendWindow.SentChunk;
 import dev.custody.mirror.ChangeSize;
@@ -17,6 +18,7 @@ import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.mirror.link.Precedence;
 import dev.custody.mirror.link.TrafficClass;
 import dev.custody.model.BlockBatch;
+import dev.custody.replication.PayloadSharing;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
@@ -25,6 +27,7 @@ import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.ChangeEstimate;
 import dev.custody.transport.Network;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -48,10 +51,12 @@ public final class DeltaTransfer implements Flow {
     private final SendWindow window;
     private final WaitMeter waitMeter;
     private final boolean bypassesLog;
+    private final boolean sharesPayloads;
     private final Map<Integer, Long> endAddressByStripe = new HashMap<>();
 
     private ChunkSource source;
     private Precedence precedence;
+    private List<String> entryNodes = List.of();
     private long round;
     private long roundStartAddress;
     private long remainingBlockCount;
@@ -91,6 +96,7 @@ public final class DeltaTransfer implements Flow {
         // A protected group's deltas follow each other closely, and often overwrite blocks that are still in the log.
         this.bypassesLog =
                 precedence.trafficClass() != TrafficClass.PROTECTED && unsentBytes >= shard.getMinBypassBytes();
+        this.sharesPayloads = bypassesLog && unsentBytes >= shard.getMinSharingBytes();
         this.lastProbeMillis = loop.getMonotonicMillis();
         this.connectionGeneration = link.getConnectionGeneration(plan.peerNode());
     }
@@ -155,7 +161,7 @@ public final class DeltaTransfer implements Flow {
         connectionGeneration = generation;
         SentChunk oldest = window.findOldestChunk();
         long silentMillis = nowMillis - Math.max(window.getProgressMillis(), lastProbeMillis);
-        if (oldest == null || (silentMillis < PROBE_INTERVAL_MILLIS && !reconnected)) {
+        if (oldest == null || !isProbeDue(oldest, silentMillis, reconnected)) {
             return false;
         }
         lastProbeMillis = nowMillis;
@@ -166,7 +172,7 @@ public final class DeltaTransfer implements Flow {
                         plan.groupId(),
                         plan.delta(),
                         round,
-                        oldest.stripeIndex(),
+                        ChunkRoutes.isRelayed(oldest.routeIndex()) ? 0 : oldest.routeIndex(),
                         address,
                         address,
                         address,
@@ -231,9 +237,23 @@ public final class DeltaTransfer implements Flow {
         return estimatedBytes;
     }
 
+    /** A probe goes straight to the primary, so it can overtake a relayed chunk, which would then count as lost. */
+    private boolean isProbeDue(SentChunk oldest, long silentMillis, boolean reconnected) {
+        return ChunkRoutes.isRelayed(oldest.routeIndex())
+                ? silentMillis >= Math.max(PROBE_INTERVAL_MILLIS, path.getStallTimeoutMillis())
+                : silentMillis >= PROBE_INTERVAL_MILLIS || reconnected;
+    }
+
     private void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
         long stagedAddress = acknowledgement.stagedAddress();
         remainingBlockCount = Math.max(0, remainingBlockCount - window.acknowledgeChunks(stagedAddress));
+        if (sharesPayloads) {
+            entryNodes = acknowledgement.entryNodes();
+        }
+        SentChunk oldest = window.findOldestChunk();
+        if (acknowledgement.gap() && oldest != null && lastProbeMillis > window.getProgressMillis()) {
+            window.getRoutes().suspendNode(oldest.routeIndex());
+        }
         if (acknowledgement.gap() || stagedAddress > source.getNextAddress()) {
             abandonChunks();
             round++;
@@ -250,31 +270,50 @@ public final class DeltaTransfer implements Flow {
     private void sendChunk(ChunkSource.Chunk chunk) {
         isBlockedByDamage = false;
         unsentBytes = Math.max(0, unsentBytes - chunk.byteCount());
-        int stripeIndex = path.getStripes().chooseStripe();
+        boolean isShared = entryNodes.size() > 1 && !chunk.payload().isCompressed();
+        ChunkRoutes routes = window.getRoutes();
+        routes.setFollowers(isShared ? listFollowerStripes() : List.of());
+        int routeIndex = routes.chooseRoute();
         long endAddress = chunk.endAddress();
         window.addChunk(new SentChunk(
                 endAddress,
-                stripeIndex,
+                routeIndex,
                 chunk.byteCount(),
                 chunk.chargedBytes(),
                 chunk.dataBlockCount(),
                 loop.getMonotonicMillis()));
-        long precedingAddress = endAddressByStripe.getOrDefault(stripeIndex, roundStartAddress);
-        endAddressByStripe.put(stripeIndex, endAddress);
+        // Relayed chunks keep no order, so only a probe reveals their loss.
+        long precedingAddress = ChunkRoutes.isRelayed(routeIndex)
+                ? roundStartAddress
+                : requireNonNullElse(endAddressByStripe.put(routeIndex, endAddress), roundStartAddress);
         Snapshot completed = endAddress == END_ADDRESS ? plan.target() : null;
         link.send(
-                plan.peerNode(),
+                routes.getNodeName(routeIndex),
                 new DeltaChunk(
                         plan.groupId(),
                         plan.delta(),
                         round,
-                        stripeIndex,
+                        ChunkRoutes.getStripeIndex(routeIndex),
                         precedingAddress,
                         chunk.startAddress(),
                         endAddress,
                         chunk.payload(),
                         bypassesLog,
-                        completed));
+                        completed,
+                        isShared ? createSharing(routes.getNodeName(routeIndex)) : null));
+    }
+
+    private List<StripeSet> listFollowerStripes() {
+        return entryNodes.stream()
+                .skip(1)
+                .filter(link::isReachable)
+                .map(nodeName -> shard.getPath(nodeName).getStripes())
+                .toList();
+    }
+
+    private PayloadSharing createSharing(String entryNode) {
+        return new PayloadSharing(
+                new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()), entryNode, entryNodes);
     }
 
     private void handleDamage(CorruptDataException damage) {

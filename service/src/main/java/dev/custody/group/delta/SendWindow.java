@@ -34,11 +34,12 @@ final class SendWindow {
 
     /** {@code chargedBytes} is what the chunk costs on the link; {@code byteCount} is its uncompressed size. */
     record SentChunk(
-            long endAddress, int stripeIndex, int byteCount, int chargedBytes, int dataBlockCount, long sendMillis) {}
+            long endAddress, int routeIndex, int byteCount, int chargedBytes, int dataBlockCount, long sendMillis) {}
 
     private final EventLoop loop;
     private final FlowScheduler scheduler;
     private final PeerPath path;
+    private final ChunkRoutes routes;
     private final Deque<SentChunk> chunks = new ArrayDeque<>();
     private final Map<Long, SentChunk> unreceivedChunksByEndAddress = new HashMap<>();
     private final RateEstimator acknowledgements = new RateEstimator(RATE_INTERVAL_MILLIS);
@@ -54,6 +55,11 @@ final class SendWindow {
         this.loop = loop;
         this.scheduler = scheduler;
         this.path = path;
+        this.routes = new ChunkRoutes(loop, path.getStripes());
+    }
+
+    ChunkRoutes getRoutes() {
+        return routes;
     }
 
     @Nullable
@@ -95,7 +101,7 @@ final class SendWindow {
     /** Opens the stripes that the transfer is about to need, and returns the size of its next chunk. */
     int prepareChunk(int maxBytes, long unsentBytes) {
         long inFlightBytes = Math.min(path.getExpectedInFlightBytes(), unsentBytes / MIN_STRIPE_ROUND_TRIP_COUNT);
-        return (int) Math.min(maxBytes, path.getStripes().prepareChunk(inFlightBytes));
+        return (int) Math.min(maxBytes, routes.prepareChunk(inFlightBytes));
     }
 
     void addChunk(SentChunk chunk) {
@@ -113,7 +119,7 @@ final class SendWindow {
         if (chunk != null) {
             addUnreceivedBytes(chunk, -chunk.chargedBytes());
             receipts.addBytes(loop.getMonotonicMillis(), chunk.chargedBytes());
-            path.getStripes().recordReceipt(chunk.stripeIndex(), chunk.chargedBytes());
+            routes.recordReceipt(chunk.routeIndex(), chunk.chargedBytes());
             receivedBytes += chunk.chargedBytes();
             scheduler.recordDelivery(chunk.chargedBytes(), loop.getMonotonicMillis() - chunk.sendMillis());
         }
@@ -152,7 +158,7 @@ final class SendWindow {
 
     private void addUnreceivedBytes(SentChunk chunk, long byteCount) {
         unreceivedBytes += byteCount;
-        path.getStripes().addUnreceivedBytes(chunk.stripeIndex(), byteCount);
+        routes.addUnreceivedBytes(chunk.routeIndex(), byteCount);
     }
 
     private void addUnacknowledgedBytes(long byteCount) {

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * in its socket, where they hold the region's window without using the link (journal/link-windows.md).
  */
 final class StripeSet {
-    private static final int MAX_STRIPE_COUNT = 48;
+    static final int MAX_STRIPE_COUNT = 48;
     private static final int MIN_CHUNK_BYTES = 64 << 10;
 
     /** Opening takes a few round trips, so stripes are opened ahead of their use. */
@@ -31,6 +31,14 @@ final class StripeSet {
         this.link = link;
         this.nodeName = nodeName;
         this.bytesPerStripe = bytesPerStripe;
+    }
+
+    String getNodeName() {
+        return nodeName;
+    }
+
+    long getInitialWindowBytes() {
+        return bytesPerStripe >> SLOW_START_DOUBLING_COUNT;
     }
 
     long getAvailableBytes() {
@@ -103,7 +111,6 @@ final class StripeSet {
 
     /** A longer queue on one stripe would delay the commit of all that the other stripes carry meanwhile. */
     private long getWindowBytes(int stripeIndex) {
-        return Math.min(
-                (bytesPerStripe >> SLOW_START_DOUBLING_COUNT) + receivedBytesByStripe[stripeIndex], 2 * bytesPerStripe);
+        return Math.min(getInitialWindowBytes() + receivedBytesByStripe[stripeIndex], 2 * bytesPerStripe);
     }
 }

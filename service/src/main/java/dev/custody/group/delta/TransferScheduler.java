@@ -96,6 +96,11 @@ public final class TransferScheduler {
         return options.minBypassBytes();
     }
 
+    /** A delta that the standby can stage at once would end before connections to its followers have left slow start. */
+    long getMinSharingBytes() {
+        return options.maxUncommittedBytes();
+    }
+
     PeerPath getPath(String peerNode) {
         return paths.computeIfAbsent(peerNode, name -> new PeerPath(link, name, options.bytesPerStripe()));
     }

@@ -13,6 +13,7 @@ import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Placement;
 import dev.custody.model.RegionPair;
+import dev.custody.replication.PayloadSharing;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.WaitMeter;
@@ -155,8 +156,8 @@ public final class PrimaryContext {
         recordProposal(command, blocks);
     }
 
-    public void proposeBulk(GroupCommand command, BlockBatch blocks) {
-        log.appendBulk(CommandCodec.encodeCommand(command), blocks);
+    public void proposeBulk(GroupCommand command, BlockBatch blocks, @Nullable PayloadSharing sharing) {
+        log.appendBulk(CommandCodec.encodeCommand(command), blocks, sharing);
         recordProposal(command, blocks);
     }
 

@@ -41,6 +41,28 @@ public sealed interface GroupMessage extends Message {
     @Wire(34)
     record ClientsAnswer(@Wire(1) long queryId, @Wire(2) List<AttachedClient> clients) implements GroupMessage {}
 
+    /** A chunk that {@code peerNode}, in the peer region, sent to a follower. */
+    @Wire(51)
+    record RelayedChunk(
+            @Wire(1) String peerNode,
+            @Wire(2) int stripeIndex,
+            @Wire(3) MirrorMessage.DeltaChunk chunk) implements GroupMessage {
+        @Override
+        public boolean isBulk() {
+            return true;
+        }
+
+        @Override
+        public int getStripeIndex() {
+            return stripeIndex;
+        }
+
+        @Override
+        public boolean hasValidChecksums() {
+            return chunk.hasValidChecksums();
+        }
+    }
+
     /** A query that {@code peerNode}, in the peer region, sent to a node that is not the primary. */
     @Wire(5)
     record ForwardedQuery(@Wire(1) String peerNode, @Wire(2) MirrorMessage.CustodyQuery query)

@@ -158,7 +158,8 @@ class DeltaTransferTest {
             stagedAddress = next.endAddress();
         }
         receiverLink.send(
-                "north-1", new ChunkAcknowledgement(GROUP_ID, TARGET.id(), chunk.round(), stagedAddress, gap));
+                "north-1",
+                new ChunkAcknowledgement(GROUP_ID, TARGET.id(), chunk.round(), stagedAddress, gap, List.of()));
     }
 
     private void awaitCompletion() {

@@ -270,7 +270,7 @@ final class StormModel {
                     sender.loop().getMonotonicMillis());
             window.addChunk(chunk);
             route.connectionsByStripe()
-                    .computeIfAbsent(chunk.stripeIndex(), _ -> new Connection(sender.server()))
+                    .computeIfAbsent(chunk.routeIndex(), _ -> new Connection(sender.server()))
                     .sendChunk(byteCount, () -> receiveChunk(chunk));
             return byteCount;
         }
