@@ -99,6 +99,13 @@ public interface Layers {
             Consumer<CorruptDataException> onDamage);
 
     /**
+     * Reads a layer's data blocks within {@code extents}, which are sorted, disjoint and not empty, as one background query.
+     * Ranges without data are omitted, so equal layers give equal batches however they are stored.
+     */
+    void readExtents(
+            long layerId, List<Extent> extents, Consumer<BlockBatch> onBlocks, Consumer<CorruptDataException> onDamage);
+
+    /**
      * Returns a view of these layers whose reads of changes have a {@link dev.custody.model.LostBlockMarker} in place of
      * each damaged block that {@code isLost} accepts. That runs on the event loop, for one block at a time.
      */

@@ -1,6 +1,7 @@
 package dev.custody.group.delta;
 
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.BlockBatch;
 import dev.custody.runtime.EventLoop;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -37,7 +38,7 @@ public final class ChunkSequencer {
             return;
         }
         loop.runInBackground(
-                chunk.payload()::decompressBlocks,
+                () -> chunk.payload().decompressBlocks(BlockBatch.EMPTY),
                 payload -> slot.accept(() -> {
                     if (payload != null) {
                         callback.accept(chunk.withPayload(payload));

@@ -1,6 +1,7 @@
 package dev.custody.storage.engine;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.Extent;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.Layers;
@@ -10,6 +11,7 @@ import dev.custody.storage.file.CacheMissException;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.layer.BlockReader;
 import dev.custody.storage.layer.BlockSource;
+import dev.custody.storage.layer.ExtentReader;
 import dev.custody.storage.layer.LayerTree;
 import dev.custody.storage.layer.Mapping;
 import dev.custody.storage.layer.Memtable;
@@ -153,6 +155,16 @@ final class DiskLayers implements Layers {
             MergeScan scan = captureScan(query);
             group.submitRead(() -> readContent(context, scan, query), onContent, onDamage);
         }
+    }
+
+    @Override
+    public void readExtents(
+            long layerId,
+            List<Extent> extents,
+            Consumer<BlockBatch> onBlocks,
+            Consumer<CorruptDataException> onDamage) {
+        List<BlockSource> sources = tree.listSources(EMPTY, layerId, memtable -> memtable.copyExtents(extents));
+        group.submitRead(() -> new ExtentReader(context, sources, extents).readBlocks(layerId), onBlocks, onDamage);
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.custody.storage.file.StorageContext;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Writes whose data is still in the log. Once its layer stops writing to it, any thread may read it. */
@@ -69,6 +70,21 @@ public final class Memtable implements BlockSource {
             address = mapping.endAddress();
         }
         return endAddress;
+    }
+
+    /** Returns a copy of the writes within {@code extents}, which are disjoint. */
+    public Memtable copyExtents(List<Extent> extents) {
+        Memtable copy = new Memtable();
+        for (Extent extent : extents) {
+            for (long address = extent.startAddress(); address < extent.endAddress(); ) {
+                Mapping mapping = findMapping(address);
+                if (!(mapping instanceof Mapping.Gap)) {
+                    copy.addMapping(mapping.slice(address, Math.min(mapping.endAddress(), extent.endAddress())));
+                }
+                address = mapping.endAddress();
+            }
+        }
+        return copy;
     }
 
     private Mapping findMapping(long address) {

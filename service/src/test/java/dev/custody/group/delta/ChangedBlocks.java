@@ -96,6 +96,16 @@ final class ChangedBlocks implements Layers {
         });
     }
 
+    /** The base has no data. */
+    @Override
+    public void readExtents(
+            long layerId,
+            List<Extent> extents,
+            Consumer<BlockBatch> onBlocks,
+            Consumer<CorruptDataException> onDamage) {
+        loop.execute(() -> onBlocks.accept(BlockBatch.EMPTY));
+    }
+
     @Override
     public void createLayer(long layerId, long parentLayerId) {
         throw new UnsupportedOperationException();

@@ -10,6 +10,7 @@ import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.layer.Base;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -92,6 +93,33 @@ public final class RandomWorkload {
                 startAddress,
                 blockCount,
                 content -> assertThat(Arrays.mismatch(content, expected)).isEqualTo(-1),
+                RandomWorkload::rejectDamage);
+        checkExtentsInBackground(layers, reference, layerId, startAddress);
+    }
+
+    private static void checkExtentsInBackground(
+            Layers layers, ReferenceLayers reference, long layerId, long startAddress) {
+        List<Extent> extents = List.of(
+                new Extent(startAddress, startAddress + 1, false),
+                new Extent(startAddress + 2, startAddress + 5, false),
+                new Extent(startAddress + 9, startAddress + 24, false));
+        List<Extent> expectedExtents = new ArrayList<>();
+        var expectedData = new ByteArrayOutputStream();
+        var versions = reference.getVersions(Layers.EMPTY, layerId);
+        for (Extent extent : extents) {
+            versions.subMap(extent.startAddress(), extent.endAddress()).forEach((address, version) -> {
+                BlockBatch block = TestBlocks.createData(address, 1, version);
+                ReferenceLayers.appendJoined(expectedExtents, block.getExtent(0));
+                expectedData.write(block.getBytes(), block.getDataOffset(0), BLOCK_BYTES);
+            });
+        }
+        byte[] expected =
+                BlockBatch.create(expectedExtents, expectedData.toByteArray()).getBytes();
+        layers.readExtents(
+                layerId,
+                extents,
+                blocks ->
+                        assertThat(Arrays.mismatch(blocks.getBytes(), expected)).isEqualTo(-1),
                 RandomWorkload::rejectDamage);
     }
 
