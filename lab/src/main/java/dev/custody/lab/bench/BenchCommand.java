@@ -1,5 +1,6 @@
 package dev.custody.lab.bench;
 
+import dev.custody.lab.bench.delta.DeltaCommand;
 import dev.custody.lab.bench.fleet.FleetCommand;
 import dev.custody.lab.bench.overload.OverloadCommand;
 import dev.custody.lab.bench.probe.ProbeCommand;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Command;
         description = "Run a benchmark.",
         subcommands = {
             StormCommand.class,
+            DeltaCommand.class,
             FleetCommand.class,
             OverloadCommand.class,
             WriteCommand.class,

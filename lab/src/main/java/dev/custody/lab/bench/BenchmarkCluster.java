@@ -53,8 +53,21 @@ public final class BenchmarkCluster {
     /** Also keeps the logs if {@code isVerified} rejects the result. */
     public <T> T runScenario(ClusterOptions options, Output output, Scenario<T> scenario, Predicate<T> isVerified)
             throws IOException {
+        return runScenario(new Installation(), options, output, scenario, isVerified);
+    }
+
+    public <T> T runScenario(
+            Installation installation,
+            ClusterOptions options,
+            Output output,
+            Scenario<T> scenario,
+            Predicate<T> isVerified)
+            throws IOException {
         output.printProgress("starting %d+%1$d nodes".formatted(options.nodeCount()));
-        try (ScopedCluster scope = ScopedCluster.start(directory, options.withNodeJvmOptions(nodeJvmOptions))) {
+        try (ScopedCluster scope = ScopedCluster.start(
+                directory,
+                clusterDirectory ->
+                        installation.createCluster(clusterDirectory, options.withNodeJvmOptions(nodeJvmOptions)))) {
             return runKeepingLogs(scope, output, scenario, isVerified);
         }
     }

@@ -1,9 +1,9 @@
 package dev.custody.lab.bench.storm;
 
-import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
 import dev.custody.cli.client.Deadline;
 import dev.custody.lab.bench.BenchmarkCluster;
+import dev.custody.lab.bench.Installation;
 import dev.custody.lab.bench.storm.workload.Partition;
 import dev.custody.lab.bench.storm.workload.Side;
 import dev.custody.lab.bench.storm.workload.StormParameters;
@@ -15,24 +15,19 @@ import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.Polling;
 import dev.custody.lab.local.ScopedCluster;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs all the steps of a storm on a new local cluster, whose link it cuts and heals itself. */
 final class LocalStorm {
     /** The options that only a local cluster can obey. */
     static final class Options {
-        @Option(
-                names = "--installation",
-                paramLabel = "FILE",
-                description = "The custody command of another build, whose nodes and link emulator are measured.")
-        private @Nullable Path launcher;
+        @Mixin
+        private Installation installation;
 
         @Option(names = "--tls", description = "Use TLS on every port.")
         private boolean tls;
@@ -54,7 +49,7 @@ final class LocalStorm {
         private Side killSide;
 
         boolean isAnyGiven() {
-            return launcher != null || tls || coldCache || killDelay != null;
+            return installation.isGiven() || tls || coldCache || killDelay != null;
         }
     }
 
@@ -78,8 +73,8 @@ final class LocalStorm {
         var loadingLink = new LinkSettings(parameters.link().rttMillis(), LinkSettings.DEFAULT.rateBitsPerSecond());
         var clusterOptions = new ClusterOptions(parameters.nodeCount(), loadingLink, Map.of()).withTls(options.tls);
         output.printProgress("starting %d+%1$d nodes".formatted(parameters.nodeCount()));
-        try (ScopedCluster scope =
-                ScopedCluster.start(directory, clusterDirectory -> createCluster(clusterDirectory, clusterOptions))) {
+        try (ScopedCluster scope = ScopedCluster.start(
+                directory, clusterDirectory -> options.installation.createCluster(clusterDirectory, clusterOptions))) {
             return BenchmarkCluster.runKeepingLogs(scope, output, this::measureStorm, StormReport::verified)
                     .printReport(output);
         }
@@ -119,31 +114,5 @@ final class LocalStorm {
             ServerLogs logs = host.stopServers();
             return new StormRecord(referenceLatencySeconds, resync, logs, host.verifyGroups(logs), meter.getReadings());
         }
-    }
-
-    private LocalCluster createCluster(Path directory, ClusterOptions clusterOptions) throws IOException {
-        if (options.launcher == null) {
-            return LocalCluster.create(directory, clusterOptions);
-        }
-        List<String> command = new ArrayList<>(List.of(
-                options.launcher.toAbsolutePath().toString(),
-                "local",
-                "up",
-                "--dir=" + directory,
-                "--nodes=" + clusterOptions.nodeCount(),
-                "--rtt=" + clusterOptions.link().rttMillis() + "ms",
-                "--link-rate=" + clusterOptions.link().rateBitsPerSecond() + "bit"));
-        if (clusterOptions.tls()) {
-            command.add("--tls");
-        }
-        Process process = new ProcessBuilder(command)
-                .redirectOutput(Redirect.DISCARD)
-                .redirectError(Redirect.INHERIT)
-                .start();
-        int exitCode = process.onExit().join().exitValue();
-        if (exitCode != ExitCode.DONE) {
-            throw new IOException("%s local up ended with exitCode=%d".formatted(options.launcher, exitCode));
-        }
-        return LocalCluster.open(directory);
     }
 }
