@@ -1,23 +1,26 @@
 import { h } from 'preact';
+import { listHeldCopies } from '../model/backups.js';
 import { formatBytes, formatTime } from '../model/format.js';
 import { Badge, ItemLink } from './basics.js';
 import { renderTable } from './table.js';
 
-/** @param {Schema<'BackupView'>} backup */
-export function formatCopyKey(backup) {
-  return `${backup.stored_in}/${backup.id}`;
+/** @import { Backup } from '../model/backups.js' */
+
+/** @param {Backup} backup */
+function renderHold(backup) {
+  const heldCopies = listHeldCopies(backup);
+  return (
+    heldCopies.length > 0 &&
+    h(Badge, { tone: 'neutral' }, heldCopies.length === backup.copies.length ? 'Held' : `Held in ${heldCopies[0].stored_in}`)
+  );
 }
 
-/**
- * Has one row for each stored copy.
- * @template {Schema<'BackupView'>} Row
- * @param {{backups: Row[], emptyText: string, selection?: import('./selection.js').Selection<Row> | null}} props
- */
+/** @param {{backups: Backup[], emptyText: string, selection?: import('./selection.js').Selection<Backup> | null}} props */
 export function BackupTable({ backups, emptyText, selection }) {
   return renderTable({
     label: 'Backups',
     rows: backups,
-    getKey: formatCopyKey,
+    getKey: (backup) => backup.id,
     selection,
     emptyText,
     initialOrder: { title: 'Sealed (UTC)', descending: true },
@@ -33,7 +36,7 @@ export function BackupTable({ backups, emptyText, selection }) {
         renderCell: ({ group }) => h(ItemLink, { section: 'groups', id: group }),
       },
       { title: 'Data of', getValue: (backup) => `${backup.region}, epoch ${backup.epoch}` },
-      { title: 'Stored in', getValue: (backup) => backup.stored_in },
+      { title: 'Stored in', getValue: (backup) => backup.copies.map((copy) => copy.stored_in).join(', ') },
       {
         title: 'Sealed (UTC)',
         getValue: (backup) => backup.seal_time_millis,
@@ -54,8 +57,8 @@ export function BackupTable({ backups, emptyText, selection }) {
       { title: 'Operator', getValue: (backup) => backup.operator },
       {
         title: 'Hold',
-        getValue: (backup) => Number(!backup.held),
-        renderCell: (backup) => backup.held && h(Badge, { tone: 'neutral' }, 'Held'),
+        getValue: (backup) => -listHeldCopies(backup).length,
+        renderCell: renderHold,
       },
     ],
   });

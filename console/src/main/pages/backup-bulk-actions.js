@@ -1,9 +1,10 @@
 import { h } from 'preact';
+import { listHeldCopies } from '../model/backups.js';
 import { sumBy } from '../model/collections.js';
 import { formatBytes, formatCount, formatNumber } from '../model/format.js';
 
 /** @import { JobProposal } from '../components/job-dialog.js' */
-/** @typedef {Schema<'BackupView'>} Backup */
+/** @import { Backup } from '../model/backups.js' */
 
 /** @param {{selected: Backup[], allBackups: Backup[], onPropose: (proposal: JobProposal) => void}} props */
 export function BulkActions({ selected, allBackups, onPropose }) {
@@ -36,16 +37,17 @@ export function BulkActions({ selected, allBackups, onPropose }) {
 function listProposals(backups) {
   const countText = formatCount(backups.length, 'backup');
   const divergedText = formatBytes(sumBy(backups, (backup) => backup.diverged_bytes));
+  const copies = backups.flatMap((backup) => backup.copies);
   return [
     {
-      backups,
+      backups: copies,
       action: 'hold_backup',
       submitLabel: 'Hold',
       title: `Hold ${countText}`,
       description: 'They can neither be deleted nor expire until the hold is removed.',
     },
     {
-      backups,
+      backups: copies,
       action: 'unhold_backup',
       submitLabel: 'Remove hold',
       title: `Remove the hold from ${countText}`,
@@ -59,11 +61,12 @@ function listProposals(backups) {
       description: 'Only what that region lacks is sent, as background traffic.',
     },
     {
-      backups,
+      // A hold on either copy guards both: only that copy is submitted, and is refused.
+      backups: backups.flatMap((backup) => listHeldCopies(backup)[0] ?? backup.copies),
       action: 'delete_backup',
       submitLabel: 'Delete',
       title: `Delete ${countText}`,
-      description: `They hold ${divergedText} of diverged data. They are deleted even where no other copy exists, and cannot be recovered.`,
+      description: `They hold ${divergedText} of diverged data. They are deleted in both regions, and cannot be recovered.`,
       confirmationText: `delete ${backups.length}`,
     },
   ];

@@ -1,11 +1,12 @@
 import { h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
-import { BackupTable, formatCopyKey } from '../components/backup-table.js';
+import { BackupTable } from '../components/backup-table.js';
 import { Notice } from '../components/basics.js';
 import { FilterInput, FilterSelect } from '../components/filters.js';
 import { useJobDialog } from '../components/job-dialog.js';
 import { Page } from '../components/page.js';
 import { useSelection } from '../components/selection.js';
+import { mergeBackups } from '../model/backups.js';
 import { sumBy } from '../model/collections.js';
 import { filterItems } from '../model/filter.js';
 import { formatBytes, formatCount, formatLabels, formatNumber } from '../model/format.js';
@@ -23,15 +24,14 @@ export function BackupsPage({ session }) {
   const [content, setContent] = useRouteParameter('content', ANY);
   const { proposeJob, jobDialog } = useJobDialog(session);
   const polls = useRegionPolls(session, (client) => client.listBackups());
-  const backups = polls.flatMap((poll) => poll.data?.backups ?? []);
+  const backups = mergeBackups(polls.flatMap((poll) => poll.data?.backups ?? []));
   const rows = filterItems(backups, filterText, (backup) => [
     backup.id,
-    backup.stored_in,
+    backup.region,
     backup.request_id,
     ...formatLabels(backup.spec.labels),
   ])
-    .filter((backup) => [ANY, backup.diverged_bytes === 0 ? EMPTY : NOT_EMPTY].includes(content))
-    .map((backup) => ({ ...backup, name: formatCopyKey(backup) }));
+    .filter((backup) => [ANY, backup.diverged_bytes === 0 ? EMPTY : NOT_EMPTY].includes(content));
   const selection = useSelection(rows, `${content}/${filterText}`);
   return h(
     Page,

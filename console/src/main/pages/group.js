@@ -10,6 +10,7 @@ import { ServerNotices } from '../components/servers.js';
 import { Custody, PROTECTIONS, ProtectionBadge } from '../components/status.js';
 import { renderTable } from '../components/table.js';
 import { WriteRestrictionNotices } from '../components/write-restriction.js';
+import { mergeBackups } from '../model/backups.js';
 import { sumBy } from '../model/collections.js';
 import { isSplit, mergeGroup } from '../model/fleet.js';
 import {
@@ -107,7 +108,7 @@ function GroupContent({ name, reports, regions, incompleteRegions }) {
     ),
     h('h2', null, 'Backups'),
     h(BackupTable, {
-      backups: reports.flatMap((report) => report.backups),
+      backups: mergeBackups(reports.flatMap((report) => report.backups)),
       emptyText: describeEmptyList(incompleteRegions, 'backup', 'The group has no backup.'),
     }),
     h(

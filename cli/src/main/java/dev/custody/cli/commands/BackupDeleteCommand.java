@@ -2,85 +2,100 @@ package dev.custody.cli.commands;
 
 import static dev.custody.cli.commands.Formats.formatCount;
 
+import dev.custody.api.model.BackupSelection;
+import dev.custody.api.model.BackupView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.JobRunner;
+import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.NameLists;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "delete", description = "Delete backups, or one of their two copies, and return their space.")
+@Command(name = "delete", description = "Delete backups and return their space: both copies, or with --region one.")
 final class BackupDeleteCommand extends BulkBackupCommand {
     @Mixin
     private RegionFilter regionFilter;
 
     @Override
     int runCommand(ClusterClient cluster) {
-
+        ClusterClient candidates = regionFilter.restrictClient(cluster);
         if (!selectionOptions.isSingleId()) {
-            return runOnSelection(regionFilter.restrictClient(cluster), JobAction.DELETE_BACKUP);
+            return runOnSelection(candidates, JobAction.DELETE_BACKUP);
         }
         String backupId = getBackupId();
-        ClusterClient candidates = regionFilter.restrictClient(cluster);
-        ApiClient region = chooseRegion(candidates, () -> findOnlyHolder(candidates));
-        boolean hasOtherCopy = hasCompleteCopyElsewhere(cluster, region);
+        List<ApiClient> regions = listTargetRegions(candidates);
+        List<String> regionNames =
+                regions.stream().map(ApiClient::getRegionName).toList();
+        RegionResponses<Optional<BackupView>> copies = cluster.queryRegions(region -> region.findBackup(backupId));
+        List<BackupView> views =
+                copies.responses().values().stream().flatMap(Optional::stream).toList();
+        checkHolds(views.stream()
+                .filter(copy -> regionNames.contains(copy.storedIn()))
+                .toList());
+        boolean hasOtherCopy = views.stream()
+                .anyMatch(copy -> !regionNames.contains(copy.storedIn())
+                        && copy.lostRanges().isEmpty());
         JobRunner.Order order = createOrder(
                 JobAction.DELETE_BACKUP,
                 hasOtherCopy ? JobTarget.selectRedundantBackup(backupId) : JobTarget.selectBackup(backupId));
         confirmChange("Delete backup %s in %s? %s"
                 .formatted(
                         backupId,
-                        region.getRegionName(),
+                        String.join(" and ", regionNames),
                         hasOtherCopy
                                 ? "The other region keeps its copy."
                                 : "No other complete copy is known, and it cannot be recomputed."));
-        return runJob(region, order, FollowUp.NONE);
-    }
-
-    private boolean hasCompleteCopyElsewhere(ClusterClient cluster, ApiClient region) {
-        return cluster.queryRegions(client -> client.findBackup(getBackupId())).responses().values().stream()
-                .flatMap(Optional::stream)
-                .anyMatch(copy -> !copy.storedIn().equals(region.getRegionName())
-                        && copy.lostRanges().isEmpty());
+        return runJobs(regions, order, FollowUp.NONE);
     }
 
     @Override
     boolean approveBackups(ClusterClient regions, List<String> backupIds) {
-        Set<String> distinctIds = new HashSet<>();
-        List<String> copiedIds = backupIds.stream()
-                .filter(backupId -> !distinctIds.add(backupId))
-                .toList();
-        if (!copiedIds.isEmpty()) {
-            throw createAmbiguityError(copiedIds);
+        List<String> distinctIds = backupIds.stream().distinct().toList();
+        if (distinctIds.size() < backupIds.size()) {
+            BackupSelection selection = selectionOptions.requireSelection();
+            checkHolds(BackupListing.queryBackups(regions, selection.selectGroups(), selection, output)
+                    .backups());
         }
         confirmChange("Delete %s in %s (%s)? No backup can be recomputed."
                 .formatted(
-                        formatCount(backupIds.size(), "backup"),
+                        formatCount(distinctIds.size(), "backup"),
                         String.join(" and ", regions.listRegionNames()),
-                        NameLists.abbreviateNames(backupIds)));
+                        NameLists.abbreviateNames(distinctIds)));
         return !changeOptions.confirmed && !changeOptions.dryRun;
     }
 
-    private static CommandException createAmbiguityError(List<String> backupIds) {
-        return new CommandException(
-                ExitCode.USAGE,
-                "both regions store backup %s; choose the copy to delete with --region"
-                        .formatted(NameLists.abbreviateNames(backupIds)));
+    /** The regions that already have the request come first, so that a conflict with it changes nothing. */
+    private List<ApiClient> listTargetRegions(ClusterClient candidates) {
+        List<ApiClient> jobRegions = listRegions(
+                candidates,
+                region -> region.findJob(changeOptions.getRequestId()).isPresent());
+        if (jobRegions.isEmpty()) {
+            return findHolders(candidates);
+        }
+        List<ApiClient> holders = listRegions(
+                candidates, region -> region.findBackup(getBackupId()).isPresent());
+        return Stream.concat(jobRegions.stream(), holders.stream()).distinct().toList();
     }
 
-    private ApiClient findOnlyHolder(ClusterClient cluster) {
-        List<ApiClient> holders = findHolders(cluster);
-        if (holders.size() > 1) {
-            throw createAmbiguityError(List.of(getBackupId()));
+    /** Each region knows only its own hold, and would delete its copy of a backup that is held in the other. */
+    private static void checkHolds(List<BackupView> selectedCopies) {
+        List<String> backupIds = MergedBackup.mergeViews(selectedCopies).stream()
+                .filter(MergedBackup::isPartlyHeld)
+                .map(backup -> backup.label().id())
+                .toList();
+        if (!backupIds.isEmpty()) {
+            throw new CommandException(
+                    ExitCode.USAGE,
+                    "both regions store backup %s, and only one copy is held; hold or unhold both, or choose the copy to delete with --region"
+                            .formatted(NameLists.abbreviateNames(backupIds)));
         }
-        return holders.getFirst();
     }
 }

@@ -10,6 +10,8 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A command that runs a job on one backup. */
@@ -43,14 +45,19 @@ abstract class BackupJobCommand extends JobCommand {
 
     /** A repeated request goes where it went before, even if the backup has been deleted or copied since. */
     final ApiClient chooseRegion(ClusterClient cluster, Supplier<ApiClient> chooseForNewRequest) {
-        return cluster
-                .queryRegions(region -> region.findJob(changeOptions.getRequestId()))
-                .responses()
-                .entrySet()
+        return listRegions(
+                        cluster,
+                        region -> region.findJob(changeOptions.getRequestId()).isPresent())
                 .stream()
-                .filter(entry -> entry.getValue().isPresent())
-                .map(entry -> cluster.getRegion(entry.getKey()))
                 .findFirst()
                 .orElseGet(chooseForNewRequest);
+    }
+
+    /** Returns the regions that answer, and for which {@code query} is true. */
+    static List<ApiClient> listRegions(ClusterClient cluster, Predicate<ApiClient> query) {
+        return cluster.queryRegions(query::test).responses().entrySet().stream()
+                .filter(Map.Entry::getValue)
+                .map(entry -> cluster.getRegion(entry.getKey()))
+                .toList();
     }
 }

@@ -26,7 +26,7 @@ import picocli.CommandLine.Mixin;
 final class BackupListCommand extends ClusterCommand {
     /** The list is complete only if {@code unreachableRegions} and {@code unavailableGroups}, by region, are empty. */
     record Document(
-            List<BackupView> backups, List<String> unreachableRegions, Map<String, List<String>> unavailableGroups) {}
+            List<MergedBackup> backups, List<String> unreachableRegions, Map<String, List<String>> unavailableGroups) {}
 
     @Mixin
     private SelectionOptions selectionOptions;
@@ -45,7 +45,7 @@ final class BackupListCommand extends ClusterCommand {
         GroupSelection groups = selectionOptions.findSelection().orElse(GroupSelection.ALL);
         BackupListing listing = BackupListing.queryBackups(regions, resolveSplit(regions, groups), selection, output);
         checkArguments(regions, groups, selection, listing);
-        List<BackupView> backups = listing.backups();
+        List<MergedBackup> backups = MergedBackup.mergeViews(listing.backups());
         output.printResult(
                 new Document(
                         backups, List.copyOf(listing.source().failures().keySet()), listing.listUnavailableGroups()),
@@ -100,26 +100,29 @@ final class BackupListCommand extends ClusterCommand {
         }
     }
 
-    static String formatRows(List<BackupView> backups) {
+    static String formatRows(List<MergedBackup> backups) {
         Table table = new Table("BACKUP", "GROUP", "REGION", "EPOCH", "DIVERGED", "DIFFERING", "SEALED", "STORED IN");
-        backups.forEach(backup -> table.addRow(
-                backup.id(),
-                backup.group(),
-                backup.region(),
-                backup.epoch(),
-                formatBytes(backup.divergedBytes()),
-                formatBytes(backup.differingBytes()),
-                Formats.formatTime(backup.sealTimeMillis()),
-                backup.storedIn() + (backup.held() ? " (held)" : "")));
+        for (MergedBackup backup : backups) {
+            BackupView label = backup.label();
+            table.addRow(
+                    label.id(),
+                    label.group(),
+                    label.region(),
+                    label.epoch(),
+                    formatBytes(label.divergedBytes()),
+                    formatBytes(label.differingBytes()),
+                    Formats.formatTime(label.sealTimeMillis()),
+                    backup.formatCopies());
+        }
         return table.formatRows();
     }
 
-    private static String formatSummary(List<BackupView> backups) {
+    private static String formatSummary(List<MergedBackup> backups) {
         return "%s, %s diverged"
                 .formatted(
                         formatCount(backups.size(), "backup"),
                         formatBytes(backups.stream()
-                                .mapToLong(BackupView::divergedBytes)
+                                .mapToLong(backup -> backup.label().divergedBytes())
                                 .sum()));
     }
 }

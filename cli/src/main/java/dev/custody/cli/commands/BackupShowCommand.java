@@ -19,17 +19,25 @@ final class BackupShowCommand extends ClusterCommand {
 
     @Override
     int runCommand(ClusterClient cluster) {
-        BackupView backup = reference.locateBackup(cluster);
-        output.printResult(backup, () -> formatLabel(backup) + "\n" + GroupShowCommand.formatDisks(backup.spec()));
+        MergedBackup backup = MergedBackup.mergeCopies(reportFailures(reference
+                        .restrictClient(cluster)
+                        .findInRegions("backup " + reference.id, region -> region.findBackup(reference.id)))
+                .responses()
+                .values());
+        output.printResult(
+                backup,
+                () -> formatLabel(backup) + "\n"
+                        + GroupShowCommand.formatDisks(backup.label().spec()));
         return ExitCode.DONE;
     }
 
-    private static String formatLabel(BackupView backup) {
+    private static String formatLabel(MergedBackup merged) {
+        BackupView backup = merged.label();
         return new Table()
                 .addRow("Backup", backup.id())
                 .addRow("Group", backup.group())
                 .addRow("Region", backup.region())
-                .addRow("Stored in", backup.storedIn())
+                .addRow("Stored in", merged.formatCopies())
                 .addRow("Made by", Formats.formatEnum(backup.cause()))
                 .addRow("Held", backup.held() ? "yes" : "no")
                 .addRow("Expires", backup.expiryTimeMillis() == null ? "never" : formatTime(backup.expiryTimeMillis()))

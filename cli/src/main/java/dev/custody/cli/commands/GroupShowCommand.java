@@ -6,7 +6,6 @@ import static dev.custody.cli.commands.Formats.formatList;
 import static dev.custody.cli.commands.Formats.formatSeconds;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupView;
 import dev.custody.cli.ExitCode;
@@ -33,7 +32,7 @@ final class GroupShowCommand extends ClusterCommand {
     record Document(
             @JsonUnwrapped MergedGroup group,
             @Nullable GroupSpec spec,
-            List<BackupView> backups,
+            List<MergedBackup> backups,
             @JsonUnwrapped AttachmentReport attachments) {}
 
     @Mixin
@@ -53,9 +52,9 @@ final class GroupShowCommand extends ClusterCommand {
         Document document = new Document(
                 MergedGroup.mergeViews(groupReference.name, views),
                 findNewestSpec(details.responses().values()),
-                details.responses().values().stream()
+                MergedBackup.mergeViews(details.responses().values().stream()
                         .flatMap(detail -> detail.backups().stream())
-                        .toList(),
+                        .toList()),
                 listAttachments(cluster, details));
         output.printResult(document, () -> formatText(document, details.responses()));
         return ExitCode.DONE;

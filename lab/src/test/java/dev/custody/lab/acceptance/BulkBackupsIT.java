@@ -2,7 +2,6 @@ package dev.custody.lab.acceptance;
 
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -16,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -159,9 +157,14 @@ class BulkBackupsIT {
                 .parseJson()
                 .required("backups")
                 .valueStream()
-                .map(backup -> Stream.of("request_id", "group", "stored_in")
-                        .map(field -> backup.required(field).asText())
-                        .collect(joining(" ", "", backup.required("held").asBoolean() ? " held" : "")))
+                .flatMap(backup -> backup.required("copies")
+                        .valueStream()
+                        .map(copy -> "%s %s %s%s"
+                                .formatted(
+                                        backup.required("request_id").asText(),
+                                        backup.required("group").asText(),
+                                        copy.required("stored_in").asText(),
+                                        copy.required("held").asBoolean() ? " held" : "")))
                 .toList();
     }
 
