@@ -2,15 +2,25 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { sumCosts } from '../main/model/plan.js';
 
-test('zeroed ranges cost neither space nor link time', () => {
-  const side = { diverged_bytes: 2 ** 44, diverged_data_bytes: 4096, running_servers: [] };
+/** Returns the backup's bytes, and the transfer's bytes and seconds, if both sides have `status`. @param {object} status */
+function computeCost(status) {
+  const side = { ...status, running_servers: [] };
   const regions = { north: { state: 'active', epoch: 1 }, south: { state: 'active', epoch: 2 } };
   /** @type {any} */
   const decision = { row: { group: 'orders', keep: 'south', regions }, survivor: side, loser: side };
   /** @type {any} */
   const poll = { region: 'south', data: { link_bytes_per_second: 1024 } };
-
   const [cost] = sumCosts([decision], [poll]);
+  return [cost.backupBytes, cost.transferBytes, cost.transferSeconds];
+}
 
-  assert.deepEqual([cost.backupBytes, cost.transferBytes, cost.transferSeconds], [4096, 4096, 4]);
+test('zeroed ranges cost neither space nor link time', () => {
+  assert.deepEqual(computeCost({ diverged_bytes: 2 ** 44, diverged_data_bytes: 4096 }), [4096, 4096, 4]);
+});
+
+test('data that the peer already holds costs no link time', () => {
+  assert.deepEqual(
+    computeCost({ diverged_data_bytes: 65536, peer_branch: { remaining_bytes: 8192 } }),
+    [65536, 8192, 8],
+  );
 });

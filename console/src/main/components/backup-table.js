@@ -11,7 +11,11 @@ function renderHold(backup) {
   const heldCopies = listHeldCopies(backup);
   return (
     heldCopies.length > 0 &&
-    h(Badge, { tone: 'neutral' }, heldCopies.length === backup.copies.length ? 'Held' : `Held in ${heldCopies[0].stored_in}`)
+    h(
+      Badge,
+      { tone: 'neutral' },
+      heldCopies.length === backup.copies.length ? 'Held' : `Held in ${heldCopies[0].stored_in}`,
+    )
   );
 }
 

@@ -43,7 +43,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   const [typedText, setTypedText] = useState('');
   const [checkCount, setCheckCount] = useState(0);
   const requestId = useMemo(() => crypto.randomUUID(), [newGroupName, checkCount]);
-  const noun = 'backups' in proposal ? 'backup' : 'group';
+  const noun = 'backups' in proposal ? 'backup copy' : 'group';
   const scopes = listScopes(proposal);
   const regionText = scopes.map((scope) => scope.region).join(' and ');
   const needsName = proposal.action === 'restore_as_group';
@@ -53,7 +53,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
     getClient(session, region).submitJob({
       request_id: requestId,
       action: proposal.action,
-      ...(noun === 'backup'
+      ...('backups' in proposal
         ? { backups: { ids: names, created_by: null, selector: {}, empty: false } }
         : { groups: { names, selector: {}, split: false, all: false } }),
       target: {

@@ -10,7 +10,7 @@ export function formatNumber(value) {
 
 /** @param {number} count @param {string} noun */
 export function formatCount(count, noun) {
-  return `${formatNumber(count)} ${noun}${count === 1 ? '' : 's'}`;
+  return `${formatNumber(count)} ${count === 1 ? noun : `${noun.replace(/(?<![aeiou])y$/, 'ie')}s`}`;
 }
 
 /** @param {number | null | undefined} byteCount */

@@ -57,6 +57,11 @@ export function keepsIdleSide({ survivor, loser }) {
   return survivor.diverged_bytes === 0 && loser.diverged_bytes > 0;
 }
 
+/** Returns the data that a side would have yet to send if it survived. @param {Status} side */
+export function countUnsentBytes(side) {
+  return side.peer_branch?.remaining_bytes ?? side.diverged_data_bytes;
+}
+
 /**
  * Returns the totals for each region that survives in at least one group.
  * @param {Decision[]} decisions @param {Fleet['polls']} polls
@@ -67,7 +72,7 @@ export function sumCosts(decisions, polls) {
     if (kept.length === 0) {
       return [];
     }
-    const transferBytes = sumBy(kept, ({ survivor }) => survivor.diverged_data_bytes);
+    const transferBytes = sumBy(kept, ({ survivor }) => countUnsentBytes(survivor));
     return {
       survivingRegion: region,
       losingRegion: findLosingRegion(kept[0].row),

@@ -133,6 +133,11 @@ function SideCard({ group, region, report }) {
         Custody: h(Custody, { group, region }),
         ...(status && {
           Diverged: formatDivergence(status),
+          ...(status.peer_branch && {
+            'Held by the other region': formatBytes(status.peer_branch.mirrored_bytes),
+            Unsent: formatBytes(status.peer_branch.remaining_bytes),
+            'Oldest unsent write': formatDuration(status.peer_branch.age_seconds),
+          }),
           'Last write (UTC)': formatTime(status.last_write_time_millis),
           'Running servers': status.running_servers.join(', ') || 'None',
         }),
@@ -159,6 +164,7 @@ function DefinitionCard({ group, spec }) {
         facts: {
           RPO: `${formatDuration(spec.rpo_millis / 1000)}, ${{ enforce: 'enforced', report: 'reported', strict: 'strict' }[spec.rpo_policy]}`,
           Lag: formatDuration(group.lagSeconds),
+          'Split mirroring': spec.split_mirroring ? 'On' : 'Off',
           Priority: spec.priority,
           'Automatic takeover': spec.auto_takeover_millis
             ? `After ${formatDuration(spec.auto_takeover_millis / 1000)}`

@@ -43,7 +43,7 @@ export function CostCard({ cost }) {
         'They hold every write that it acknowledged.',
       ),
       renderStep(
-        `${survivor} sends its changes.`,
+        `${survivor} sends the changes that ${loser} still lacks.`,
         `The replicas in ${loser} need space for them. The time assumes the configured link rate and no compression.`,
       ),
     ),

@@ -1,7 +1,7 @@
 import { h } from 'preact';
 import { createCustodyColumn, GROUP_COLUMNS } from '../components/group-columns.js';
 import { formatBytes, formatShortTime } from '../model/format.js';
-import { canChooseSurvivor, needsTakeover } from '../model/plan.js';
+import { canChooseSurvivor, countUnsentBytes, needsTakeover } from '../model/plan.js';
 
 /** @import { GroupColumn } from '../components/group-columns.js' */
 /** @import { Choices } from '../model/choices.js' */
@@ -35,6 +35,15 @@ function renderTime(timeMillis) {
   );
 }
 
+/** @param {import('../model/fleet.js').Status | undefined} side */
+function renderUnsentBytes(side) {
+  if (!side?.diverged_bytes) {
+    return null;
+  }
+  const text = side.peer_branch?.age_seconds === 0 ? 'all sent' : `${formatBytes(countUnsentBytes(side))} unsent`;
+  return h('small', { class: 'muted cell-note' }, text);
+}
+
 /** @param {string} region @returns {GroupColumn[]} */
 function listSideColumns(region) {
   /** @param {Group} group */
@@ -48,8 +57,10 @@ function listSideColumns(region) {
       title: 'Diverged',
       layout: 'numeric',
       getValue: findDivergedBytes,
-      renderCell: (group) =>
+      renderCell: (group) => [
         h(findDivergedBytes(group) ? 'strong' : 'span', null, formatBytes(findDivergedBytes(group))),
+        renderUnsentBytes(group.sides.get(region)),
+      ],
     },
     {
       heading: region,

@@ -51,6 +51,7 @@ public final class ApiSamples {
                 List.of(),
                 List.of(),
                 null,
+                null,
                 null);
         return new GroupView(name, "node-1", List.of("node-1"), List.of("node-1"), 1, status);
     }

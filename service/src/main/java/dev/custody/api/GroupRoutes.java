@@ -151,6 +151,7 @@ final class GroupRoutes {
                 status.runningServers(),
                 status.serversNotRunning(),
                 status.forkTimeMillis(),
-                status.lastWriteTimeMillis());
+                status.lastWriteTimeMillis(),
+                status.peerBranch());
     }
 }

@@ -877,6 +877,21 @@ components:
           description: Null if there has been no write since the region was last standby
           type: [integer, 'null']
           format: int64
+        peer_branch: {oneOf: [{$ref: '#/components/schemas/PeerBranchStatus'}, {type: 'null'}]}
+    PeerBranchStatus:
+      description: How much of each side of a split the other region holds. The sizes are upper bounds
+      type: object
+      properties:
+        age_seconds:
+          description: The age of this region's oldest write that the peer lacks; 0 if it lacks none, and null if unknown
+          type: [number, 'null']
+        mirrored_bytes: {description: This region's changes since the fork that the peer holds, type: integer, format: int64}
+        remaining_bytes: {description: This region's changes that the peer lacks, type: integer, format: int64}
+        held_bytes: {description: The peer's changes that this region holds, type: integer, format: int64}
+        held_snapshot_time_millis:
+          description: When the peer took the newest complete snapshot of those; null without one
+          type: [integer, 'null']
+          format: int64
     ServerCondition:
       description: Why a managed server of an active group is not confirmed as running
       type: object

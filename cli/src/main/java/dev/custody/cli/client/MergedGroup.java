@@ -2,6 +2,7 @@ package dev.custody.cli.client;
 
 import dev.custody.api.model.GroupView;
 import dev.custody.model.CustodyState;
+import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
@@ -47,7 +48,14 @@ public record MergedGroup(
             List<String> runningServers,
             List<ServerCondition> serversNotRunning,
             @Nullable Long forkTimeMillis,
-            @Nullable Long lastWriteTimeMillis) {}
+            @Nullable Long lastWriteTimeMillis,
+            @Nullable Double peerBranchAgeSeconds,
+            @Nullable PeerBranchStatus peerBranch) {
+        /** Returns the data that this side would have yet to send if it survived. */
+        public long countUnsentBytes() {
+            return peerBranch == null ? divergedDataBytes : peerBranch.remainingBytes();
+        }
+    }
 
     /** {@code viewsByRegion} has an entry for every region that was asked. */
     public static MergedGroup mergeViews(String name, Map<String, @Nullable GroupView> viewsByRegion) {
@@ -133,6 +141,8 @@ public record MergedGroup(
                 status.runningServers(),
                 status.serversNotRunning(),
                 status.forkTimeMillis(),
-                status.lastWriteTimeMillis());
+                status.lastWriteTimeMillis(),
+                status.peerBranch() == null ? null : status.peerBranch().ageSeconds(),
+                status.peerBranch());
     }
 }

@@ -16,6 +16,7 @@ import dev.custody.cli.client.MergedGroup;
 import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.PeerBranchStatus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -94,6 +95,7 @@ final class GroupShowCommand extends ClusterCommand {
                         "after " + formatSeconds(spec.autoTakeoverMillis() / 1000.0) + " of silence");
             }
             summary.addRow("RPO", formatSeconds(spec.rpoMillis() / 1000.0) + ", " + formatEnum(spec.rpoPolicy()))
+                    .addRow("Split mirroring", spec.splitMirroring() ? "on" : "off")
                     .addRow("Priority", spec.priority())
                     .addRow("Labels", formatList(spec.labels().entrySet()));
         }
@@ -122,6 +124,9 @@ final class GroupShowCommand extends ClusterCommand {
                 "Diverged",
                 details,
                 status -> Formats.formatDivergence(status.divergedBytes(), status.divergedDataBytes()));
+        addBranchRow(table, "Held by the peer", details, branch -> formatBytes(branch.mirroredBytes()));
+        addBranchRow(table, "Unsent", details, branch -> formatBytes(branch.remainingBytes()));
+        addBranchRow(table, "Oldest unsent write", details, branch -> formatSeconds(branch.ageSeconds()));
         addStatusRow(table, "Fork snapshot", details, GroupView.Status::forkSnapshot);
         addStatusRow(table, "Running servers", details, status -> formatList(status.runningServers()));
         addRow(table, "Primary", details, detail -> detail.group().primary());
@@ -146,6 +151,20 @@ final class GroupShowCommand extends ClusterCommand {
                             formatBytes(disk.sizeBytes())));
         });
         return table.formatRows();
+    }
+
+    /** Adds no row unless the group is split. */
+    private static void addBranchRow(
+            Table table, String title, Map<String, GroupDetail> details, Function<PeerBranchStatus, String> getCell) {
+        if (details.values().stream()
+                .map(detail -> detail.group().status())
+                .anyMatch(status -> status != null && status.peerBranch() != null)) {
+            addStatusRow(
+                    table,
+                    title,
+                    details,
+                    status -> status.peerBranch() == null ? null : getCell.apply(status.peerBranch()));
+        }
     }
 
     private static void addStatusRow(

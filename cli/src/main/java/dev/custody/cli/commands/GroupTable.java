@@ -89,10 +89,11 @@ final class GroupTable {
 
     private static String formatSide(MergedGroup.@Nullable Side side) {
         String custody = side != null && side.splitBrainRisk()
-                ? "%s, split_brain_risk, %s diverged"
+                ? "%s, split_brain_risk, %s diverged, %s unsent"
                         .formatted(
                                 formatCustody(side),
-                                Formats.formatDivergence(side.divergedBytes(), side.divergedDataBytes()))
+                                Formats.formatDivergence(side.divergedBytes(), side.divergedDataBytes()),
+                                formatBytes(side.countUnsentBytes()))
                 : formatCustody(side);
         Stall stall = side == null ? null : side.stall();
         return stall == null

@@ -63,7 +63,7 @@ record PlanReport(PlanEstimate estimate, List<Choice> choices) {
                         .formatted(formatCount(cost.takeoverCount(), "group"), survivor));
             }
             standDowns.append(
-                    "Keep %s for %s: %s stops %s, keeps %s as backups, and needs %s on each replica for what %1$s sends.%n"
+                    "Keep %s for %s: %s stops %s, keeps %s as backups, and needs %s on each replica for the changes of %1$s, of which %s are yet to be sent.%n"
                             .formatted(
                                     survivor,
                                     formatCount(cost.groupCount(), "group"),
@@ -73,7 +73,8 @@ record PlanReport(PlanEstimate estimate, List<Choice> choices) {
                                             .findLosingRegion(),
                                     formatCount(cost.stoppedServerCount(), "managed server"),
                                     formatBytes(cost.backupBytes()),
-                                    formatBytes(cost.requiredBytes())));
+                                    formatBytes(cost.requiredBytes()),
+                                    formatBytes(cost.remainingBytes())));
         });
         return "%s%sEstimated transfer time: %s at the full link rate, without compression."
                 .formatted(takeovers, standDowns, Formats.formatDuration(estimateSeconds()));

@@ -50,7 +50,7 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
 
     String formatText() {
         List<MergedGroup> largestFirst = groups.stream()
-                .sorted(Comparator.comparingLong((MergedGroup group) -> -getDataBytes(group, losingRegion)))
+                .sorted(Comparator.comparingLong((MergedGroup group) -> -countBackupBytes(group)))
                 .toList();
         Table table = new Table(
                 "GROUP", "STAND DOWN " + losingRegion, "TO BACKUP", "KEEP " + survivingRegion, "TO SEND", "FORK");
@@ -59,9 +59,9 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
             table.addRow(
                     group.name(),
                     GroupTable.formatCustody(loser),
-                    formatBytes(getDataBytes(group, losingRegion)),
+                    formatBytes(countBackupBytes(group)),
                     GroupTable.formatCustody(group.regions().get(survivingRegion)),
-                    formatBytes(getDataBytes(group, survivingRegion)),
+                    formatBytes(countUnsentBytes(group)),
                     loser == null ? null : loser.forkSnapshot());
         }
         return table.formatFirstRows()
@@ -69,9 +69,13 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
                         .formatted(
                                 losingRegion,
                                 formatCount(groups.size(), "group"),
-                                formatBytes(sumDataBytes(losingRegion)),
+                                formatBytes(groups.stream()
+                                        .mapToLong(this::countBackupBytes)
+                                        .sum()),
                                 survivingRegion,
-                                formatBytes(sumDataBytes(survivingRegion)));
+                                formatBytes(groups.stream()
+                                        .mapToLong(this::countUnsentBytes)
+                                        .sum()));
     }
 
     String formatReseedText() {
@@ -93,14 +97,13 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
                 .toList();
     }
 
-    private long sumDataBytes(String regionName) {
-        return groups.stream()
-                .mapToLong(group -> getDataBytes(group, regionName))
-                .sum();
+    private long countUnsentBytes(MergedGroup group) {
+        MergedGroup.Side side = group.regions().get(survivingRegion);
+        return side == null || side.state() == CustodyState.STANDBY ? 0 : side.countUnsentBytes();
     }
 
-    private static long getDataBytes(MergedGroup group, String regionName) {
-        MergedGroup.Side side = group.regions().get(regionName);
+    private long countBackupBytes(MergedGroup group) {
+        MergedGroup.Side side = group.regions().get(losingRegion);
         return side == null || side.state() == CustodyState.STANDBY ? 0 : side.divergedDataBytes();
     }
 }

@@ -27,7 +27,8 @@ final class StatusCommand extends ClusterCommand {
             Map<String, Integer> groupCountByProtection,
             List<ServerProblem> serversNotRunning,
             List<String> heldGroups,
-            List<String> pacedGroups) {}
+            List<String> pacedGroups,
+            List<SplitSummary> splitSides) {}
 
     @Override
     int runCommand(ClusterClient cluster) {
@@ -37,6 +38,7 @@ final class StatusCommand extends ClusterCommand {
         GroupTable.reportUnavailableGroups(output, reportFailures(listing.source()));
         List<MergedGroup> groups = listing.groups();
         List<ServerProblem> serverProblems = ServerProblem.listProblems(groups);
+        List<SplitSummary> splitSides = SplitSummary.summarizeRegions(cluster.listRegionNames(), groups);
         output.printResult(
                 new Document(
                         statuses.mapAllRegions(),
@@ -44,11 +46,15 @@ final class StatusCommand extends ClusterCommand {
                         countByName(groups.stream().map(MergedGroup::protection)),
                         serverProblems,
                         WriteRestrictionReport.listNames(groups, WriteRestriction.HELD),
-                        WriteRestrictionReport.listNames(groups, WriteRestriction.PACED)),
+                        WriteRestrictionReport.listNames(groups, WriteRestriction.PACED),
+                        splitSides),
                 () -> "%s%n%s%n%s"
                         .formatted(
                                 formatRegions(statuses),
                                 GroupTable.formatSummary(groups)
+                                        + splitSides.stream()
+                                                .map(SplitSummary::formatLine)
+                                                .collect(Collectors.joining())
                                         + WriteRestrictionReport.formatLines(groups)
                                         + ServerProblem.formatProblems(serverProblems),
                                 suggestNextStep(statuses, groups)));

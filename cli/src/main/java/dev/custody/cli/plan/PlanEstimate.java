@@ -18,8 +18,9 @@ public record PlanEstimate(Map<String, Long> linkBytesPerSecondByRegion) {
      * The cost of the groups that keep one region. Zeroed and trimmed ranges cost nothing.
      *
      * @param backupBytes what the other region has written since the fork, which becomes its backups
-     * @param requiredBytes what crosses the link before compression, and is stored on each replica in the other region
-     * @param estimatedSeconds for those bytes at the full link rate
+     * @param requiredBytes what the survivor has written since the fork, which each replica in the other region stores
+     * @param remainingBytes the part of that which has yet to cross the link, before compression
+     * @param estimatedSeconds for {@code remainingBytes} at the full link rate
      */
     public record Cost(
             int groupCount,
@@ -27,6 +28,7 @@ public record PlanEstimate(Map<String, Long> linkBytesPerSecondByRegion) {
             int stoppedServerCount,
             long backupBytes,
             long requiredBytes,
+            long remainingBytes,
             double estimatedSeconds) {
         private Cost addCost(Cost other) {
             return new Cost(
@@ -35,6 +37,7 @@ public record PlanEstimate(Map<String, Long> linkBytesPerSecondByRegion) {
                     stoppedServerCount + other.stoppedServerCount,
                     backupBytes + other.backupBytes,
                     requiredBytes + other.requiredBytes,
+                    remainingBytes + other.remainingBytes,
                     estimatedSeconds + other.estimatedSeconds);
         }
     }
@@ -59,14 +62,18 @@ public record PlanEstimate(Map<String, Long> linkBytesPerSecondByRegion) {
     public Cost estimateCost(SplitGroup group, String survivor) {
         PlanRow row = group.chooseSurvivor(survivor);
         GroupView.Status loser = group.findStatus(row.findLosingRegion());
-        long requiredBytes = group.findStatus(survivor).divergedDataBytes();
+        GroupView.Status kept = group.findStatus(survivor);
+        long remainingBytes = kept.peerBranch() == null
+                ? kept.divergedDataBytes()
+                : kept.peerBranch().remainingBytes();
         return new Cost(
                 1,
                 row.needsTakeover() ? 1 : 0,
                 loser.runningServers().size(),
                 loser.divergedDataBytes(),
-                requiredBytes,
-                (double) requiredBytes / requireNonNull(linkBytesPerSecondByRegion.get(survivor)));
+                kept.divergedDataBytes(),
+                remainingBytes,
+                (double) remainingBytes / requireNonNull(linkBytesPerSecondByRegion.get(survivor)));
     }
 
     /** Returns the totals by surviving region. The link is full duplex, so the two directions run side by side. */

@@ -84,6 +84,7 @@ public final class PlanWriter {
                 prefix + "steps",
                 cost.takeoverCount() == 0 ? standDown : "take over " + survivor + " then " + standDown);
         cells.put(prefix + "required_bytes", Long.toString(cost.requiredBytes()));
+        cells.put(prefix + "remaining_bytes", Long.toString(cost.remainingBytes()));
         cells.put(prefix + "seconds", Long.toString((long) Math.ceil(cost.estimatedSeconds())));
     }
 

@@ -136,7 +136,9 @@ final class PlanFileTest {
         assertThat(text.split("[,;\t\r\n ]")).noneMatch(cell -> cell.matches("[=+@\"-].*"));
         assertThat(text.lines().skip(1).map(line -> line.split(",", 2)[0]))
                 .containsExactly("orders", "[007]", "[7]", "[1e5]", "[mar-1]", "[true]");
-        assertThat(text).contains(",take over north then stand down south,200000000000,200,stand down north,4096,1,");
+        assertThat(text)
+                .contains(
+                        ",take over north then stand down south,200000000000,200000000000,200,stand down north,4096,4096,1,");
     }
 
     private String writeNewPlan() throws IOException {
@@ -175,7 +177,8 @@ final class PlanFileTest {
                 List.of("db"),
                 List.of(),
                 0L,
-                1_000L);
+                1_000L,
+                null);
     }
 
     private static String mapLines(String text, UnaryOperator<String> change) {

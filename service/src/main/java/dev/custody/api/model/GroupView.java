@@ -1,6 +1,7 @@
 package dev.custody.api.model;
 
 import dev.custody.model.CustodyState;
+import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
@@ -32,6 +33,7 @@ public record GroupView(
      * @param peer the last record seen from the peer region
      * @param priority null, and {@code labels} empty, until the group's definition has reached this region
      * @param lastWriteTimeMillis null if there has been no write since the region was last standby
+     * @param peerBranch null unless the group is split
      */
     public record Status(
             CustodyState state,
@@ -52,7 +54,8 @@ public record GroupView(
             List<String> runningServers,
             List<ServerCondition> serversNotRunning,
             @Nullable Long forkTimeMillis,
-            @Nullable Long lastWriteTimeMillis) {}
+            @Nullable Long lastWriteTimeMillis,
+            @Nullable PeerBranchStatus peerBranch) {}
 
     public record Peer(boolean reachable, CustodyState state, long epoch, Protection protection) {}
 }

@@ -6,6 +6,7 @@ import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.NodeState;
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.model.CustodyState;
+import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
@@ -84,6 +85,18 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
                 sample -> sample.sumOverGroups(
                         group -> group.protection() == Protection.RESYNCING ? group.remainingBytes() : 0));
         registerGauge(
+                "peer.branch.remaining.bytes",
+                "Data of split groups that the peer region lacks",
+                sample -> sample.sumOverGroups(readBranch(PeerBranchStatus::remainingBytes)));
+        registerGauge(
+                "peer.branch.held.bytes",
+                "The peer region's data of split groups that this region holds",
+                sample -> sample.sumOverGroups(readBranch(PeerBranchStatus::heldBytes)));
+        registerGauge(
+                "peer.branch.max.age.seconds",
+                "The age of the oldest write to a split group that the peer region lacks",
+                sample -> sample.findMaxOverGroups(readBranch(branch -> requireNonNullElse(branch.ageSeconds(), 0.0))));
+        registerGauge(
                 "backups",
                 "Backups of the groups that this node leads",
                 sample ->
@@ -131,6 +144,10 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
                 .description(description)
                 .tags(tags)
                 .register(registry);
+    }
+
+    private static ToDoubleFunction<Status> readBranch(ToDoubleFunction<PeerBranchStatus> getValue) {
+        return group -> group.peerBranch() == null ? 0 : getValue.applyAsDouble(group.peerBranch());
     }
 
     private static boolean breachesRpo(Status group) {

@@ -204,7 +204,12 @@ final class StormCluster {
                 StormParameters.RPO.toSeconds() + "s",
                 null,
                 null,
-                servers);
+                servers,
+                null,
+                null,
+                null,
+                // An older build refuses the key.
+                parameters.splitMirroring() ? null : false);
     }
 
     private static boolean isPeerReachable(GroupView.Status status) {

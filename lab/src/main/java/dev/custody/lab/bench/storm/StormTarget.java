@@ -2,6 +2,7 @@ package dev.custody.lab.bench.storm;
 
 import dev.custody.lab.bench.storm.workload.DataKind;
 import dev.custody.lab.bench.storm.workload.StormParameters;
+import dev.custody.lab.bench.storm.workload.StormParameters.Survivor;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,10 +27,17 @@ record StormTarget(String name, double measured, double limit, boolean met) {
                     "estimate_max_error_ratio", score.estimateErrorRatio().max(), 0.2));
         }
         // Writes during the resync cross the link too, in an amount that cannot be observed from outside.
-        if (score.machine() != null && score.machine().nodeKill() == null && score.writeLatencySeconds() == null) {
+        // With survivors in both regions, each direction also carries losers' data.
+        if (score.machine() != null
+                && score.machine().nodeKill() == null
+                && score.writeLatencySeconds() == null
+                && parameters.survivor() != Survivor.BOTH) {
+            long sentBytes = parameters.survivor() == Survivor.NORTH
+                    ? score.machine().northToSouthBytes()
+                    : score.machine().southToNorthBytes();
             targets.add(compareValues(
                     "link_bytes_to_payload_ratio",
-                    score.machine().linkBytes() / (double) score.linkLimit().payloadBytes(),
+                    sentBytes / (double) score.linkLimit().payloadBytes(),
                     parameters.data() == DataKind.RANDOM ? 1.03 : 1.03 / 2));
         }
         return targets;

@@ -136,6 +136,7 @@ final class HistoryBuilder {
                 List.of(),
                 List.of(),
                 null,
+                null,
                 null);
         addEvent(new StatusSample(GROUP, region, advanceTime(), status));
     }

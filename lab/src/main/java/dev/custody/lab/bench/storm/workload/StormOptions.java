@@ -113,6 +113,9 @@ public final class StormOptions {
             description = "Before the audit, wait until both regions hold every backup, and time that.")
     private boolean awaitsCopies;
 
+    @Option(names = "--no-split-mirroring", description = "Define the groups with split_mirroring: false.")
+    private boolean noSplitMirroring;
+
     @Option(
             names = "--write-rate",
             paramLabel = "SIZE",
@@ -187,6 +190,7 @@ public final class StormOptions {
                 cutDuration.toMillis(),
                 decisionDelay.toMillis(),
                 awaitsCopies,
+                !noSplitMirroring,
                 writeBytesPerSecond,
                 unsplitWriteBytesPerSecond,
                 Objects.requireNonNullElse(writtenDisksPerGroup, maxDisksPerGroup),

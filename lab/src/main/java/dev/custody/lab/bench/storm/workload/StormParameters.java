@@ -29,6 +29,7 @@ public record StormParameters(
         long cutDurationMillis,
         long decisionDelayMillis,
         boolean awaitsCopies,
+        boolean splitMirroring,
         long writeBytesPerSecond,
         long unsplitWriteBytesPerSecond,
         int writtenDisksPerGroup,
