@@ -71,8 +71,13 @@ class BackupUseIT {
         CLUSTER.runCustody("group", "verify", "undone").assertSuccess();
 
         CLUSTER.runCustody("backup", "hold", backupId).assertSuccess();
-        CLUSTER.runCustody("backup", "delete", backupId, "--yes").assertExitCode(ExitCode.USAGE);
+        assertRefused("backup_held", "backup", "delete", backupId, "--yes", "--json");
         assertRefused("backup_held", "backup", "delete", backupId, "--region", SOUTH, "--yes", "--json");
+        CLUSTER.runCustody("backup", "unhold", backupId, "--region", NORTH).assertSuccess();
+        assertThat(CLUSTER.runCustody("backup", "delete", backupId, "--yes")
+                        .assertExitCode(ExitCode.USAGE)
+                        .stderr())
+                .contains("only one copy is held");
         CLUSTER.runCustody("backup", "unhold", backupId).assertSuccess();
         assertThat(CLUSTER.runCustodyJson("backup", "delete", backupId, "--region", NORTH, "--yes")
                         .requiredAt("/results/0/message")

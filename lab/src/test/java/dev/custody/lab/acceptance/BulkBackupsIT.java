@@ -107,10 +107,11 @@ class BulkBackupsIT {
     }
 
     private void checkDeletion() throws IOException {
+        runCommand("backup unhold --selector tier=gold --region south").assertSuccess();
         assertThat(runCommand("backup delete --created-by second --yes")
                         .assertExitCode(ExitCode.USAGE)
                         .stderr())
-                .contains("both regions store");
+                .contains("only one copy is held");
         runCommand("backup delete --created-by second --region north --yes").assertExitCode(ExitCode.REFUSED);
         assertThat(listBackups("--region north --created-by second")).containsExactly("second gold north held");
         runCommand("backup unhold --selector tier=gold").assertSuccess();

@@ -55,7 +55,8 @@ class RunbookIT {
 
         assertThat(runSection(1).stdout()).contains("done: %d of %1$d groups protected".formatted(SPLIT_GROUP_COUNT));
         JsonNode backups = cluster.runCustodyJson("backup", "list").required("backups");
-        assertThat(backups.findValuesAsText("held")).hasSize(SPLIT_GROUP_COUNT).containsOnly("true");
+        assertThat(backups).hasSize(SPLIT_GROUP_COUNT);
+        assertThat(backups.findValuesAsText("held")).containsOnly("true");
         fleet.checkSurvivorsAndExports(backups, getFile("lost"));
         assertThat(cluster.runCustodyJson("group", "list").findValuesAsText("protection"))
                 .containsOnly("protected");
@@ -88,13 +89,7 @@ class RunbookIT {
         cluster.runCustody("backup", "unhold", "--created-by", "incident-7").assertSuccess();
         for (JsonNode backup :
                 cluster.runCustodyJson("backup", "list", "billing").required("backups")) {
-            cluster.runCustody(
-                            "backup",
-                            "delete",
-                            backup.required("id").asText(),
-                            "--region",
-                            backup.required("stored_in").asText(),
-                            "--yes")
+            cluster.runCustody("backup", "delete", backup.required("id").asText(), "--yes")
                     .assertSuccess();
         }
         cluster.runCustody("takeover", "billing", "--region", SOUTH, "--force").assertSuccess();
