@@ -45,6 +45,9 @@ final class GroupReplica implements StateMachine {
             SnapshotChain.Staging staging = state.getChain().getStaging();
             return staging == null ? Layers.EMPTY : staging.layerId();
         });
+        layers.setFoldTargetSource(() -> state.getCustody().atFork()
+                ? Layers.EMPTY
+                : state.getChain().getOldest().layerId());
     }
 
     @Override

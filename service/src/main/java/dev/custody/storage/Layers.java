@@ -114,6 +114,12 @@ public interface Layers {
     /** Sets how to find the layer of an incomplete delta, or {@link #EMPTY}. Its bulk data is not rewritten. */
     void setStagingLayerSource(LongSupplier source);
 
+    /**
+     * Sets how to find the oldest layer of the live history, or {@link #EMPTY} for none. The store keeps that layer's
+     * content in its most compact form, and other layers as differences from it. No query's result depends on it.
+     */
+    void setFoldTargetSource(LongSupplier source);
+
     /** Estimates the changes without reading any index, in time independent of their number. */
     ChangeEstimate estimateChanges(long baseLayerId, long layerId);
 }

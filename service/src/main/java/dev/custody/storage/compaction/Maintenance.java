@@ -7,6 +7,7 @@ import dev.custody.storage.file.GarbageFiles;
 import dev.custody.storage.file.SpaceMonitor;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.layer.Base;
+import dev.custody.storage.layer.LayerImage;
 import dev.custody.storage.layer.RewriteTask;
 import dev.custody.storage.layer.Run;
 import dev.custody.storage.log.WriteAheadLog;
@@ -64,7 +65,7 @@ public final class Maintenance {
     private int maxPackedRunCount;
     private long bulkRunBytes;
 
-    /** True for the first checkpoint interval, during which the groups' state machines declare their staging layers. */
+    /** True for the first checkpoint interval, during which the groups' state machines declare their layers. */
     private boolean isStarting = true;
 
     /** {@code groups} is a live view of the shard's groups. */
@@ -81,13 +82,15 @@ public final class Maintenance {
     /** {@code firstSegmentNumber} is that of the manifest that was loaded. */
     public void start(long firstSegmentNumber) {
         List<Run> referenceRuns = groups.stream()
-                .flatMap(group -> group.getTree().listRunsByLayer().stream())
-                .flatMap(List::stream)
+                .flatMap(group -> LayerImage.listAllRuns(group.getTree().listImages()).stream())
                 .filter(run -> !run.holdsOwnData())
                 .toList();
         reclaimer.adoptGeneration(firstSegmentNumber, Run.sumBytes(referenceRuns));
         groups.forEach(this::planPackedRewrites);
-        context.loop().schedule(context.options().checkpointInterval(), () -> isStarting = false);
+        context.loop().schedule(context.options().checkpointInterval(), () -> {
+            isStarting = false;
+            unplannedGroups.addAll(groups);
+        });
         context.loop().scheduleRepeatedly(CHECK_INTERVAL, this::runPeriodicCheck);
     }
 
@@ -124,15 +127,19 @@ public final class Maintenance {
                 selectMovableRuns(defersBulkRuns),
                 runs -> group.allowsFolds() && (RewritePlanner.isDense(runs) || allowsScatteredFolds()),
                 prefersBandwidthToSpace() ? BUSY_MIN_COMPACTED_RUN_COUNT : RewritePlanner.MIN_COMPACTED_RUN_COUNT)) {
-            boolean isSmall = task.estimateCostBytes()
-                    <= SMALL_CHECKPOINT_COUNT * context.options().checkpointBytes();
-            (isSmall ? smallRewrites : largeRewrites).addRewrite(new Rewrite(context, group, task));
+            addRewrite(group, task);
         }
         if (defersBulkRuns) {
             groupsWithDeferredBulkRuns.add(group);
         } else if (planner.hasFoldableRuns() || prefersBandwidthToSpace()) {
             deferredGroups.add(group);
         }
+    }
+
+    private void addRewrite(RewriteTarget group, RewriteTask task) {
+        boolean isSmall = task.estimateCostBytes()
+                <= SMALL_CHECKPOINT_COUNT * context.options().checkpointBytes();
+        (isSmall ? smallRewrites : largeRewrites).addRewrite(new Rewrite(context, group, task, true));
     }
 
     /** Bulk data stays in place while its delta is incomplete, and then while the node takes part in any transfer. */
@@ -158,7 +165,7 @@ public final class Maintenance {
                             runs -> group.allowsFolds()
                                     && (RewritePlanner.isDense(runs) || isVolumeFull)
                                     && Run.sumBytes(runs) <= maxFoldBytes)) {
-                reclaimer.addRewrite(new Rewrite(context, group, task));
+                reclaimer.addRewrite(new Rewrite(context, group, task, false));
             }
         }
     }
@@ -191,7 +198,7 @@ public final class Maintenance {
         context.files().setGarbagePolicy(chooseGarbagePolicy());
         if (!smallRewrites.isEmpty() || !largeRewrites.isEmpty()) {
             maxPackedRunCount = groups.stream()
-                    .mapToInt(group -> group.getTree().countMaxRuns(selectMovableRuns(defersBulkRuns(group))))
+                    .mapToInt(group -> group.getPlanner().countMaxSeries(selectMovableRuns(defersBulkRuns(group))))
                     .max()
                     .orElse(0);
             bulkRunBytes = groups.stream()
@@ -215,13 +222,13 @@ public final class Maintenance {
     private void completeRewrite(Rewrite rewrite) {
         RewriteTarget group = rewrite.getGroup();
         RewriteTask task = rewrite.getTask();
-        switch (group.isRetired() ? new Rewrite.Outcome.Cancelled() : requireNonNull(rewrite.getOutcome())) {
+        switch (rewrite.isObsolete() ? new Rewrite.Outcome.Cancelled() : requireNonNull(rewrite.getOutcome())) {
             case Rewrite.Outcome.Written(List<Run> runs) -> {
-                group.installRuns(task, runs);
+                rewrite.installRuns(runs);
                 continueGroup(rewrite);
             }
             case Rewrite.Outcome.Folded(Base base) -> {
-                group.installBase(task, base);
+                rewrite.installBase(base);
                 continueGroup(rewrite);
             }
             case Rewrite.Outcome.OutOfSpace(boolean wasStarted) -> {
@@ -232,7 +239,7 @@ public final class Maintenance {
             }
             // The inputs stay in place, and stay claimed: a retry would meet the same damage.
             case Rewrite.Outcome.Failed(CorruptDataException damage) -> group.reportDamage(damage);
-            case Rewrite.Outcome.Cancelled() -> {}
+            case Rewrite.Outcome.Cancelled() -> retryTask(group, task);
         }
         rewrite.releaseFiles();
         planWaitingGroups();
@@ -242,6 +249,10 @@ public final class Maintenance {
         RewriteTarget group = rewrite.getGroup();
         group.verifyAddresses(rewrite.getDamagedAddresses());
         group.getPlanner().releaseClaim(rewrite.getTask());
+        RewriteTask nextSlice = group.getPlanner().planNextSlice(rewrite.getTask(), rewrite.listRemainders());
+        if (nextSlice != null) {
+            addRewrite(group, nextSlice);
+        }
         planPackedRewrites(group);
     }
 

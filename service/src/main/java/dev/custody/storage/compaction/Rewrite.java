@@ -19,17 +19,25 @@ import dev.custody.storage.layer.MaskingCursor;
 import dev.custody.storage.layer.MergeScan;
 import dev.custody.storage.layer.RewriteTask;
 import dev.custody.storage.layer.Run;
+import dev.custody.storage.layer.RunSplit;
 import dev.custody.storage.layer.RunWriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The execution of a {@link RewriteTask} in small steps. One thread at a time uses it. */
+/**
+ * The execution of a {@link RewriteTask} in small steps. A large one ends after a <em>slice</em>, the lowest part of
+ * its address range, so that the space of that part's inputs can be freed. One thread at a time uses it.
+ */
 final class Rewrite {
     /** The scrub finds the damaged blocks that a rewrite does not list. */
     private static final int MAX_DAMAGED_ADDRESS_COUNT = 256;
+
+    /** A slice is this fraction of the input or of the usable space, but at least one checkpoint. */
+    private static final int SLICE_DIVISOR = 16;
 
     sealed interface Outcome {
         /** {@code runs} is empty if the masks hide all the inputs. */
@@ -56,21 +64,29 @@ final class Rewrite {
     private final Destination destination;
     private final List<Long> damagedAddresses = new ArrayList<>();
     private final long inputBytes;
+    private final boolean allowsSlices;
+    private long writtenBytes;
+    private RunSplit split;
     private @Nullable Outcome outcome;
 
     /** Called on the event loop. */
-    Rewrite(StorageContext context, RewriteTarget group, RewriteTask task) {
+    Rewrite(StorageContext context, RewriteTarget group, RewriteTask task, boolean allowsSlices) {
+        this.allowsSlices = allowsSlices;
+        split = new RunSplit(task.inputs(), List.of());
         this.context = context;
         this.group = group;
         this.task = task;
         hold = context.files().holdFiles(BlockSource.listFiles(task.inputs()));
         hold.addFiles(task.masks().stream().map(Run::fileName).toList());
         hold.addFiles(group.getTree().getBase().listFiles());
+        if (task instanceof RewriteTask.CopyOut copyOut) {
+            hold.addFiles(BlockSource.listFiles(copyOut.root().runs()));
+        }
         inputBytes = Run.sumBytes(task.inputs());
         // A run's indexes take under a thirty-second of its size.
         output = new OutputFiles(context, inputBytes + inputBytes / 32);
         cursor = new MaskingCursor(context, task.inputs(), task.masks());
-        scan = new MergeScan(cursor);
+        scan = createScan(cursor);
         destination = createDestination();
     }
 
@@ -100,6 +116,39 @@ final class Rewrite {
         return outcome == null ? Math.max(0, inputBytes - cursor.getPassedBytes()) : 0;
     }
 
+    /** Returns the parts of the inputs that a finished slice has left. */
+    List<Run> listRemainders() {
+        return split.upperRuns();
+    }
+
+    /** Returns whether the outcome must be ignored. A fold may have overwritten what an outdated copy-out has read. */
+    boolean isObsolete() {
+        return group.isRetired()
+                || (task instanceof RewriteTask.CopyOut copyOut
+                        && !group.getTree().isCurrent(copyOut));
+    }
+
+    /** Completes a compaction or a copy-out. Called on the event loop. */
+    void installRuns(List<Run> runs) {
+        splitInputs(BlockSource.listFiles(runs));
+        if (task instanceof RewriteTask.CopyOut copyOut) {
+            group.getTree().moveRunsToRoot(split.lowerRuns(), runs, copyOut.isReverse());
+        } else {
+            if (split.upperRuns().isEmpty()) {
+                group.getTree().recordMergeUpTo(task.inputs().getLast());
+            }
+            group.getTree().replaceRuns(split.lowerRuns(), runs);
+            group.getPlanner().recordReplacement(split.lowerRuns(), runs);
+        }
+    }
+
+    /** Completes a fold. Called on the event loop. */
+    void installBase(Base base) {
+        splitInputs(base.listFiles());
+        group.getTree().replaceBase(base, split.lowerRuns());
+        group.getPlanner().recordReplacement(split.lowerRuns(), List.of());
+    }
+
     void cancel() {
         outcome = new Outcome.Cancelled();
     }
@@ -118,26 +167,50 @@ final class Rewrite {
             // Writers and other shards consume space meanwhile, so it is measured for each batch.
             long usableBytes = context.measureMaintenanceBytes();
             boolean isFirstBatch = scan.getAddress() == 0;
-            if (isFirstBatch && inputBytes > usableBytes && measurePeakBytes() > usableBytes) {
+            long sliceBytes = computeSliceBytes(usableBytes);
+            if (isFirstBatch && Math.min(inputBytes, sliceBytes) > usableBytes && measurePeakBytes() > usableBytes) {
                 outcome = new Outcome.OutOfSpace(false);
                 return 0;
             }
             MergeScan.Step step = scan.advance(
                     isFold ? Math.min(stepBlockCount / RewriteTask.SEEK_BLOCK_COUNT, maxBlockCount) : maxBlockCount,
                     maxBlockCount);
-            long dataBlockCount = task instanceof RewriteTask.Indexing ? 0 : step.countDataBlocks();
+            long dataBlockCount = step.countDataBlocks();
             if (dataBlockCount * BLOCK_BYTES > usableBytes) {
                 outcome = new Outcome.OutOfSpace(!isFirstBatch);
                 return 0;
             }
             destination.writer().accept(step);
-            outcome = scan.isFinished() ? destination.finisher().get() : null;
-            long seekCount = (isFold ? step.extents().size() : 0) + (isFirstBatch ? 4L : 1L);
+            writtenBytes += dataBlockCount * BLOCK_BYTES;
+            if (scan.isFinished() || writtenBytes >= sliceBytes) {
+                split = RunSplit.splitRuns(context, task.inputs(), scan.getAddress());
+                outcome = destination.finisher().get();
+            }
+            long seekCount =
+                    (task instanceof RewriteTask.Compaction ? 0 : step.extents().size()) + (isFirstBatch ? 4L : 1L);
             return (dataBlockCount + seekCount * RewriteTask.SEEK_BLOCK_COUNT) * BLOCK_BYTES;
         } catch (CorruptDataException damage) {
             outcome = new Outcome.Failed(damage);
             return 0;
         }
+    }
+
+    private long computeSliceBytes(long usableBytes) {
+        return allowsSlices
+                ? Math.max(context.options().checkpointBytes(), Math.min(inputBytes, usableBytes) / SLICE_DIVISOR)
+                : Long.MAX_VALUE;
+    }
+
+    private void splitInputs(Collection<String> outputFileNames) {
+        group.markDirty();
+        group.holdFiles(outputFileNames);
+        group.getTree().replaceRuns(task.inputs(), split.listAllRuns());
+        group.getPlanner().recordReplacement(task.inputs(), split.listAllRuns());
+    }
+
+    private MergeScan createScan(MaskingCursor inputCursor) {
+        return new MergeScan(
+                task instanceof RewriteTask.CopyOut copyOut ? copyOut.openCursor(context, inputCursor) : inputCursor);
     }
 
     private Destination createDestination() {
@@ -147,7 +220,7 @@ final class Rewrite {
                 yield new Destination(
                         step -> writer.writeBlocks(readBlocks(step)), () -> new Outcome.Folded(writer.finishBase()));
             }
-            case RewriteTask.Compaction _ -> {
+            case RewriteTask.Compaction _, RewriteTask.CopyOut _ -> {
                 AppendFile file = new AppendFile(output, FileKind.RUN);
                 RunWriter writer = new RunWriter(file);
                 yield new Destination(step -> writer.writeBlocks(readBlocks(step)), () -> {
@@ -156,15 +229,13 @@ final class Rewrite {
                     return new Outcome.Written(runs);
                 });
             }
-            case RewriteTask.Indexing _ -> {
-                RunWriter writer = new RunWriter(new AppendFile(output, FileKind.INDEX));
-                yield new Destination(writer::writeReferences, () -> new Outcome.Written(writer.finishReferenceRun(0)));
-            }
         };
     }
 
     private BlockBatch readBlocks(MergeScan.Step step) {
-        BlockReader.Result result = new BlockReader(context).readBatch(step);
+        BlockReader reader = new BlockReader(context);
+        reader.verifyHoles(step);
+        BlockReader.Result result = reader.readBatch(step);
         if (damagedAddresses.size() < MAX_DAMAGED_ADDRESS_COUNT) {
             result.damagedBlocks().forEach(block -> damagedAddresses.add(block.startAddress()));
         }
@@ -176,7 +247,7 @@ final class Rewrite {
         Base base = task instanceof RewriteTask.Fold fold ? fold.base() : Base.EMPTY;
         long blockCount = 0;
         long peakBlockCount = 0;
-        MergeScan indexScan = new MergeScan(new MaskingCursor(context, task.inputs(), task.masks()));
+        MergeScan indexScan = createScan(new MaskingCursor(context, task.inputs(), task.masks()));
         while (indexScan.getAddress() < END_ADDRESS) {
             for (Extent extent : indexScan
                     .advance(context.options().runSegmentBlockCount(), Long.MAX_VALUE)

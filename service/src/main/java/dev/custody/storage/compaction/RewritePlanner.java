@@ -1,5 +1,8 @@
 package dev.custody.storage.compaction;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.storage.Layers;
 import dev.custody.storage.layer.LayerImage;
 import dev.custody.storage.layer.LayerTree;
 import dev.custody.storage.layer.RewriteTask;
@@ -8,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,24 +20,25 @@ import org.jspecify.annotations.Nullable;
 public final class RewritePlanner {
     public static final int MIN_COMPACTED_RUN_COUNT = 4;
 
-    /** A run this large is worth a file of its own unless newer runs overwrite it. */
-    private static final long MIN_STANDALONE_RUN_BYTES = 8 << 20;
-
-    /** Such runs are merged this many at a time, so that their count stays logarithmic in a layer that is never folded. */
-    private static final int STANDALONE_FAN_IN = 12;
-
-    /** The most such runs that wait for a fold. Reads and each plan take longer with their count. */
-    private static final int MAX_UNMERGED_RUN_COUNT = 256;
-
     /** Folding this many scattered extents costs no more than creating a run. */
     private static final int FREE_EXTENT_COUNT = 16;
 
-    /** The most runs that a path index refers to; far fewer than its format allows. */
-    private static final int MAX_INDEXED_RUN_COUNT = 10_000;
+    /** Undo runs are disjoint and seldom read, so they are merged only to bound their count. */
+    private static final int MIN_COMPACTED_UNDO_RUN_COUNT = 12;
+
+    /** A layer's undo runs are all merged once this fraction of them may be obsolete. */
+    private static final int OBSOLETE_UNDO_DIVISOR = 8;
+
+    /** A copy-out takes space that only the fold of its inputs returns, so it waits while the root has this many slices. */
+    private static final int MAX_UNFOLDED_SLICE_COUNT = 4;
 
     private final LayerTree tree;
+    private final CompactionPolicy compactionPolicy;
 
-    /** The inputs of folds and compactions that are queued or running, or that failed. */
+    /** The tasks that are queued or running, or that failed. */
+    private final List<RewriteTask> claimedTasks = new ArrayList<>();
+
+    /** The inputs of {@link #claimedTasks}. */
     private final Set<Run> claimedRuns = new HashSet<>();
 
     /** The runs under which an interrupted fold may have allocated blocks that the base does not count. */
@@ -41,10 +46,11 @@ public final class RewritePlanner {
 
     private List<LayerImage> durableLayers;
     private Set<Run> durableRootRuns;
-    private boolean isIndexing;
+    private LongSupplier foldTargetSource = () -> Layers.EMPTY;
 
-    public RewritePlanner(LayerTree tree, List<LayerImage> durableLayers) {
+    public RewritePlanner(LayerTree tree, List<LayerImage> durableLayers, long minSliceBytes) {
         this.tree = tree;
+        compactionPolicy = new CompactionPolicy(minSliceBytes);
         this.durableLayers = durableLayers;
         durableRootRuns = Set.copyOf(durableLayers.getFirst().runs());
         partlyFoldedRuns.addAll(durableRootRuns);
@@ -55,13 +61,24 @@ public final class RewritePlanner {
         durableRootRuns = Set.copyOf(layers.getFirst().runs());
     }
 
+    /** See {@link Layers#setFoldTargetSource}. */
+    public void setFoldTargetSource(LongSupplier source) {
+        foldTargetSource = source;
+    }
+
+    /** Lists the runs that the tree, a recovery or a task may read. */
+    public List<Run> listNeededRuns() {
+        List<Run> runs = new ArrayList<>(LayerImage.listAllRuns(tree.listImages()));
+        runs.addAll(LayerImage.listAllRuns(durableLayers));
+        claimedTasks.forEach(task -> runs.addAll(task.listReadRuns()));
+        return runs;
+    }
+
     /** Returns the size of the runs that only a checkpoint keeps from being folded or deleted. */
     public long countReclaimableBytes() {
-        List<List<Run>> runsByLayer = tree.listRunsByLayer();
-        Set<Run> runs = new HashSet<>();
-        durableLayers.forEach(layer -> runs.addAll(layer.runs()));
-        runsByLayer.forEach(layerRuns -> layerRuns.forEach(runs::remove));
-        runsByLayer.getFirst().stream()
+        Set<Run> runs = new HashSet<>(LayerImage.listAllRuns(durableLayers));
+        LayerImage.listAllRuns(tree.listImages()).forEach(runs::remove);
+        tree.listRootRuns().stream()
                 .filter(run -> !durableRootRuns.contains(run))
                 .forEach(runs::add);
         return Run.sumBytes(runs);
@@ -78,13 +95,13 @@ public final class RewritePlanner {
         if (foldedRuns.stream().anyMatch(isOld) && isFoldAffordable.test(foldedRuns)) {
             tasks.add(claimFold(foldedRuns));
         }
-        for (List<Run> layerRuns : tree.listRunsByLayer()) {
-            listUnclaimedSequences(layerRuns, isOld).forEach(runs -> tasks.add(claimCompaction(runs, layerRuns)));
+        for (LayerImage layer : tree.listImages()) {
+            listUnclaimedSequences(layer.runs(), isOld).forEach(runs -> tasks.add(claimCompaction(runs)));
         }
         return tasks;
     }
 
-    /** Plans the folds, compactions and indexing of packed runs. Only those that {@code isMovable} accepts are copied. */
+    /** Plans the folds, copy-outs and compactions of packed runs. Only those that {@code isMovable} accepts are copied. */
     List<RewriteTask> planPackedRewrites(
             Predicate<Run> isMovable, Predicate<List<Run>> isFoldAffordable, int minCompactedCount) {
         List<RewriteTask> tasks = new ArrayList<>();
@@ -92,43 +109,59 @@ public final class RewritePlanner {
         if (!foldedRuns.isEmpty() && isFoldAffordable.test(foldedRuns)) {
             tasks.add(claimFold(foldedRuns));
         }
-        for (List<Run> layerRuns : tree.listRunsByLayer()) {
-            for (List<Run> sequence : listUnclaimedSequences(layerRuns, isMovable)) {
-                List<Run> runs = selectCompactedRuns(sequence, minCompactedCount, tree.hasBranchPoint());
-                if (!runs.isEmpty()) {
-                    tasks.add(claimCompaction(runs, layerRuns));
-                }
+        Stream.ofNullable(planCopyOut(isMovable, isFoldAffordable)).forEach(tasks::add);
+        Set<Run> waitingRuns = Set.copyOf(listCopyOutRemainders());
+        Predicate<Run> isMergeable = isMovable.and(run -> !waitingRuns.contains(run));
+        for (LayerImage layer : tree.listImages()) {
+            for (List<Run> sequence : listUnclaimedSequences(layer.runs(), isMergeable)) {
+                addCompaction(tasks, compactionPolicy.selectRuns(sequence, minCompactedCount));
+            }
+            if (layer.link().parentLayerId() != Layers.EMPTY) {
+                tasks.addAll(planErasedRuns(layer.runs(), isMergeable));
+                tasks.addAll(planUndoCompactions(layer));
             }
         }
-        tree.listRunsByLayer().stream()
-                .skip(1)
-                .forEach(layerRuns -> tasks.addAll(planErasedRuns(layerRuns, isMovable)));
-        Stream.ofNullable(planIndexing()).forEach(tasks::add);
         return tasks;
     }
 
+    /** Plans the next slice of a fold or compaction, whose {@code remainders} are still in the tree unless dropped. */
+    @Nullable
+    RewriteTask planNextSlice(RewriteTask task, List<Run> remainders) {
+        if (remainders.isEmpty() || tree.listLaterRuns(remainders.getLast()) == null) {
+            return null;
+        }
+        return switch (task) {
+            case RewriteTask.Fold _ -> claimFold(remainders);
+            case RewriteTask.Compaction _ -> claimCompaction(remainders);
+            case RewriteTask.CopyOut _ -> null;
+        };
+    }
+
     boolean hasFoldableRuns() {
-        return !listFoldableRuns(Run::holdsOwnData).isEmpty();
+        return !listFoldableRuns(Run::holdsOwnData).isEmpty() || findCopyOut() != null;
+    }
+
+    /** Returns the most series that the runs accepted by {@code isCounted} form in any one layer. */
+    int countMaxSeries(Predicate<Run> isCounted) {
+        return tree.listImages().stream()
+                .mapToInt(layer -> compactionPolicy.countSeries(
+                        layer.runs().stream().filter(isCounted).toList()))
+                .max()
+                .orElseThrow();
     }
 
     /** Returns whether folding {@code runs} takes a disk at most about twice as long as writing them sequentially. */
     static boolean isDense(List<Run> runs) {
-        long extentCount = 0;
-        long dataBlockCount = 0;
-        for (Run run : runs) {
-            extentCount += run.changes().extentCount();
-            dataBlockCount += run.changes().dataBlockCount();
-        }
-        return isDense(extentCount, dataBlockCount);
+        Layers.ChangeEstimate changes = Run.sumChanges(runs);
+        return isDense(changes.extentCount(), changes.dataBlockCount());
     }
 
     public static boolean isDense(long extentCount, long dataBlockCount) {
         return extentCount <= FREE_EXTENT_COUNT + dataBlockCount / RewriteTask.SEEK_BLOCK_COUNT;
     }
 
-    /** Records that {@code replacement} has taken the place of the task's inputs. */
-    public void recordReplacement(RewriteTask task, List<Run> replacement) {
-        if (partlyFoldedRuns.removeAll(Set.copyOf(task.inputs()))) {
+    void recordReplacement(List<Run> oldRuns, List<Run> replacement) {
+        if (partlyFoldedRuns.removeAll(Set.copyOf(oldRuns))) {
             partlyFoldedRuns.addAll(replacement);
         }
     }
@@ -138,11 +171,8 @@ public final class RewritePlanner {
     }
 
     void releaseClaim(RewriteTask task) {
-        if (task instanceof RewriteTask.Indexing) {
-            isIndexing = false;
-        } else {
-            task.inputs().forEach(claimedRuns::remove);
-        }
+        claimedTasks.remove(task);
+        task.inputs().forEach(claimedRuns::remove);
     }
 
     /** If a crash interrupts a fold, only runs in the durable root hide the half-written blocks again. */
@@ -169,35 +199,8 @@ public final class RewritePlanner {
     }
 
     /**
-     * Selects the runs from the oldest one that is no larger than all newer ones together. Sizes then at least double
-     * with age, which keeps the file count logarithmic and the space near twice the distinct blocks.
-     *
-     * @param mergesStandaloneRuns false if they will be folded, so that only an excess of them is worth the copy
-     */
-    static List<Run> selectCompactedRuns(List<Run> runs, int minCount, boolean mergesStandaloneRuns) {
-        long newerBytes = Run.sumBytes(runs);
-        for (int firstIndex = 0; firstIndex + minCount <= runs.size(); firstIndex++) {
-            Run run = runs.get(firstIndex);
-            newerBytes -= run.countBytes();
-            List<Run> newerRuns = runs.subList(firstIndex + 1, runs.size());
-            boolean hasFanIn = (mergesStandaloneRuns || newerRuns.size() >= MAX_UNMERGED_RUN_COUNT)
-                    && newerRuns.size() >= STANDALONE_FAN_IN
-                    && STANDALONE_FAN_IN * run.countBytes() <= newerBytes;
-            if (hasFanIn || (run.countBytes() <= newerBytes && !isStandalone(run, newerRuns))) {
-                return runs.subList(firstIndex, runs.size());
-            }
-        }
-        return List.of();
-    }
-
-    private static boolean isStandalone(Run run, List<Run> newerRuns) {
-        return run.countBytes() >= MIN_STANDALONE_RUN_BYTES
-                && newerRuns.stream().noneMatch(run::overlaps);
-    }
-
-    /**
-     * Plans the runs that newer zeroes have erased, in a layer that no fold reaches. Zeroes take no space, so {@link
-     * #selectCompactedRuns} never counts them. Each compaction copies only what its masks leave.
+     * Plans the runs that newer zeroes have erased, in a layer that no fold reaches. Zeroes take no space, so the {@link
+     * CompactionPolicy} never counts them. Each compaction copies only what its masks leave.
      */
     private List<RewriteTask> planErasedRuns(List<Run> layerRuns, Predicate<Run> isMovable) {
         List<RewriteTask> tasks = new ArrayList<>();
@@ -206,7 +209,7 @@ public final class RewritePlanner {
             if (isMovable.test(run)
                     && !claimedRuns.contains(run)
                     && newerRunsWithZeroes.stream().anyMatch(run::isMostlyOverwrittenBy)) {
-                tasks.add(claimCompaction(List.of(run), layerRuns));
+                tasks.add(claimCompaction(List.of(run)));
             }
             if (run.changes().blockCount() > run.changes().dataBlockCount()) {
                 newerRunsWithZeroes.add(run);
@@ -215,37 +218,90 @@ public final class RewritePlanner {
         return tasks;
     }
 
-    private @Nullable RewriteTask planIndexing() {
-        RewriteTask.Indexing task = isIndexing ? null : tree.findUnindexedPath();
-        if (task == null
-                || task.inputs().size() < MIN_COMPACTED_RUN_COUNT
-                || task.inputs().size() > MAX_INDEXED_RUN_COUNT
-                || !task.inputs().stream().allMatch(run -> run.holdsOwnData() && !claimedRuns.contains(run))) {
+    private List<RewriteTask> planUndoCompactions(LayerImage layer) {
+        List<Run> runs = layer.undoRuns();
+        List<RewriteTask> tasks = new ArrayList<>();
+        if (!runs.isEmpty()
+                && layer.obsoleteUndoBytes() > Run.sumBytes(runs) / OBSOLETE_UNDO_DIVISOR
+                && runs.stream().noneMatch(claimedRuns::contains)) {
+            addCompaction(tasks, runs);
+        }
+        for (List<Run> sequence : listUnclaimedSequences(runs, _ -> true)) {
+            // A new undo run is inserted first.
+            addCompaction(
+                    tasks,
+                    compactionPolicy
+                            .selectRuns(sequence.reversed(), MIN_COMPACTED_UNDO_RUN_COUNT)
+                            .reversed());
+        }
+        return tasks;
+    }
+
+    /** One copy-out runs at a time, because each changes what the next must save. */
+    private @Nullable RewriteTask planCopyOut(Predicate<Run> isMovable, Predicate<List<Run>> isFoldAffordable) {
+        RewriteTask.CopyOut candidate = findCopyOut();
+        if (candidate == null
+                || claimedTasks.stream().anyMatch(RewriteTask.CopyOut.class::isInstance)
+                || Run.sumBytes(candidate.root().runs().stream()
+                                .filter(Run::holdsOwnData)
+                                .toList())
+                        > MAX_UNFOLDED_SLICE_COUNT * compactionPolicy.minSliceBytes()) {
             return null;
         }
-        isIndexing = true;
-        return task;
+        List<Run> runs = selectCopiedRuns(candidate.inputs(), isMovable);
+        if (runs.isEmpty() || !isFoldAffordable.test(runs)) {
+            return null;
+        }
+        return claimTask(new RewriteTask.CopyOut(runs, candidate.masks(), candidate.root(), candidate.isReverse()));
+    }
+
+    /** Dense runs move while their blocks are in the log, so that its reclaim can fold them without another copy. */
+    private List<Run> selectCopiedRuns(List<Run> candidates, Predicate<Run> isMovable) {
+        boolean isNextSlice = candidates.getFirst().isRemainder();
+        List<Run> runs = candidates.stream()
+                .takeWhile(run -> !claimedRuns.contains(run) && (isMovable.test(run) || !run.holdsOwnData()))
+                .takeWhile(run -> run.isRemainder() || !isNextSlice)
+                .toList();
+        return isDense(runs) ? runs : runs.stream().takeWhile(isMovable).toList();
+    }
+
+    private List<Run> listCopyOutRemainders() {
+        RewriteTask.CopyOut candidate = findCopyOut();
+        return candidate == null
+                ? List.of()
+                : candidate.inputs().stream().takeWhile(Run::isRemainder).toList();
+    }
+
+    private RewriteTask.@Nullable CopyOut findCopyOut() {
+        return tree.findCopyOut(foldTargetSource.getAsLong());
     }
 
     private RewriteTask claimFold(List<Run> runs) {
-        claimedRuns.addAll(runs);
         // Scattered masks would cut the fold into scattered writes, and fragment the base.
-        List<Run> masks = listMasks(runs, tree.listRootRuns()).stream()
-                .filter(mask -> isDense(List.of(mask)))
-                .toList();
-        return new RewriteTask.Fold(runs, masks, tree.getBase(), !isPartlyFolded(runs));
+        List<Run> masks =
+                listMasks(runs).stream().filter(mask -> isDense(List.of(mask))).toList();
+        return claimTask(new RewriteTask.Fold(runs, masks, tree.getBase(), !isPartlyFolded(runs)));
     }
 
-    private RewriteTask claimCompaction(List<Run> runs, List<Run> layerRuns) {
-        claimedRuns.addAll(runs);
-        return new RewriteTask.Compaction(runs, listMasks(runs, layerRuns));
+    private void addCompaction(List<RewriteTask> tasks, List<Run> runs) {
+        if (!runs.isEmpty()) {
+            tasks.add(claimCompaction(runs));
+        }
+    }
+
+    private RewriteTask claimCompaction(List<Run> runs) {
+        return claimTask(new RewriteTask.Compaction(runs, listMasks(runs)));
+    }
+
+    private RewriteTask claimTask(RewriteTask task) {
+        claimedTasks.add(task);
+        claimedRuns.addAll(task.inputs());
+        return task;
     }
 
     /** Partly folded runs keep all their addresses, so that the fold that ends the uncertainty writes them all. */
-    private List<Run> listMasks(List<Run> runs, List<Run> layerRuns) {
-        return isPartlyFolded(runs)
-                ? List.of()
-                : layerRuns.subList(layerRuns.indexOf(runs.getLast()) + 1, layerRuns.size());
+    private List<Run> listMasks(List<Run> runs) {
+        return isPartlyFolded(runs) ? List.of() : requireNonNull(tree.listLaterRuns(runs.getLast()));
     }
 
     private boolean isPartlyFolded(List<Run> runs) {

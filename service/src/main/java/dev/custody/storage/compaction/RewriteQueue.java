@@ -91,7 +91,7 @@ final class RewriteQueue {
         long startMillis = context.loop().getMonotonicMillis();
         long startLogOffset = writeAheadLog.getEndOffset();
         long previousBytes = sumRemainingBytes(candidates);
-        candidates.stream().filter(rewrite -> rewrite.getGroup().isRetired()).forEach(Rewrite::cancel);
+        candidates.stream().filter(Rewrite::isObsolete).forEach(Rewrite::cancel);
         context.loop().runInBackground(() -> writeStep(candidates, pace), costBytes -> {
             lastStep = new Step(startMillis, context.loop().getMonotonicMillis(), startLogOffset, costBytes);
             remainingBytes -= previousBytes - sumRemainingBytes(candidates);

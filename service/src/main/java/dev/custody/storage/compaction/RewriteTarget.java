@@ -2,10 +2,8 @@ package dev.custody.storage.compaction;
 
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
-import dev.custody.storage.layer.Base;
 import dev.custody.storage.layer.LayerTree;
-import dev.custody.storage.layer.RewriteTask;
-import dev.custody.storage.layer.Run;
+import java.util.Collection;
 import java.util.List;
 
 /** A replica whose runs are folded and compacted. */
@@ -24,11 +22,8 @@ public interface RewriteTarget {
     /** Precedes every change, so that the next checkpoint captures the group. */
     void markDirty();
 
-    /** Completes a compaction or an indexing. */
-    void installRuns(RewriteTask task, List<Run> runs);
-
-    /** Completes a fold. */
-    void installBase(RewriteTask task, Base base);
+    /** Keeps a rewrite's output until a checkpoint finds that the tree no longer has it. */
+    void holdFiles(Collection<String> fileNames);
 
     void reportDamage(CorruptDataException damage);
 

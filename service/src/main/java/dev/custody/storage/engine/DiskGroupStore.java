@@ -13,14 +13,12 @@ import dev.custody.storage.compaction.RewritePlanner;
 import dev.custody.storage.compaction.RewriteTarget;
 import dev.custody.storage.file.FileRegistry;
 import dev.custody.storage.file.StorageContext;
-import dev.custody.storage.layer.Base;
 import dev.custody.storage.layer.BlockRepair;
 import dev.custody.storage.layer.BlockSource;
 import dev.custody.storage.layer.LayerTree;
 import dev.custody.storage.layer.Memtable;
-import dev.custody.storage.layer.RewriteTask;
-import dev.custody.storage.layer.Run;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +41,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     private final RewritePlanner planner;
     private final DiskGroupLog log;
     private final DiskLayers layers;
+    private final RunTrimmer trimmer;
 
     /** Contains the files of the durable image, and those of the live state other than the newest log segments. */
     private final FileRegistry.Hold hold;
@@ -65,9 +64,10 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
         machineStateSource = this::getLoadedMachineState;
         hold = context.files().holdFiles(image.listFiles());
         tree = new LayerTree(image.base(), image.layers());
-        planner = new RewritePlanner(tree, image.layers());
+        planner = new RewritePlanner(tree, image.layers(), context.options().checkpointBytes());
         log = new DiskGroupLog(context, this, shard, image.log());
         layers = new DiskLayers(context, this, tree, log);
+        trimmer = new RunTrimmer(context);
     }
 
     @Override
@@ -117,11 +117,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
 
     @Override
     public long estimateCopyBytes() {
-        return tree.listLinks().stream()
-                .mapToLong(link -> layers.estimateChanges(link.parentLayerId(), link.layerId())
-                                .dataBlockCount()
-                        * BLOCK_BYTES)
-                .sum();
+        return BlockSource.estimateMerge(tree.listAllSources()).dataBlockCount() * BLOCK_BYTES;
     }
 
     @Override
@@ -267,6 +263,9 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
         neededFiles.addAll(listFiles());
         hold.addFiles(neededFiles);
         hold.releaseFiles(name -> !neededFiles.contains(name));
+        if (exports.isEmpty()) {
+            trimmer.trimFiles(planner.listNeededRuns());
+        }
         if (!image.log().tail().isEmpty() && !retired) {
             // The next checkpoint takes these entries out of the shared log, even if the group stalls.
             markDirty();
@@ -274,23 +273,8 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     }
 
     @Override
-    public void installRuns(RewriteTask task, List<Run> runs) {
-        markDirty();
-        hold.addFiles(BlockSource.listFiles(runs));
-        if (task instanceof RewriteTask.Indexing indexing) {
-            tree.setPathIndex(new LayerTree.PathIndex(indexing.layerId(), task.inputs(), runs.getFirst()));
-        } else {
-            tree.replaceRuns(task.inputs(), runs);
-            planner.recordReplacement(task, runs);
-        }
-    }
-
-    @Override
-    public void installBase(RewriteTask task, Base base) {
-        markDirty();
-        hold.addFiles(base.listFiles());
-        tree.replaceBase(base, task.inputs().size());
-        planner.recordReplacement(task, List.of());
+    public void holdFiles(Collection<String> fileNames) {
+        hold.addFiles(fileNames);
     }
 
     private void checkNotRetired() {

@@ -134,6 +134,11 @@ final class DiskLayers implements Layers {
     }
 
     @Override
+    public void setFoldTargetSource(LongSupplier source) {
+        group.getPlanner().setFoldTargetSource(source);
+    }
+
+    @Override
     public Layers markLostBlocks(Predicate<DamagedBlocks> isLostBlock) {
         return new DiskLayers(context, group, tree, log, isLostBlock);
     }

@@ -7,6 +7,7 @@ import dev.custody.storage.ReadPipeline;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaExport;
 import dev.custody.storage.ReplicaHeader;
+import dev.custody.storage.ReplicaHeader.LayerLink;
 import dev.custody.storage.file.FileRegistry;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.layer.BlockReader;
@@ -21,6 +22,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Streams the merged content of each layer, the root with its base, from sources frozen at one applied index. */
 final class DiskReplicaExport implements ReplicaExport {
@@ -29,7 +31,7 @@ final class DiskReplicaExport implements ReplicaExport {
 
     private static final int MAX_MACHINE_STATE_PART_BYTES = 1 << 20;
 
-    private record LayerScan(long layerId, MergeScan scan) {}
+    private record LayerChanges(long layerId, List<BlockSource> sources) {}
 
     private record ChunkRead(ReplicaChunk chunk, List<Mapping.Data> damagedBlocks) {}
 
@@ -42,7 +44,8 @@ final class DiskReplicaExport implements ReplicaExport {
     private LongPredicate isLostAddress = _ -> false;
 
     // Only the read that is scanning uses the fields below.
-    private final Queue<LayerScan> remainingLayers = new ArrayDeque<>();
+    private final Queue<LayerChanges> remainingLayers = new ArrayDeque<>();
+    private @Nullable MergeScan scan;
     private long sequenceNumber;
     private int machineStateOffset;
 
@@ -54,9 +57,9 @@ final class DiskReplicaExport implements ReplicaExport {
         LayerTree tree = group.getTree();
         hold = context.files().holdFiles(tree.listFiles());
         for (LayerTree.FrozenLayer layer : tree.freezeLayers()) {
-            List<BlockSource> sources =
-                    tree.listSources(layer.link().parentLayerId(), layer.link().layerId());
-            remainingLayers.add(new LayerScan(layer.link().layerId(), new MergeScan(context, sources, 0, END_ADDRESS)));
+            LayerLink link = layer.image().link();
+            remainingLayers.add(
+                    new LayerChanges(link.layerId(), tree.listSources(link.parentLayerId(), link.layerId())));
         }
     }
 
@@ -93,11 +96,15 @@ final class DiskReplicaExport implements ReplicaExport {
     }
 
     private ChunkRead readChunk(int maxBlockCount, ReadPipeline.Slot slot) {
-        LayerScan layer = remainingLayers.element();
-        MergeScan.Step step = layer.scan().advance(EXTENTS_PER_BLOCK * maxBlockCount, maxBlockCount);
+        LayerChanges layer = remainingLayers.element();
+        if (scan == null) {
+            scan = new MergeScan(context, layer.sources(), 0, END_ADDRESS);
+        }
+        MergeScan.Step step = scan.advance(EXTENTS_PER_BLOCK * maxBlockCount, maxBlockCount);
         byte[] statePart = takeMachineStatePart();
-        if (layer.scan().isFinished() && machineStateOffset == machineState.length) {
+        if (scan.isFinished() && machineStateOffset == machineState.length) {
             remainingLayers.remove();
+            scan = null;
         }
         long chunkNumber = sequenceNumber++;
         boolean isLast = remainingLayers.isEmpty();

@@ -9,7 +9,6 @@ import dev.custody.storage.layer.Base;
 import dev.custody.storage.layer.LayerImage;
 import dev.custody.storage.layer.LayerTree;
 import dev.custody.storage.layer.MergeScan;
-import dev.custody.storage.layer.Run;
 import dev.custody.storage.layer.RunWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,9 +36,7 @@ record GroupCheckpoint(
             for (MergeScan scan = new MergeScan(context, layer.memtables(), 0, END_ADDRESS); !scan.isFinished(); ) {
                 writer.writeReferences(scan.advance(maxBlockCount, maxBlockCount));
             }
-            List<Run> runs = new ArrayList<>(layer.runs());
-            runs.addAll(writer.finishReferenceRun(endSegmentNumber));
-            layerImages.add(new LayerImage(layer.link(), runs));
+            layerImages.add(layer.image().withNewerRuns(writer.finishReferenceRun(endSegmentNumber)));
         }
         GroupImage image = new GroupImage(
                 group.getGroupId(), appliedIndex, machineState, base, layerImages, log.writeArchives(context, output));

@@ -42,7 +42,7 @@ record GroupImage(
 
     List<String> listFiles() {
         List<String> fileNames = new ArrayList<>(base.listFiles());
-        layers.forEach(layer -> fileNames.addAll(BlockSource.listFiles(layer.runs())));
+        fileNames.addAll(BlockSource.listFiles(LayerImage.listAllRuns(layers)));
         fileNames.addAll(log.listFiles());
         return fileNames;
     }

@@ -5,61 +5,43 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.storage.Layers;
 import dev.custody.storage.ReplicaHeader.LayerLink;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The structure of a group's layers. It does no I/O. */
+/**
+ * The structure of a group's layers. It does no I/O.
+ *
+ * <p>Only the root's runs are folded into the base. Those of another layer first move to the root in a {@link
+ * RewriteTask.CopyOut}, which leaves undo runs in their place. The layers with undo runs lie on one path from the root,
+ * the <em>trunk</em>, and only its two ends have other sources.
+ */
 public final class LayerTree {
-    /** A layer's sources at one moment, oldest first. None of them is written again. */
-    public record FrozenLayer(LayerLink link, List<Run> runs, List<Memtable> memtables) {}
+    /** A layer's sources at one moment. None of them is written again. */
+    public record FrozenLayer(LayerImage image, List<Memtable> memtables) {}
 
-    /**
-     * One reference run that stands in for all the runs from the root down to a layer, so that a read costs the same
-     * under any number of backups. It is not durable: a restarted store builds it again.
-     */
-    public record PathIndex(long layerId, List<Run> indexedRuns, Run run) {}
-
-    /**
-     * All runs are older than all memtables. Merging a parent into its child keeps that order, because the checkpoint
-     * that gave the child its first run also flushed the parent.
-     */
-    private static final class Layer {
-        final long id;
-        final List<Layer> children = new ArrayList<>();
-        final List<Run> runs = new ArrayList<>();
-        final List<Memtable> memtables = new ArrayList<>();
-
-        @Nullable
-        Layer parent;
-
-        @Nullable
-        Memtable writableMemtable;
-
-        Layer(long id) {
-            this.id = id;
-        }
-    }
+    /** The base and the root's runs. {@code version} changes whenever the content of their merge may have. */
+    public record RootContent(Base base, List<Run> runs, long version) {}
 
     /** Every parent precedes its children, so the root is first. */
     private final LinkedHashMap<Long, Layer> layers = new LinkedHashMap<>();
 
     private Base base;
-    private @Nullable PathIndex pathIndex;
+    private Layer trunkEnd;
+    private long rootVersion;
 
     public LayerTree(Base base, List<LayerImage> images) {
         this.base = base;
         for (LayerImage image : images) {
             LayerLink link = image.link();
-            addLayer(link.layerId(), layers.isEmpty() ? null : getLayer(link.parentLayerId()))
-                    .runs
-                    .addAll(image.runs());
+            Layer layer = addLayer(link.layerId(), layers.isEmpty() ? null : getLayer(link.parentLayerId()));
+            layer.runs.addAll(image.runs());
+            layer.undoRuns.addAll(image.undoRuns());
+            layer.obsoleteUndoBytes = image.obsoleteUndoBytes();
         }
+        markTrunk();
     }
 
     public void createLayer(long layerId, long parentLayerId) {
@@ -91,7 +73,7 @@ public final class LayerTree {
                 removeLayer(layer);
             }
         }
-        dropOutdatedPathIndex();
+        markTrunk();
     }
 
     public boolean containsLayer(long layerId) {
@@ -99,7 +81,7 @@ public final class LayerTree {
     }
 
     public List<LayerLink> listLinks() {
-        return layers.values().stream().map(LayerTree::getLink).toList();
+        return layers.values().stream().map(Layer::getLink).toList();
     }
 
     /** Returns the sources, oldest first, that make up the changes from {@code baseLayerId} to {@code layerId}. */
@@ -109,32 +91,26 @@ public final class LayerTree {
 
     /** {@code captureWritable} replaces each memtable that can still change. */
     public List<BlockSource> listSources(long baseLayerId, long layerId, UnaryOperator<Memtable> captureWritable) {
-        Layer layer = getLayer(layerId);
-        if (baseLayerId == Layers.EMPTY) {
-            return listSourcesBelow(null, layer, captureWritable);
-        }
-        Layer baseLayer = getLayer(baseLayerId);
-        Layer ancestor = findCommonAncestor(baseLayer, layer);
-        List<BlockSource> sources = listSourcesBelow(ancestor, layer, captureWritable);
-        if (ancestor != baseLayer) {
-            sources.addFirst(new Reversal(
-                    listSourcesBelow(ancestor, baseLayer, captureWritable),
-                    listSourcesBelow(null, ancestor, captureWritable)));
-        }
-        return sources;
+        var sources = new LayerSources(base, getRoot(), trunkEnd, captureWritable);
+        return baseLayerId == Layers.EMPTY
+                ? sources.listContent(getLayer(layerId))
+                : sources.listChanges(getLayer(baseLayerId), getLayer(layerId));
     }
 
     /** Returns the runs of each layer, the root first. */
-    public List<List<Run>> listRunsByLayer() {
-        return layers.values().stream().map(layer -> List.copyOf(layer.runs)).toList();
+    public List<LayerImage> listImages() {
+        return layers.values().stream().map(Layer::createImage).toList();
     }
 
-    /** Returns the most runs that {@code isCounted} accepts in any one layer. */
-    public int countMaxRuns(Predicate<Run> isCounted) {
-        return layers.values().stream()
-                .mapToInt(layer -> (int) layer.runs.stream().filter(isCounted).count())
-                .max()
-                .orElseThrow();
+    /** Lists the base, and every run and memtable. */
+    public List<BlockSource> listAllSources() {
+        List<BlockSource> sources = new ArrayList<>(List.of(base));
+        for (Layer layer : layers.values()) {
+            sources.addAll(layer.runs);
+            sources.addAll(layer.undoRuns);
+            sources.addAll(layer.memtables);
+        }
+        return sources;
     }
 
     /** Returns the size of the runs whose blocks are still in bulk files. */
@@ -168,43 +144,40 @@ public final class LayerTree {
         return maxSeriesCount;
     }
 
-    /** Returns whether a layer has several children, as a backup's fork does. No layer below it can be folded. */
-    public boolean hasBranchPoint() {
-        return layers.values().stream().anyMatch(layer -> layer.children.size() > 1);
-    }
-
     public List<Run> listRootRuns() {
-        return List.copyOf(layers.firstEntry().getValue().runs);
+        return List.copyOf(getRoot().runs);
     }
 
-    /** Returns the runs down to the last branch point above the newest layer, unless they already have an index. */
-    public RewriteTask.@Nullable Indexing findUnindexedPath() {
-        Layer layer = layers.lastEntry().getValue();
-        while (layer != null && layer.children.size() < 2) {
-            layer = layer.parent;
+    /**
+     * Returns the next copy-out that brings the base closer to the content of {@code targetLayerId}, or null if there is
+     * none or no such layer. Any prefix of its inputs makes a valid task too.
+     */
+    public RewriteTask.@Nullable CopyOut findCopyOut(long targetLayerId) {
+        Layer target = layers.get(targetLayerId);
+        if (target == null) {
+            return null;
         }
-        boolean isIndexed = layer != null && pathIndex != null && pathIndex.layerId() == layer.id;
-        List<Run> runs = layer == null || isIndexed ? List.of() : listPathRuns(layer);
-        return layer == null || runs.isEmpty() ? null : new RewriteTask.Indexing(layer.id, runs);
+        List<Layer> path = target.listPath();
+        RootContent root = new RootContent(base, listRootRuns(), rootVersion);
+        if (!path.contains(trunkEnd)) {
+            return new RewriteTask.CopyOut(List.copyOf(trunkEnd.undoRuns), List.of(), root, true);
+        }
+        return path.stream()
+                .skip(1)
+                .filter(layer -> !layer.runs.isEmpty())
+                .findFirst()
+                .map(layer ->
+                        new RewriteTask.CopyOut(List.copyOf(layer.runs), List.copyOf(layer.undoRuns), root, false))
+                .orElse(null);
     }
 
-    /** Ignores an index whose runs have changed while it was built. */
-    public void setPathIndex(PathIndex newIndex) {
-        if (isCurrent(newIndex)) {
-            pathIndex = newIndex;
-        }
+    /** Returns whether the blocks that {@code task} saves are still those that its inputs would hide in the root. */
+    public boolean isCurrent(RewriteTask.CopyOut task) {
+        return task.root().version() == rootVersion && findLayer(task.inputs().getFirst()) != null;
     }
 
     public List<String> listFiles() {
-        List<String> fileNames = new ArrayList<>(base.listFiles());
-        if (pathIndex != null) {
-            fileNames.add(pathIndex.run().fileName());
-        }
-        for (Layer layer : layers.values()) {
-            fileNames.addAll(BlockSource.listFiles(layer.runs));
-            fileNames.addAll(BlockSource.listFiles(layer.memtables));
-        }
-        return fileNames;
+        return BlockSource.listFiles(listAllSources());
     }
 
     public Base getBase() {
@@ -216,7 +189,7 @@ public final class LayerTree {
         List<FrozenLayer> frozenLayers = new ArrayList<>();
         for (Layer layer : layers.values()) {
             layer.writableMemtable = null;
-            frozenLayers.add(new FrozenLayer(getLink(layer), List.copyOf(layer.runs), List.copyOf(layer.memtables)));
+            frozenLayers.add(new FrozenLayer(layer.createImage(), List.copyOf(layer.memtables)));
         }
         return frozenLayers;
     }
@@ -230,86 +203,83 @@ public final class LayerTree {
         }
     }
 
-    /** Replaces consecutive runs by their merge, in whichever layer has them now. */
-    public void replaceRuns(List<Run> mergedRuns, List<Run> replacement) {
-        for (Layer layer : layers.values()) {
-            int firstIndex = layer.runs.indexOf(mergedRuns.getFirst());
-            if (firstIndex >= 0) {
-                layer.runs.subList(firstIndex, firstIndex + mergedRuns.size()).clear();
-                layer.runs.addAll(firstIndex, replacement);
-            }
-        }
-        dropOutdatedPathIndex();
+    /** Lists the runs that follow {@code run} in its layer's runs or undo runs, or null if its layer was dropped. */
+    public @Nullable List<Run> listLaterRuns(Run run) {
+        List<Run> runs = findRunList(run);
+        return runs == null ? null : List.copyOf(runs.subList(runs.indexOf(run) + 1, runs.size()));
     }
 
-    /** Drops the root's oldest {@code runCount} runs, which {@code foldedBase} contains. */
-    public void replaceBase(Base foldedBase, int runCount) {
+    /** Replaces consecutive runs by equivalent ones, in whichever layer has them now. */
+    public void replaceRuns(List<Run> oldRuns, List<Run> replacement) {
+        List<Run> runs = findRunList(oldRuns.getFirst());
+        if (runs != null) {
+            int firstIndex = runs.indexOf(oldRuns.getFirst());
+            removeRuns(runs, firstIndex, oldRuns);
+            runs.addAll(firstIndex, replacement);
+        }
+    }
+
+    /** Records the end of a compaction. One that reaches a layer's last undo run has merged those that overlap. */
+    public void recordMergeUpTo(Run lastRun) {
+        Layer layer = findLayer(lastRun);
+        if (layer != null
+                && !layer.undoRuns.isEmpty()
+                && layer.undoRuns.getLast().equals(lastRun)) {
+            layer.obsoleteUndoBytes = 0;
+        }
+    }
+
+    /** Completes a copy-out that {@link #isCurrent}: {@code savedRuns} hold what {@code movedRuns} hide in the root. */
+    public void moveRunsToRoot(List<Run> movedRuns, List<Run> savedRuns, boolean isReverse) {
+        Layer layer = requireNonNull(findLayer(movedRuns.getFirst()));
+        removeRuns(isReverse ? layer.undoRuns : layer.runs, 0, movedRuns);
+        getRoot().runs.addAll(movedRuns);
+        // A parent may have been merged into the layer since the plan. Its undo runs take precedence.
+        (isReverse ? layer.runs : layer.undoRuns).addAll(0, savedRuns);
+        rootVersion++;
+        markTrunk();
+    }
+
+    /** Drops the root's oldest runs, which {@code foldedBase} contains. */
+    public void replaceBase(Base foldedBase, List<Run> foldedRuns) {
         base = foldedBase;
-        layers.firstEntry().getValue().runs.subList(0, runCount).clear();
-        dropOutdatedPathIndex();
+        removeRuns(getRoot().runs, 0, foldedRuns);
     }
 
-    /** Lists the sources from the child of {@code ancestor}, or from the base if that is null, down to {@code layer}. */
-    private List<BlockSource> listSourcesBelow(
-            @Nullable Layer ancestor, Layer layer, UnaryOperator<Memtable> captureWritable) {
-        List<BlockSource> sources = new ArrayList<>();
-        for (Layer current = layer; current != null && current != ancestor; current = current.parent) {
-            if (ancestor == null && pathIndex != null && pathIndex.layerId() == current.id) {
-                sources.add(pathIndex.run());
-                break;
-            }
-            for (Memtable memtable : current.memtables.reversed()) {
-                sources.add(memtable == current.writableMemtable ? captureWritable.apply(memtable) : memtable);
-            }
-            for (Run run : current.runs.reversed()) {
-                sources.add(run);
-            }
+    private static void removeRuns(List<Run> runs, int firstIndex, List<Run> expectedRuns) {
+        List<Run> actualRuns = runs.subList(firstIndex, firstIndex + expectedRuns.size());
+        if (!actualRuns.equals(expectedRuns)) {
+            throw new IllegalStateException("the layer has runs=%s, expected %s".formatted(actualRuns, expectedRuns));
         }
-        if (ancestor == null) {
-            sources.add(base);
-        }
-        Collections.reverse(sources);
-        return sources;
+        actualRuns.clear();
     }
 
-    /** Returns the runs from the root down to {@code layer}, or none if any of those layers has a memtable. */
-    private static List<Run> listPathRuns(Layer layer) {
-        List<Run> runs = new ArrayList<>();
-        for (Layer current = layer; current != null; current = current.parent) {
-            if (!current.memtables.isEmpty()) {
-                return List.of();
-            }
-            runs.addAll(0, current.runs);
-        }
-        return runs;
+    private @Nullable Layer findLayer(Run run) {
+        return layers.values().stream()
+                .filter(layer -> layer.runs.contains(run) || layer.undoRuns.contains(run))
+                .findFirst()
+                .orElse(null);
     }
 
-    /** Only a layer with children is certain not to be written. */
-    private boolean isCurrent(PathIndex index) {
-        Layer layer = layers.get(index.layerId());
-        return layer != null && !layer.children.isEmpty() && listPathRuns(layer).equals(index.indexedRuns());
+    private @Nullable List<Run> findRunList(Run run) {
+        Layer layer = findLayer(run);
+        if (layer == null) {
+            return null;
+        }
+        return layer.runs.contains(run) ? layer.runs : layer.undoRuns;
     }
 
-    private void dropOutdatedPathIndex() {
-        if (pathIndex != null && !isCurrent(pathIndex)) {
-            pathIndex = null;
+    private void markTrunk() {
+        trunkEnd = getRoot();
+        for (Layer layer : layers.values()) {
+            layer.isOnTrunk = false;
+            trunkEnd = layer.undoRuns.isEmpty() ? trunkEnd : layer;
         }
+        trunkEnd.listPath().forEach(layer -> layer.isOnTrunk = true);
     }
 
-    private static Layer findCommonAncestor(Layer first, Layer second) {
-        Set<Long> ancestorIds = new HashSet<>();
-        for (Layer layer = first; layer != null; layer = layer.parent) {
-            ancestorIds.add(layer.id);
-        }
-        Layer ancestor = second;
-        while (!ancestorIds.contains(ancestor.id)) {
-            ancestor = requireNonNull(ancestor.parent);
-        }
-        return ancestor;
-    }
-
-    private static LayerLink getLink(Layer layer) {
-        return new LayerLink(layer.id, layer.parent == null ? Layers.EMPTY : layer.parent.id);
+    private Layer getRoot() {
+        return layers.firstEntry().getValue();
     }
 
     private Layer getLayer(long layerId) {
@@ -336,9 +306,15 @@ public final class LayerTree {
             layer.parent.children.remove(layer);
         }
         for (Layer child : layer.children) {
-            child.runs.addAll(0, layer.runs);
-            child.memtables.addAll(0, layer.memtables);
+            child.mergeParent(layer);
             attachLayer(child, layer.parent);
+        }
+        if (layer.parent == null) {
+            rootVersion++;
+        } else if (layer.children.isEmpty() && !layer.undoRuns.isEmpty()) {
+            // The root has writes of the dropped layer, which its undo runs now overwrite.
+            getRoot().runs.addAll(layer.undoRuns);
+            rootVersion++;
         }
     }
 

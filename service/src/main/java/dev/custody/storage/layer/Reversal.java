@@ -6,12 +6,15 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The writes that undo {@code changes}: wherever those wrote, what {@code original} holds, or else zeroes. */
+/** Wherever {@code changes} have a write: what {@code original} holds, or else zeroes. */
 record Reversal(List<BlockSource> changes, List<BlockSource> original) implements BlockSource {
     @Override
     public Cursor openCursor(StorageContext context, long endAddress) {
-        Cursor changeCursor = new MergedCursor(context, changes, endAddress);
-        Cursor originalCursor = new MergedCursor(context, original, endAddress);
+        return combineCursors(
+                new MergedCursor(context, changes, endAddress), new MergedCursor(context, original, endAddress));
+    }
+
+    static Cursor combineCursors(Cursor changeCursor, Cursor originalCursor) {
         return address -> {
             Mapping change = changeCursor.findMapping(address);
             if (change instanceof Mapping.Gap) {

@@ -1,8 +1,11 @@
 package dev.custody.storage.layer;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.model.Blocks.END_ADDRESS;
 
+import dev.custody.storage.file.StorageContext;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Background work on consecutive runs of a group, which leaves every layer's content unchanged. */
 public sealed interface RewriteTask {
@@ -11,16 +14,19 @@ public sealed interface RewriteTask {
 
     List<Run> inputs();
 
-    /** Newer runs of the same layer. What they have overwritten is not copied. */
+    /** The task skips the addresses of these runs, which take precedence over its output. */
     List<Run> masks();
+
+    /** Lists every run whose index or blocks the task reads. */
+    default List<Run> listReadRuns() {
+        List<Run> rootRuns = this instanceof CopyOut copyOut ? copyOut.root().runs() : List.of();
+        return Stream.of(inputs(), masks(), rootRuns).flatMap(List::stream).toList();
+    }
 
     /** Returns an upper bound on the disk's work, in bytes of sequential writing. */
     default long estimateCostBytes() {
-        long seekCount = this instanceof Fold
-                ? inputs().stream()
-                        .mapToLong(run -> run.changes().extentCount())
-                        .sum()
-                : 0;
+        long seekCount =
+                this instanceof Compaction ? 0 : Run.sumChanges(inputs()).extentCount();
         return Run.sumBytes(inputs()) + seekCount * SEEK_BLOCK_COUNT * BLOCK_BYTES;
     }
 
@@ -34,11 +40,17 @@ public sealed interface RewriteTask {
     /** Replaces the inputs by one packed run. */
     record Compaction(List<Run> inputs, List<Run> masks) implements RewriteTask {}
 
-    /** Writes a {@link LayerTree.PathIndex}. The inputs stay. */
-    record Indexing(long layerId, List<Run> inputs) implements RewriteTask {
-        @Override
-        public List<Run> masks() {
-            return List.of();
+    /**
+     * Saves what {@code root} holds at the addresses of the inputs, so that they can move to the root and be folded. The
+     * inputs are a layer's oldest runs and the output is an undo run, or the other way round if {@code isReverse}.
+     */
+    record CopyOut(List<Run> inputs, List<Run> masks, LayerTree.RootContent root, boolean isReverse)
+            implements RewriteTask {
+        /** Returns the mappings to save: the root's, wherever {@code inputCursor} has no gap. */
+        public BlockSource.Cursor openCursor(StorageContext context, BlockSource.Cursor inputCursor) {
+            List<BlockSource> sources = Stream.<BlockSource>concat(Stream.of(root.base()), root.runs().stream())
+                    .toList();
+            return Reversal.combineCursors(inputCursor, new MergedCursor(context, sources, END_ADDRESS));
         }
     }
 }

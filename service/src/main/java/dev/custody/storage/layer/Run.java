@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * where in other files they are. Only this record stays on the heap.
  *
  * @param references null for a packed run
+ * @param startPosition 0 unless a {@link RunSplit} has removed lower addresses; no segment before it is then needed
  */
 public record Run(
         @Stored("fileName") String fileName,
@@ -25,7 +26,8 @@ public record Run(
         @Stored("segmentCount") int segmentCount,
         @Stored("fenceTablePosition") long fenceTablePosition,
         @Stored("changes") Layers.ChangeEstimate changes,
-        @Stored("references") @Nullable References references)
+        @Stored("references") @Nullable References references,
+        @Stored("startPosition") long startPosition)
         implements BlockSource {
     /** A fence: the segment's start address, end address, file position (8 bytes each) and index length (4). */
     static final int FENCE_BYTES = 28;
@@ -70,6 +72,35 @@ public record Run(
         return runs.stream().mapToLong(Run::countBytes).sum();
     }
 
+    /** Returns the size of the ranges that the runs write or zero, which is at most that of the address space. */
+    static long sumCoveredBytes(List<Run> runs) {
+        return BlockSource.estimateMerge(runs).blockCount() * BLOCK_BYTES;
+    }
+
+    public static Layers.ChangeEstimate sumChanges(List<Run> runs) {
+        return new Layers.ChangeEstimate(
+                runs.stream().mapToLong(run -> run.changes.blockCount()).sum(),
+                runs.stream().mapToLong(run -> run.changes.dataBlockCount()).sum(),
+                runs.stream().mapToLong(run -> run.changes.extentCount()).sum());
+    }
+
+    Run createPart(long partStartAddress, long partEndAddress, Layers.ChangeEstimate partChanges, long partPosition) {
+        return new Run(
+                fileName,
+                partStartAddress,
+                partEndAddress,
+                segmentCount,
+                fenceTablePosition,
+                partChanges,
+                references,
+                partPosition);
+    }
+
+    /** Returns whether this is what an earlier slice of a rewrite has left of a run. */
+    public boolean isRemainder() {
+        return startPosition > 0;
+    }
+
     public long countBytes() {
         return countBytes(changes.dataBlockCount(), changes.extentCount());
     }
@@ -101,9 +132,5 @@ public record Run(
         return newer.startAddress <= startAddress
                 && endAddress <= newer.endAddress
                 && changes.dataBlockCount() > 2 * gapBlockCount;
-    }
-
-    public boolean overlaps(Run other) {
-        return startAddress < other.endAddress && other.startAddress < endAddress;
     }
 }

@@ -44,7 +44,13 @@ final class RunCursor implements BlockSource.Cursor {
                             SegmentIndex.class,
                             encoded -> new SegmentIndex(run, fence.position(), encoded));
         }
-        return segment.findMapping(run, address);
+        Mapping mapping = segment.findMapping(run, address);
+        return mapping.endAddress() > run.endAddress() ? mapping.slice(address, run.endAddress()) : mapping;
+    }
+
+    /** Returns the file position of the first segment that ends after {@code address}. */
+    long findSegmentPosition(long address) {
+        return findFenceEndingAfter(address).position();
     }
 
     private Fence findFenceEndingAfter(long address) {

@@ -125,6 +125,9 @@ final class ChangedBlocks implements Layers {
     public void setStagingLayerSource(LongSupplier source) {}
 
     @Override
+    public void setFoldTargetSource(LongSupplier source) {}
+
+    @Override
     public Layers markLostBlocks(Predicate<CorruptDataException.DamagedBlocks> isLost) {
         return this;
     }

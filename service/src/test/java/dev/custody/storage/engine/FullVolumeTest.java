@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class FullVolumeTest {
     private static final long CHILD = 1;
     private static final int BLOCK_COUNT = 200;
+    private static final int SLICE_BLOCK_COUNT = (int) (StorageOptions.SMALL.checkpointBytes() / BLOCK_BYTES);
 
     private final InMemoryVolume volume = new InMemoryVolume();
     private final StoreFixture fixture = new StoreFixture(volume, StorageOptions.SMALL);
@@ -45,7 +46,7 @@ class FullVolumeTest {
     @Test
     void postponesFoldOfNewBlocksUntilItFits() {
         storeRunInChild();
-        leaveFreeBlocks(BLOCK_COUNT / 2);
+        leaveFreeBlocks(SLICE_BLOCK_COUNT);
 
         fixture.retainLayers(CHILD);
         fixture.finishBackgroundWork();
@@ -55,6 +56,18 @@ class FullVolumeTest {
         fixture.scheduler.runFor(Duration.ofMinutes(1));
         assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
         assertThat(fixture.readVersions(CHILD)).hasSize(BLOCK_COUNT);
+    }
+
+    @Test
+    void foldsNewBlocksThatAreLargerThanTheFreeSpace() {
+        storeRunInChild();
+        leaveFreeBlocks(BLOCK_COUNT / 3);
+
+        fixture.retainLayers(CHILD);
+        fixture.scheduler.runFor(Duration.ofMinutes(5));
+
+        assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
+        assertThat(fixture.readVersions(CHILD).values()).hasSize(BLOCK_COUNT).containsOnly(2L);
     }
 
     @Test
@@ -76,7 +89,7 @@ class FullVolumeTest {
         fixture.write(ROOT, TestBlocks.createData(0, 1, 1));
         fixture.finishBackgroundWork();
         storeRunInChild();
-        long limitBytes = volume.getAllocatedBytes() + BLOCK_COUNT / 2 * BLOCK_BYTES;
+        long limitBytes = volume.getAllocatedBytes() + (SLICE_BLOCK_COUNT - 8L) * BLOCK_BYTES;
         volume.setWriteListener(() -> {
             if (volume.getAllocatedBytes() >= limitBytes) {
                 volume.setCapacityBytes(limitBytes);

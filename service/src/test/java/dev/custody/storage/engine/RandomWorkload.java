@@ -23,11 +23,19 @@ public final class RandomWorkload {
             List.of(0L, 500L, Base.PARTITION_BLOCK_COUNT - 12, END_ADDRESS - 64);
 
     private final RandomGenerator random;
+    private boolean keepsMostLayers;
     private long lastSerialNumber;
     private int backgroundCheckCount;
 
     public RandomWorkload(RandomGenerator random) {
         this.random = random;
+    }
+
+    /** Returns a workload that drops a layer or two at a time, and not half of them. */
+    static RandomWorkload createWithManyLayers(RandomGenerator random) {
+        RandomWorkload workload = new RandomWorkload(random);
+        workload.keepsMostLayers = true;
+        return workload;
     }
 
     <T> T chooseFrom(List<T> values) {
@@ -44,7 +52,7 @@ public final class RandomWorkload {
             case 2 -> {
                 long keptId = chooseFrom(layerIds);
                 yield LayerCommand.createRetention(layerIds.stream()
-                        .filter(id -> id == keptId || random.nextBoolean())
+                        .filter(id -> id == keptId || (keepsMostLayers ? random.nextInt(4) > 0 : random.nextBoolean()))
                         .toList());
             }
             default -> LayerCommand.createWrite(chooseFrom(reference.listLeafIds()));

@@ -8,6 +8,7 @@ import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.Layers;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.file.FileKind;
+import dev.custody.storage.layer.Base;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -32,17 +33,17 @@ class RetainedBackupsTest {
             fixture.write(forkId + 2, TestBlocks.createData(forkId, 3, forkId + 2));
             expectedVersions.putAll(TestBlocks.decodeVersions(TestBlocks.createData(forkId, 3, forkId + 2)));
         }
+        fixture.setFoldTarget(HEAD);
         fixture.finishBackgroundWork();
     }
 
     @Test
-    void readsHeadThroughThreeSourcesAlsoAfterRestart() {
-        assertHeadIsIndexed();
+    void readsHeadFromBaseAloneAlsoAfterRestart() {
+        assertHeadIsFolded();
 
         fixture.restart();
-        fixture.finishBackgroundWork();
 
-        assertHeadIsIndexed();
+        assertHeadIsFolded();
     }
 
     @Test
@@ -55,18 +56,18 @@ class RetainedBackupsTest {
     }
 
     @Test
-    void replacesPathIndexWhoseRunsAreFolded() {
+    void keepsHeadFoldedWhenOldestBackupsAreDropped() {
         fixture.retainLayers(LongStream.rangeClosed(BACKUP_COUNT, HEAD).boxed().toArray(Long[]::new));
         fixture.finishBackgroundWork();
 
         assertThat(fixture.listFiles(FileKind.BASE_DATA)).hasSize(1);
-        assertHeadIsIndexed();
+        assertHeadIsFolded();
     }
 
-    private void assertHeadIsIndexed() {
+    private void assertHeadIsFolded() {
         assertThat(((DiskGroupStore) fixture.getGroup()).getTree().listSources(Layers.EMPTY, HEAD))
-                .as("the base, the path index and the head's run")
-                .hasSize(3);
+                .singleElement()
+                .isInstanceOf(Base.class);
         assertThat(fixture.readVersions(HEAD)).isEqualTo(expectedVersions);
     }
 }

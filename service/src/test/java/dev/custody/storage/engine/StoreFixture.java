@@ -38,6 +38,7 @@ public final class StoreFixture {
     private final StorageOptions options;
     private SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
     private ShardStore store;
+    private long foldTargetId = Layers.EMPTY;
 
     public StoreFixture(Volume volume, StorageOptions options) {
         this.volume = volume;
@@ -50,6 +51,15 @@ public final class StoreFixture {
         loop = new SimulatedEventLoop(scheduler);
         store = DiskShardStore.open(loop, volume, options, activity);
         store.setDamageListener((_, damage) -> reportedDamage.add(damage));
+        if (foldTargetId != Layers.EMPTY) {
+            setFoldTarget(foldTargetId);
+        }
+    }
+
+    /** The target is declared again after each restart. */
+    void setFoldTarget(long layerId) {
+        foldTargetId = layerId;
+        getLayers().setFoldTargetSource(() -> layerId);
     }
 
     SimulatedEventLoop getLoop() {

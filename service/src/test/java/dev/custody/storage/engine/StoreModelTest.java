@@ -7,9 +7,11 @@ import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.GroupStore;
+import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaExport;
+import dev.custody.storage.ReplicaHeader.LayerLink;
 import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.ShardStore;
 import dev.custody.storage.StorageOptions;
@@ -62,6 +64,8 @@ class StoreModelTest {
     private ShardStore store;
     private Transfer transfer;
     private long operationCount;
+    private boolean hasFoldTargets;
+    private long foldTargetId = Layers.EMPTY;
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("custody.firstSeed", 0);
@@ -71,13 +75,40 @@ class StoreModelTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void matchesReferenceAcrossCrashes(long seed) {
+        runOperations(seed, () -> runRandomOperation(workload.chooseFrom(GROUP_IDS)));
+    }
+
+    /** One group accumulates layers, and its fold target moves among all of them, so blocks are copied out both ways. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void matchesReferenceWhileFoldingUnderBackups(long seed) {
+        hasFoldTargets = true;
+        UUID groupId = GROUP_IDS.getFirst();
+        runOperations(seed, () -> {
+            if (random.nextInt(3) == 0) {
+                appendEntry(
+                        groupId, workload.createEntry(getExpectedLog(groupId).entries()));
+                commitEntries(openGroup(groupId));
+                scheduler.runFor(Duration.ofMillis(random.nextInt(800)));
+            } else {
+                runRandomOperation(groupId);
+            }
+            if (random.nextInt(12) == 0) {
+                List<LayerLink> links =
+                        ((DiskGroupStore) openGroup(groupId)).getTree().listLinks();
+                foldTargetId = (random.nextBoolean() ? links.getLast() : workload.chooseFrom(links)).layerId();
+            }
+        });
+    }
+
+    private void runOperations(long seed, Runnable operation) {
         scheduler = new Scheduler(seed);
         random = scheduler.getRandom().split();
-        workload = new RandomWorkload(random);
+        workload = hasFoldTargets ? RandomWorkload.createWithManyLayers(random) : new RandomWorkload(random);
         restartStore();
         for (int step = 0; step < STEP_COUNT; step++) {
             try {
-                runRandomOperation(workload.chooseFrom(GROUP_IDS));
+                operation.run();
             } catch (InMemoryVolume.InjectedFailure _) {
                 restartStore();
             }
@@ -283,6 +314,7 @@ class StoreModelTest {
     private GroupStore openGroup(UUID groupId) {
         GroupStore group = store.openGroup(groupId);
         group.setMachineStateSource(() -> encodeNumber(group.getAppliedIndex()));
+        group.getLayers().setFoldTargetSource(() -> foldTargetId);
         return group;
     }
 
