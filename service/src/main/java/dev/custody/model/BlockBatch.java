@@ -1,6 +1,7 @@
 package dev.custody.model;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -11,25 +12,38 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable sorted extents with their data and one CRC32C per data block. It is the payload of a write, a log record,
  * an overlay file and a delta, so a block's checksum is computed once and travels with it.
  *
  * <p>Layout, big-endian: extent count (4 bytes), data block count (4), for each extent its start address (8) and block
- * count (8, negated for a zero extent), the checksums (4 each), then the data blocks.
+ * count (8, negated for a zero extent), the checksums (4 each), then the data blocks. All but
+ * the data blocks is the <i>index</i>.
+ *
+ * <p>A chunk keeps its data blocks in a {@link BlockBuffer}, until {@link #moveToHeap} or {@link #releaseData}.
  */
 public final class BlockBatch {
     private static final int PREFIX_BYTES = 8;
     private static final int EXTENT_BYTES = 16;
     public static final BlockBatch EMPTY = create(List.of(), new byte[0]);
 
-    private final byte[] bytes;
+    /** Starts with the index. */
     private final ByteBuffer buffer;
 
-    private BlockBatch(byte[] bytes) {
-        this.bytes = bytes;
+    private final @Nullable BlockBuffer detachedData;
+
+    /** The encoded form. It is null while only {@link #detachedData} has the data blocks. */
+    private volatile byte @Nullable [] bytes;
+
+    /** A data race can only repeat the verification. */
+    private boolean isVerified;
+
+    private BlockBatch(byte[] bytes, @Nullable BlockBuffer detachedData) {
+        this.bytes = detachedData == null ? bytes : null;
         this.buffer = ByteBuffer.wrap(bytes);
+        this.detachedData = detachedData;
     }
 
     /** Creates a batch whose data extents take their content, in order, from {@code data}. */
@@ -69,14 +83,30 @@ public final class BlockBatch {
     /** Takes ownership of encoded {@code bytes}; throws {@link IllegalArgumentException} if they are malformed. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static BlockBatch wrap(byte[] bytes) {
-        BlockBatch batch = new BlockBatch(bytes);
-        batch.checkStructure();
+        BlockBatch batch = new BlockBatch(bytes, null);
+        batch.checkStructure(bytes.length);
+        return batch;
+    }
+
+    /** Like {@link #wrap}, for an index and its data blocks. */
+    public static BlockBatch joinParts(byte[] index, BlockBuffer data) {
+        BlockBatch batch = new BlockBatch(index, data);
+        int dataBytes = data.getContent().remaining();
+        batch.checkStructure((long) index.length + dataBytes);
+        if (dataBytes != batch.getDataBlockCount() * BLOCK_BYTES) {
+            throw new IllegalArgumentException("block data of length=" + dataBytes + " contradicts its index");
+        }
         return batch;
     }
 
     /** Returns the length of the encoded form. */
     public static long computeByteCount(long extentCount, long dataBlockCount) {
         return PREFIX_BYTES + extentCount * EXTENT_BYTES + dataBlockCount * (Integer.BYTES + BLOCK_BYTES);
+    }
+
+    /** Returns the length of the data blocks that the unverified encoded form at {@code position} claims. */
+    public static long readDataByteCount(ByteBuffer content, int position) {
+        return Integer.toUnsignedLong(content.getInt(position + Integer.BYTES)) * BLOCK_BYTES;
     }
 
     public static int computeChecksum(byte[] data, int blockOffset) {
@@ -90,10 +120,49 @@ public final class BlockBatch {
         return computeChecksum(data, blockOffset) == checksum || LostBlockMarker.isMarker(data, blockOffset, checksum);
     }
 
-    /** Returns the encoded form without copying. The caller must not modify it. */
+    /** Returns the encoded form, after {@link #moveToHeap}. The caller must not modify it. */
     @JsonValue
     public byte[] getBytes() {
-        return bytes;
+        if (bytes == null) {
+            moveToHeap();
+        }
+        return requireNonNull(bytes);
+    }
+
+    /** Returns the length of the encoded form. */
+    public int getByteCount() {
+        return getDataOffset(getDataBlockCount());
+    }
+
+    public byte[] copyIndex() {
+        return Arrays.copyOf(buffer.array(), getDataOffset(0));
+    }
+
+    /** Returns the data blocks without copying them. They stay valid until the caller closes the result. */
+    public synchronized BlockBuffer retainData() {
+        byte[] encoded = bytes;
+        return encoded == null
+                ? requireNonNull(detachedData).createReference()
+                : BlockBuffer.wrapUnpooled(ByteBuffer.wrap(encoded).position(getDataOffset(0)));
+    }
+
+    /** Copies the data blocks out of their {@link BlockBuffer}, if any, so that they outlive {@link #releaseData}. */
+    public synchronized void moveToHeap() {
+        if (bytes == null) {
+            try (BlockBuffer data = requireNonNull(detachedData)) {
+                bytes = ByteBuffer.allocate(getByteCount())
+                        .put(buffer.array())
+                        .put(data.getContent())
+                        .array();
+            }
+        }
+    }
+
+    /** Closes the batch's {@link BlockBuffer}, if it has one. Any later access to its data throws; the index stays valid. */
+    public synchronized void releaseData() {
+        if (detachedData != null) {
+            detachedData.close();
+        }
     }
 
     public int getExtentCount() {
@@ -124,7 +193,9 @@ public final class BlockBatch {
     }
 
     public boolean isLostBlock(int dataBlockIndex) {
-        return LostBlockMarker.isMarker(bytes, getDataOffset(dataBlockIndex), getChecksum(dataBlockIndex));
+        int checksum = getChecksum(dataBlockIndex);
+        return checksum == LostBlockMarker.CHECKSUM
+                && LostBlockMarker.isMarker(getBytes(), getDataOffset(dataBlockIndex), checksum);
     }
 
     /** Lists the addresses of the {@link LostBlockMarker}s, in order. */
@@ -143,27 +214,39 @@ public final class BlockBatch {
 
     /** Returns a copy with a {@link LostBlockMarker} in place of each data block at {@code lostAddresses}. */
     public BlockBatch withLostBlocks(List<Long> lostAddresses) {
-        BlockBatch copy = new BlockBatch(bytes.clone());
+        BlockBatch copy = new BlockBatch(getBytes().clone(), null);
         long[] addresses = listDataAddresses();
         for (long address : lostAddresses) {
             int blockIndex = Arrays.binarySearch(addresses, address);
             copy.buffer.putInt(
-                    getChecksumOffset(blockIndex), LostBlockMarker.writeMarker(copy.bytes, getDataOffset(blockIndex)));
+                    getChecksumOffset(blockIndex),
+                    LostBlockMarker.writeMarker(copy.getBytes(), getDataOffset(blockIndex)));
         }
         return copy;
     }
 
     /** Returns the position in {@link #getBytes} of a data block. */
     public int getDataOffset(int dataBlockIndex) {
-        return bytes.length - (getDataBlockCount() - dataBlockIndex) * BLOCK_BYTES;
+        return getChecksumOffset(getDataBlockCount()) + dataBlockIndex * BLOCK_BYTES;
     }
 
+    /** A batch is immutable, so only the first successful call reads the data. */
     public boolean hasValidChecksums() {
-        for (int blockIndex = 0; blockIndex < getDataBlockCount(); blockIndex++) {
-            if (!matchesChecksum(bytes, getDataOffset(blockIndex), getChecksum(blockIndex))) {
-                return false;
+        if (isVerified) {
+            return true;
+        }
+        try (BlockBuffer data = retainData()) {
+            ByteBuffer content = data.getContent();
+            CRC32C crc = new CRC32C();
+            for (int blockIndex = 0; blockIndex < getDataBlockCount(); blockIndex++) {
+                crc.reset();
+                crc.update(content.limit((blockIndex + 1) * BLOCK_BYTES));
+                if ((int) crc.getValue() != getChecksum(blockIndex) && !isLostBlock(blockIndex)) {
+                    return false;
+                }
             }
         }
+        isVerified = true;
         return true;
     }
 
@@ -184,7 +267,7 @@ public final class BlockBatch {
             }
             if (from < to) {
                 int sourceOffset = getDataOffset(dataBlockIndex) + (int) (from - extentStart);
-                System.arraycopy(bytes, sourceOffset, target, from, to - from);
+                System.arraycopy(getBytes(), sourceOffset, target, from, to - from);
             }
             dataBlockIndex += (int) extent.countBlocks();
         }
@@ -201,12 +284,13 @@ public final class BlockBatch {
                 .toArray();
     }
 
-    private void checkStructure() {
-        if (bytes.length < PREFIX_BYTES
+    private void checkStructure(long byteCount) {
+        if (buffer.limit() < PREFIX_BYTES
                 || getExtentCount() < 0
                 || getDataBlockCount() < 0
-                || bytes.length != computeByteCount(getExtentCount(), getDataBlockCount())) {
-            throw new IllegalArgumentException("block batch of length=" + bytes.length + " contradicts its counts");
+                || byteCount != computeByteCount(getExtentCount(), getDataBlockCount())
+                || buffer.limit() < getDataOffset(0)) {
+            throw new IllegalArgumentException("block batch of length=" + byteCount + " contradicts its counts");
         }
         long previousEnd = 0;
         long dataBlockCount = 0;

@@ -11,7 +11,7 @@ import java.util.Arrays;
  */
 public final class LostBlockMarker {
     private static final byte[] CONTENT = "LOST".repeat(BLOCK_BYTES / 4).getBytes(StandardCharsets.US_ASCII);
-    private static final int CHECKSUM = ~BlockBatch.computeChecksum(CONTENT, 0);
+    static final int CHECKSUM = ~BlockBatch.computeChecksum(CONTENT, 0);
 
     private LostBlockMarker() {}
 

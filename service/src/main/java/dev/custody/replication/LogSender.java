@@ -227,6 +227,12 @@ final class LogSender {
         sentCommitIndex = primary.getCommitIndex();
         sentConfirmationRound = primary.getConfirmationRound();
         lastSendTick = context.getTickCount();
+        for (LogEntry entry : entries) {
+            // An entry can be applied while its message waits in the outbox.
+            if (entry.blocks() != null) {
+                entry.blocks().moveToHeap();
+            }
+        }
         var append = new AppendEntries(
                 primary.getGroupId(),
                 primary.getTerm(),

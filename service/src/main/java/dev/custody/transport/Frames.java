@@ -1,18 +1,32 @@
 package dev.custody.transport;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.model.BlockBuffer;
+import dev.custody.runtime.BlockBufferPool;
 import dev.custody.runtime.ShardLoops;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
-/** The framing between nodes: the body's length (4 bytes), a CRC32C of body and length (4 bytes), and the body. */
+/**
+ * The framing between nodes: the body's length (4 bytes), a CRC32C of body and length (4 bytes), and the body. If the
+ * length's highest bit is set, the body starts with the length (4 bytes) of <i>detached</i> data blocks, which follow it.
+ * Their own checksums, which are in the body, protect them.
+ */
 final class Frames {
     static final int HEADER_BYTES = 8;
     static final int MAX_BODY_BYTES = 40 << 20;
+
+    static final int MAX_DETACHED_BYTES = BlockBuffer.MAX_POOLED_BYTES;
+
+    private static final int DETACHED_DATA_FLAG = 1 << 31;
 
     private Frames() {}
 
@@ -22,12 +36,25 @@ final class Frames {
 
     /** Returns pooled native memory, ready for the socket. Write the body to it, then call {@link #finishFrame}. */
     static ByteBuf allocateFrame(int bodyBytes) {
-        return ShardLoops.ALLOCATOR.ioBuffer(HEADER_BYTES + bodyBytes).writerIndex(HEADER_BYTES);
+        return ShardLoops.ALLOCATOR.ioBuffer(HEADER_BYTES + bodyBytes).writeLong(0);
+    }
+
+    /** Like {@link #allocateFrame}. Write the rest of the body, then call {@link #appendDetachedData}. */
+    static ByteBuf allocateFrameWithData(int bodyBytes, int detachedBytes) {
+        return allocateFrame(Integer.BYTES + bodyBytes)
+                .setInt(0, DETACHED_DATA_FLAG)
+                .writeInt(detachedBytes);
+    }
+
+    /** The result replaces {@code frame}, and closes {@code data} when it is released. */
+    static ByteBuf appendDetachedData(ByteBuf frame, BlockBuffer data) {
+        return new FrameWithData(data, frame, Unpooled.wrappedBuffer(data.getContent()));
     }
 
     static ByteBuf finishFrame(ByteBuf frame) {
-        int bodyBytes = frame.writerIndex() - HEADER_BYTES;
-        return frame.setInt(0, bodyBytes).setInt(Integer.BYTES, computeChecksum(frame, 0, bodyBytes));
+        int flag = frame.getInt(0) & DETACHED_DATA_FLAG;
+        int bodyBytes = frame.writerIndex() - HEADER_BYTES - (flag == 0 ? 0 : frame.getInt(HEADER_BYTES));
+        return frame.setInt(0, flag | bodyBytes).setInt(Integer.BYTES, computeChecksum(frame, 0, bodyBytes));
     }
 
     /** Covering the length keeps a run of zero bytes from passing as empty frames. */
@@ -40,12 +67,20 @@ final class Frames {
         return (int) checksum.getValue();
     }
 
-    /** Emits each verified body as a slice of its input. Its memory follows the bytes received, not the claimed length. */
+    /**
+     * Emits each verified body as a slice of its input, in a {@link FrameWithData} if it has detached data. A body's
+     * memory follows the bytes received, not the claimed length.
+     */
     static final class Decoder extends ByteToMessageDecoder {
         private static final int MIN_RETAINED_READ_BYTES = 256;
 
         private int maxBodyBytes;
         private boolean failed;
+
+        /** The frame whose detached data is arriving in {@link #missingData}. */
+        private @Nullable ByteBuf incompleteFrame;
+
+        private @Nullable ByteBuffer missingData;
 
         Decoder(int maxBodyBytes) {
             this.maxBodyBytes = maxBodyBytes;
@@ -67,10 +102,37 @@ final class Frames {
                 input.skipBytes(input.readableBytes());
                 return;
             }
+            if (missingData == null) {
+                readBody(input, output);
+                return;
+            }
+            int length = Math.min(input.readableBytes(), missingData.capacity() - missingData.position());
+            input.readBytes(missingData.limit(missingData.position() + length));
+            if (missingData.position() == missingData.capacity()) {
+                output.add(takeIncompleteFrame());
+            }
+        }
+
+        @Override
+        protected void handlerRemoved0(ChannelHandlerContext context) {
+            if (incompleteFrame != null) {
+                takeIncompleteFrame().release();
+            }
+        }
+
+        private ByteBuf takeIncompleteFrame() {
+            ByteBuf frame = requireNonNull(incompleteFrame);
+            incompleteFrame = null;
+            missingData = null;
+            return frame;
+        }
+
+        private void readBody(ByteBuf input, List<Object> output) {
             if (input.readableBytes() < HEADER_BYTES) {
                 return;
             }
-            long bodyBytes = input.getUnsignedInt(input.readerIndex());
+            int lengthField = input.getInt(input.readerIndex());
+            int bodyBytes = lengthField & ~DETACHED_DATA_FLAG;
             if (bodyBytes > maxBodyBytes) {
                 throw recordFailure("frame length=%d exceeds the limit of %d".formatted(bodyBytes, maxBodyBytes));
             }
@@ -78,10 +140,22 @@ final class Frames {
                 return;
             }
             int frameIndex = input.readerIndex();
-            if (computeChecksum(input, frameIndex, (int) bodyBytes) != input.getInt(frameIndex + Integer.BYTES)) {
+            if (computeChecksum(input, frameIndex, bodyBytes) != input.getInt(frameIndex + Integer.BYTES)) {
                 throw recordFailure("checksum mismatch in a frame of length=%d".formatted(bodyBytes));
             }
-            output.add(input.skipBytes(HEADER_BYTES).readRetainedSlice((int) bodyBytes));
+            ByteBuf body = input.skipBytes(HEADER_BYTES).readSlice(bodyBytes);
+            if (lengthField == bodyBytes) {
+                output.add(body.retain());
+                return;
+            }
+            int detachedBytes = bodyBytes > Integer.BYTES ? body.readInt() : 0;
+            int maxDetachedBytes = Math.min(maxBodyBytes, MAX_DETACHED_BYTES);
+            if (detachedBytes <= 0 || detachedBytes > maxDetachedBytes) {
+                throw recordFailure("detachedBytes=%d is outside 1 to %d".formatted(detachedBytes, maxDetachedBytes));
+            }
+            BlockBuffer data = BlockBufferPool.SHARED.acquireBuffer(detachedBytes);
+            incompleteFrame = new FrameWithData(data, body.retain());
+            missingData = data.getContent();
         }
 
         /** Frames after a bad one must not be delivered, or the receiver would see a gap within one connection. */

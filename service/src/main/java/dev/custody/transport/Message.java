@@ -1,5 +1,8 @@
 package dev.custody.transport;
 
+import dev.custody.model.BlockBatch;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A message between nodes. Each protocol declares one sealed subinterface of immutable records. {@link
  * MessageCodec} derives their encoding, and refuses a null in any field that is not declared nullable.
@@ -13,6 +16,14 @@ public interface Message {
     /** Checked as the message is decoded, while its bytes are in the processor's cache. A mismatch counts as a loss. */
     default boolean hasValidChecksums() {
         return true;
+    }
+
+    /**
+     * Returns the message's only batch, if its data should follow the frame and stay in a pooled buffer on the receiver.
+     * That data is valid until the receiver applies the log entry that holds the batch.
+     */
+    default @Nullable BlockBatch getDetachedBlocks() {
+        return null;
     }
 
     /** Selects the connection of a bulk message, among those that {@link Network#openStripes} has reported. */

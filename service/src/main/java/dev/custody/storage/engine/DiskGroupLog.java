@@ -252,7 +252,7 @@ final class DiskGroupLog implements GroupLog {
         checkDurable(unloggedEntries.floorKey(appliedIndex) == null, appliedIndex);
         for (EntryLocation location : locations.listTailLocations(previousAppliedIndex, appliedIndex)) {
             checkDurable(cache.isDurable(location), appliedIndex);
-            cache.removeEntry(location);
+            cache.removeAppliedEntry(location);
         }
     }
 

@@ -2,7 +2,9 @@ package dev.custody.storage.file;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
+import dev.custody.model.BlockBuffer;
 import dev.custody.model.Shards;
+import dev.custody.runtime.BlockBufferPool;
 import dev.custody.runtime.DescriptorBudget;
 import dev.custody.runtime.KernelVersion;
 import dev.custody.storage.CorruptDataException;
@@ -121,6 +123,11 @@ public final class FileVolume implements Volume, AutoCloseable {
     }
 
     @Override
+    public BlockBuffer allocateBuffer(int byteCount) {
+        return BlockBufferPool.SHARED.acquireBuffer(byteCount);
+    }
+
+    @Override
     public void prefetch(String name, long position, long length) {
         try {
             useFile("prefetch", name, file -> LinuxFileCalls.prefetch(file.descriptor(), position, length));
@@ -152,11 +159,9 @@ public final class FileVolume implements Volume, AutoCloseable {
     }
 
     @Override
-    public void writeUncached(String name, long position, ByteBuffer source) {
-        int byteCount = access("write", name, path -> LinuxFileCalls.writeDirectly(path, position, source));
-        source.position(source.position() + byteCount);
-        if (source.hasRemaining()) {
-            write(name, position + byteCount, source);
+    public void writeDurably(String name, long position, List<ByteBuffer> sources) {
+        if (!access("write", name, path -> LinuxFileCalls.tryWriteDurably(path, position, sources))) {
+            Volume.super.writeDurably(name, position, sources);
         }
     }
 

@@ -11,9 +11,11 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The system calls that {@code FileChannel} lacks, with the constants of x86-64. */
 final class LinuxFileCalls {
@@ -42,7 +44,8 @@ final class LinuxFileCalls {
     private static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
     private static final MethodHandle FALLOCATE = link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle LSEEK = link("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
-    private static final MethodHandle PWRITE = link("pwrite", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
+    private static final MethodHandle PWRITEV = link("pwritev", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG);
+    private static final MethodHandle FDATASYNC = link("fdatasync", JAVA_INT, JAVA_INT);
     private static final MethodHandle SYNCFS = link("syncfs", JAVA_INT, JAVA_INT);
     private static final MethodHandle FADVISE =
             link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
@@ -68,21 +71,38 @@ final class LinuxFileCalls {
     }
 
     /**
-     * Writes from {@code source} with {@code O_DIRECT}, and returns how many bytes. That is 0 if the file system does not
-     * support it at this alignment, and can also be too few when the volume is full.
+     * Writes {@code sources} with {@code O_DIRECT}, without advancing them, and syncs the file. Returns false if the file
+     * system does not support that at this alignment or for so many sources, or if it wrote only a part, as a full one does.
      */
-    static int writeDirectly(Path path, long position, ByteBuffer source) throws IOException {
+    static boolean tryWriteDurably(Path path, long position, List<ByteBuffer> sources) throws IOException {
         long openResult = callOpen(path, O_DIRECT);
         if (openResult == -EINVAL) {
-            return 0;
+            return false;
         }
         int descriptor = (int) checkResult("open", openResult);
-        try {
-            MemorySegment bytes = MemorySegment.ofBuffer(source);
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment vectors = arena.allocate(JAVA_LONG, 2L * sources.size());
+            long byteCount = 0;
+            for (int index = 0; index < sources.size(); index++) {
+                MemorySegment bytes = MemorySegment.ofBuffer(sources.get(index));
+                if (!bytes.isNative()) {
+                    bytes = arena.allocate(bytes.byteSize(), Volume.UNCACHED_ALIGNMENT_BYTES)
+                            .copyFrom(bytes);
+                }
+                vectors.setAtIndex(JAVA_LONG, 2L * index, bytes.address());
+                vectors.setAtIndex(JAVA_LONG, 2L * index + 1, bytes.byteSize());
+                byteCount += bytes.byteSize();
+            }
             long result = invokeCall(
-                    state -> (long) PWRITE.invokeExact(state, descriptor, bytes, bytes.byteSize(), position));
-            return result == -EINVAL ? 0 : (int) checkResult("pwrite", result);
+                    state -> (long) PWRITEV.invokeExact(state, descriptor, vectors, sources.size(), position));
+            if (result == -EINVAL || checkResult("pwritev", result) < byteCount) {
+                return false;
+            }
+            checkResult("fdatasync", invokeCall(state -> (int) FDATASYNC.invokeExact(state, descriptor)));
+            return true;
         } finally {
+            // The vectors hold only addresses, which do not keep the buffers allocated.
+            Reference.reachabilityFence(sources);
             closeFile(descriptor);
         }
     }

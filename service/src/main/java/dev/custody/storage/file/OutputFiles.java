@@ -67,11 +67,6 @@ public final class OutputFiles {
         context.volume().truncateFile(name, sizeBytes);
     }
 
-    public void writeUncached(String name, long position, ByteBuffer source) {
-        context.volume().writeUncached(name, position, source);
-        changedNames.add(name);
-    }
-
     public void punchHole(String name, long position, long length) {
         context.volume().punchHole(name, position, length);
         changedNames.add(name);

@@ -1,5 +1,6 @@
 package dev.custody.storage.file;
 
+import dev.custody.model.BlockBuffer;
 import dev.custody.storage.CorruptDataException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -15,7 +16,7 @@ public interface Volume {
     /** The result of {@link #findData} when only holes follow. */
     long NO_DATA = Long.MAX_VALUE;
 
-    /** See {@link #writeUncached}. */
+    /** See {@link #writeDurably}. */
     int UNCACHED_ALIGNMENT_BYTES = 4096;
 
     /** Returns the file names in sorted order. */
@@ -44,6 +45,11 @@ public interface Volume {
      */
     boolean readIfCached(String name, long position, ByteBuffer target);
 
+    /** Returns a buffer with unspecified content, of up to {@link BlockBuffer#MAX_POOLED_BYTES}, that suits a long read. */
+    default BlockBuffer allocateBuffer(int byteCount) {
+        return BlockBuffer.wrapUnpooled(ByteBuffer.allocate(byteCount));
+    }
+
     /** Announces a read, without waiting for it. */
     void prefetch(String name, long position, long length);
 
@@ -51,11 +57,16 @@ public interface Volume {
     void write(String name, long position, ByteBuffer source);
 
     /**
-     * Like {@link #write}, but bypasses the page cache where it can. {@code source} is native memory. Its address, its
-     * length and {@code position} are multiples of {@link #UNCACHED_ALIGNMENT_BYTES}.
+     * Writes {@code sources} consecutively and syncs the file, bypassing the page cache where it can. {@code position}, each
+     * length and the address of each native source are multiples of {@link #UNCACHED_ALIGNMENT_BYTES}.
      */
-    default void writeUncached(String name, long position, ByteBuffer source) {
-        write(name, position, source);
+    default void writeDurably(String name, long position, List<ByteBuffer> sources) {
+        for (ByteBuffer source : sources) {
+            write(name, position, source.duplicate());
+            position += source.remaining();
+        }
+        syncFiles(List.of(name));
+        releaseFiles(List.of(name));
     }
 
     /** Makes a range read as zero and frees its space, without changing the file's size. */

@@ -3,6 +3,7 @@ package dev.custody.storage.layer;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.BlockBuffer;
 import dev.custody.model.Extent;
 import dev.custody.model.LostBlockMarker;
 import dev.custody.storage.CorruptDataException;
@@ -23,7 +24,7 @@ public final class BlockReader {
     /** {@code damagedBlocks} have one block each, which {@code blocks} holds with its recorded checksum. */
     public record Result(BlockBatch blocks, List<Mapping.Data> damagedBlocks) {}
 
-    /** Stored blocks and their offset in the target array. */
+    /** Stored blocks and their offset in the target. */
     private record Transfer(Mapping.Data data, int offset) {}
 
     /** One system call's worth of {@link Transfer}s. */
@@ -34,8 +35,8 @@ public final class BlockReader {
                     && next.fileName.equals(fileName);
         }
 
-        ByteBuffer wrapTarget(byte[] target) {
-            return ByteBuffer.wrap(target, offset, length);
+        ByteBuffer sliceTarget(ByteBuffer target) {
+            return target.slice(offset, length);
         }
     }
 
@@ -47,7 +48,10 @@ public final class BlockReader {
 
     /** Reads a step of a scan of {@code layerId}; throws {@link CorruptDataException} if any block is damaged. */
     BlockBatch readVerified(MergeScan.Step step, long layerId) {
-        Result result = readBatch(step);
+        long blockCount = step.countDataBlocks();
+        boolean isChunk = 2 * blockCount >= context.options().runSegmentBlockCount()
+                && blockCount * BLOCK_BYTES <= BlockBuffer.MAX_POOLED_BYTES;
+        Result result = isChunk ? readIntoBuffer(step) : readBatch(step);
         checkUndamaged(result.damagedBlocks(), layerId);
         verifyHoles(step);
         return result.blocks();
@@ -88,21 +92,46 @@ public final class BlockReader {
     /** A damaged block keeps its recorded checksum, so its copy is as detectable and repairable as the original. */
     public Result readBatch(MergeScan.Step step) {
         BlockBatch blocks = BlockBatch.allocate(step.extents(), step.listChecksums());
-        List<Transfer> transfers = new ArrayList<>(step.data().size());
-        int dataBlockIndex = 0;
-        for (Mapping.Data data : step.data()) {
-            transfers.add(new Transfer(data, blocks.getDataOffset(dataBlockIndex)));
-            dataBlockIndex += (int) data.countBlocks();
+        return new Result(blocks, runTransfers(listTransfers(step, blocks.getDataOffset(0)), blocks.getBytes()));
+    }
+
+    /** Like {@link #readBatch}, but a frame can refer to the result's data without a copy. */
+    private Result readIntoBuffer(MergeScan.Step step) {
+        int[] checksums = step.listChecksums();
+        try (BlockBuffer data = context.volume().allocateBuffer(checksums.length * BLOCK_BYTES)) {
+            readRanges(listTransfers(step, 0), data.getContent());
+            BlockBatch blocks = BlockBatch.joinParts(
+                    BlockBatch.encodeIndex(step.extents(), checksums, 0).array(), data.createReference());
+            return new Result(
+                    blocks,
+                    blocks.hasValidChecksums()
+                            ? List.of()
+                            : findDamagedBlocks(listTransfers(step, blocks.getDataOffset(0)), blocks.getBytes()));
         }
-        return new Result(blocks, runTransfers(transfers, blocks.getBytes()));
+    }
+
+    /** Places the step's data blocks consecutively from {@code firstOffset} on. */
+    private static List<Transfer> listTransfers(MergeScan.Step step, int firstOffset) {
+        List<Transfer> transfers = new ArrayList<>(step.data().size());
+        int offset = firstOffset;
+        for (Mapping.Data data : step.data()) {
+            transfers.add(new Transfer(data, offset));
+            offset += (int) data.countBlocks() * BLOCK_BYTES;
+        }
+        return transfers;
     }
 
     /** Returns the damaged blocks. */
     private List<Mapping.Data> runTransfers(List<Transfer> transfers, byte[] target) {
+        readRanges(transfers, ByteBuffer.wrap(target));
+        return findDamagedBlocks(transfers, target);
+    }
+
+    private void readRanges(List<Transfer> transfers, ByteBuffer target) {
         Volume volume = context.volume();
         List<FileRange> missedRanges = new ArrayList<>();
         for (FileRange range : joinTransfers(transfers)) {
-            if (!volume.readIfCached(range.fileName(), range.position(), range.wrapTarget(target))) {
+            if (!volume.readIfCached(range.fileName(), range.position(), range.sliceTarget(target))) {
                 context.checkMayBlock();
                 missedRanges.add(range);
             }
@@ -114,9 +143,8 @@ public final class BlockReader {
             }
         }
         for (FileRange range : missedRanges) {
-            volume.readIfPresent(range.fileName(), range.position(), range.wrapTarget(target));
+            volume.readIfPresent(range.fileName(), range.position(), range.sliceTarget(target));
         }
-        return findDamagedBlocks(transfers, target);
     }
 
     /** Joins the transfers that are adjacent both in their file and in the target, as those of a run usually are. */

@@ -45,8 +45,7 @@ public final class BulkFiles {
 
     public static LogRecord createReference(LogRecord record, EntryLocation location) {
         byte[] payload = encodeReference(location);
-        return new LogRecord(
-                LogRecord.Type.BULK_ENTRY, record.groupId(), record.term(), record.index(), payload, new byte[0]);
+        return new LogRecord(LogRecord.Type.BULK_ENTRY, record.groupId(), record.term(), record.index(), payload, null);
     }
 
     static byte[] encodeReference(EntryLocation location) {
@@ -75,7 +74,7 @@ public final class BulkFiles {
 
     /** Lets another job append after {@code lastLocation}, unless its file is full. */
     void returnFile(UUID groupId, EntryLocation lastLocation) {
-        int position = BulkJob.alignPosition(lastLocation.position() + lastLocation.length());
+        int position = lastLocation.position() + lastLocation.length();
         if (position < context.options().checkpointBytes()) {
             idleFilesByGroupId
                     .computeIfAbsent(groupId, _ -> new ArrayDeque<>())

@@ -2,83 +2,82 @@ package dev.custody.storage.log;
 
 import static dev.custody.storage.file.Volume.UNCACHED_ALIGNMENT_BYTES;
 
-import dev.custody.model.BlockBatch;
+import dev.custody.model.BlockBuffer;
 import dev.custody.storage.file.FileKind;
-import dev.custody.storage.file.OutputFiles;
-import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Verifies records, appends them to one bulk file and syncs it, on a background thread. Nothing reads them soon, so they
- * bypass the page cache, whose allocation would cost more than all the rest of a transfer.
+ * bypass the page cache, whose allocation would cost more than all the rest of a transfer. Zeroes precede each record, so
+ * that its data blocks are aligned, and are written from the buffer in which they arrived.
  */
 final class BulkJob {
-    private final StorageContext context;
-    private final OutputFiles output;
-    private final String fileName;
-    private final ByteBuffer buffer;
-    private int bufferPosition;
+    private final Volume volume;
+    private final BulkFiles.FileEnd fileEnd;
 
-    BulkJob(StorageContext context, BulkFiles.FileEnd fileEnd, ByteBuffer buffer) {
-        this.context = context;
-        this.buffer = buffer;
-        output = new OutputFiles(context);
-        fileName = fileEnd.fileName();
-        bufferPosition = fileEnd.position();
+    BulkJob(Volume volume, BulkFiles.FileEnd fileEnd) {
+        this.volume = volume;
+        this.fileEnd = fileEnd;
     }
 
-    /** Returns where the next record starts, if the previous one ends at {@code endPosition}. */
-    static int alignPosition(int endPosition) {
-        return Math.ceilDiv(endPosition, UNCACHED_ALIGNMENT_BYTES) * UNCACHED_ALIGNMENT_BYTES;
+    static int alignLength(int length) {
+        return Math.ceilDiv(length, UNCACHED_ALIGNMENT_BYTES) * UNCACHED_ALIGNMENT_BYTES;
     }
 
     /** Returns the location of each of {@code records}. */
     List<EntryLocation> writeDurably(List<LogRecord> records) {
-        if (bufferPosition == 0) {
-            output.createFile(fileName);
-            appendBytes(FileKind.BULK.encodeHeader());
+        boolean isNewFile = fileEnd.position() == 0;
+        if (isNewFile) {
+            volume.createFile(fileEnd.fileName());
         }
         List<EntryLocation> locations = new ArrayList<>();
+        List<ByteBuffer> parts = new ArrayList<>();
+        List<BlockBuffer> retainedData = new ArrayList<>();
+        int position = fileEnd.position();
         for (LogRecord record : records) {
             verifyBlocks(record);
+            parts.add(encodePrefix(record, position == 0));
+            position += parts.getLast().remaining();
+            if (record.blocks() != null) {
+                retainedData.add(record.blocks().retainData());
+                parts.add(retainedData.getLast().getContent());
+                position += parts.getLast().remaining();
+            }
             locations.add(new EntryLocation(
-                    record.term(), fileName, bufferPosition + buffer.position(), record.countBytes()));
-            // Only recovery needs a stamp and a synced length, and it never scans this file.
-            appendBytes(record.createHeader(0, 0).encode());
-            appendBytes(ByteBuffer.wrap(record.payload()));
-            appendBytes(ByteBuffer.wrap(record.blocks()));
-            appendBytes(ByteBuffer.allocate(alignPosition(buffer.position()) - buffer.position()));
+                    record.term(), fileEnd.fileName(), position - record.countBytes(), record.countBytes()));
         }
-        flushBuffer();
-        OutputFiles.syncAll(context.volume(), List.of(output));
+        volume.writeDurably(fileEnd.fileName(), fileEnd.position(), parts);
+        retainedData.forEach(BlockBuffer::close);
+        if (isNewFile) {
+            volume.syncDirectory();
+        }
         return locations;
     }
 
-    /** The source verified the blocks and each frame has a checksum, so a mismatch is a defect or a memory fault. */
+    /** Returns all that precedes the record's data blocks. */
+    private static ByteBuffer encodePrefix(LogRecord record, boolean startsFile) {
+        byte[] index = record.blocks() == null ? new byte[0] : record.blocks().copyIndex();
+        int length = RecordHeader.BYTES + record.payload().length + index.length;
+        ByteBuffer prefix = ByteBuffer.allocate(alignLength(length + (startsFile ? FileKind.HEADER_BYTES : 0)));
+        if (startsFile) {
+            prefix.put(FileKind.BULK.encodeHeader());
+        }
+        // Only recovery needs a stamp and a synced length, and it never scans this file.
+        return prefix.position(prefix.capacity() - length)
+                .put(record.createHeader(0, 0).encode())
+                .put(record.payload())
+                .put(index)
+                .flip();
+    }
+
+    /** It reads only blocks that were not verified on receipt. A mismatch is a defect or a memory fault. */
     private static void verifyBlocks(LogRecord record) {
-        if (record.blocks().length > 0 && !BlockBatch.wrap(record.blocks()).hasValidChecksums()) {
+        if (record.blocks() != null && !record.blocks().hasValidChecksums()) {
             throw new IllegalStateException("groupId=%s: a block of the bulk entry with index=%d fails its checksum"
                     .formatted(record.groupId(), record.index()));
         }
-    }
-
-    private void appendBytes(ByteBuffer source) {
-        while (source.hasRemaining()) {
-            if (!buffer.hasRemaining()) {
-                flushBuffer();
-            }
-            int length = Math.min(source.remaining(), buffer.remaining());
-            buffer.put(source.slice(source.position(), length));
-            source.position(source.position() + length);
-        }
-    }
-
-    private void flushBuffer() {
-        int length = buffer.position();
-        output.writeUncached(fileName, bufferPosition, buffer.flip());
-        bufferPosition += length;
-        buffer.clear();
     }
 }

@@ -2,8 +2,6 @@ package dev.custody.storage.log;
 
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.storage.file.StorageContext;
-import dev.custody.storage.file.Volume;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -47,9 +45,6 @@ final class BulkWriter {
     private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>();
     private final Deque<PendingWrite> unstartedWrites = new ArrayDeque<>();
     private final Map<UUID, PendingWrite> lastWritesByGroupId = new HashMap<>();
-
-    /** Allocated on demand, because most shards never need one. */
-    private final Deque<ByteBuffer> idleBuffers = new ArrayDeque<>();
 
     private int runningJobCount;
 
@@ -99,26 +94,24 @@ final class BulkWriter {
     private void startJob(UUID groupId) {
         List<PendingWrite> writes = takeUnstartedWrites(groupId);
         List<LogRecord> records = writes.stream().map(write -> write.record).toList();
-        ByteBuffer buffer = idleBuffers.isEmpty() ? allocateBuffer() : idleBuffers.pop();
-        BulkJob job = new BulkJob(context, files.acquireFile(groupId, records.size()), buffer);
+        BulkJob job = new BulkJob(context.volume(), files.acquireFile(groupId, records.size()));
         runningJobCount++;
         context.loop().runInBackground(() -> job.writeDurably(records), locations -> {
             runningJobCount--;
-            idleBuffers.push(buffer);
             files.returnFile(groupId, locations.getLast());
             startJobs();
             completeWrites(writes, locations);
         });
     }
 
-    /** Takes at least one write, and otherwise no more than fit in a job's buffer. */
+    /** Takes at least one write, and otherwise no more than {@link #maxJobBytes}. */
     private List<PendingWrite> takeUnstartedWrites(UUID groupId) {
         List<PendingWrite> writes = new ArrayList<>();
         long byteCount = 0;
         for (Iterator<PendingWrite> iterator = unstartedWrites.iterator(); iterator.hasNext(); ) {
             PendingWrite write = iterator.next();
             if (write.record.groupId().equals(groupId)) {
-                byteCount += BulkJob.alignPosition(write.record.countBytes());
+                byteCount += BulkJob.alignLength(write.record.countBytes());
                 if (byteCount > maxJobBytes && !writes.isEmpty()) {
                     break;
                 }
@@ -144,10 +137,5 @@ final class BulkWriter {
             write.onDurable.accept(location);
             write.dependentActions.forEach(Runnable::run);
         }
-    }
-
-    private ByteBuffer allocateBuffer() {
-        return ByteBuffer.allocateDirect(BulkJob.alignPosition(maxJobBytes) + Volume.UNCACHED_ALIGNMENT_BYTES)
-                .alignedSlice(Volume.UNCACHED_ALIGNMENT_BYTES);
     }
 }

@@ -37,6 +37,15 @@ public final class EntryCache {
         return cached == null || cached.logEndOffset() <= writeAheadLog.getDurableOffset();
     }
 
+    /** Also recycles the entry's buffer. An entry that was evicted earlier leaves that to the garbage collector. */
+    public void removeAppliedEntry(EntryLocation location) {
+        LogEntry entry = findEntry(location);
+        if (entry != null && entry.blocks() != null) {
+            entry.blocks().releaseData();
+        }
+        removeEntry(location);
+    }
+
     public void removeEntry(EntryLocation location) {
         if (entries.remove(location) != null) {
             cachedBytes -= location.length();

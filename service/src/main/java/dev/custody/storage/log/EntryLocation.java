@@ -23,10 +23,17 @@ public record EntryLocation(
                 || header.index() != index
                 || header.term() != term
                 || !header.hasValidBody(content, 0)) {
-            throw new CorruptDataException("entry with index=%d of groupId=%s in file=%s at position=%d is damaged"
-                    .formatted(index, groupId, fileName, position));
+            throw describeDamage(groupId, index);
         }
         BlockBatch blocks = header.blocksLength() == 0 ? null : BlockBatch.wrap(header.copyBlocks(content, 0));
+        if (blocks != null && header.type() == LogRecord.Type.INDEXED_ENTRY && !blocks.hasValidChecksums()) {
+            throw describeDamage(groupId, index);
+        }
         return new LogEntry(term, index, header.copyPayload(content, 0), blocks, FileKind.BULK.matchesName(fileName));
+    }
+
+    private CorruptDataException describeDamage(UUID groupId, long index) {
+        return new CorruptDataException("entry with index=%d of groupId=%s in file=%s at position=%d is damaged"
+                .formatted(index, groupId, fileName, position));
     }
 }

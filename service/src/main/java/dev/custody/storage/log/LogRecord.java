@@ -1,14 +1,21 @@
 package dev.custody.storage.log;
 
+import dev.custody.model.BlockBatch;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.LogEntry;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
-/** A record of the write-ahead log, before it has a position. A field that its type does not use is 0 or empty. */
-public record LogRecord(Type type, UUID groupId, long term, long index, byte[] payload, byte[] blocks) {
+/** A record of the write-ahead log, before it has a position. A field that its type does not use is 0, empty or null. */
+public record LogRecord(
+        Type type,
+        UUID groupId,
+        long term,
+        long index,
+        byte[] payload,
+        @Nullable BlockBatch blocks) {
     /** A small record or a zero extent costs more heap in a memtable than space in the log, so it is weighted up. */
     private static final int MIN_EXTENT_WEIGHT = 1024;
 
@@ -20,6 +27,8 @@ public record LogRecord(Type type, UUID groupId, long term, long index, byte[] p
         ENTRY('E'),
         /** An entry whose record is in a bulk file; the payload is its location. */
         BULK_ENTRY('B'),
+        /** An entry in a bulk file. Its checksum ends with the index of its blocks, which has those of the data. */
+        INDEXED_ENTRY('I'),
         TRUNCATE_AFTER('T'),
         RETAIN_FROM('K'),
         REPLICA_STATE('S'),
@@ -45,16 +54,16 @@ public record LogRecord(Type type, UUID groupId, long term, long index, byte[] p
     }
 
     public static LogRecord createForEntry(UUID groupId, LogEntry entry) {
-        byte[] blocks = entry.blocks() == null ? NO_BYTES : entry.blocks().getBytes();
-        return new LogRecord(Type.ENTRY, groupId, entry.term(), entry.index(), entry.command(), blocks);
+        Type type = entry.isBulk() && entry.blocks() != null ? Type.INDEXED_ENTRY : Type.ENTRY;
+        return new LogRecord(type, groupId, entry.term(), entry.index(), entry.command(), entry.blocks());
     }
 
     public static LogRecord createWithIndex(Type type, UUID groupId, long index) {
-        return new LogRecord(type, groupId, 0, index, NO_BYTES, NO_BYTES);
+        return new LogRecord(type, groupId, 0, index, NO_BYTES, null);
     }
 
     public static LogRecord createWithPayload(Type type, UUID groupId, byte[] payload) {
-        return new LogRecord(type, groupId, 0, 0, payload, NO_BYTES);
+        return new LogRecord(type, groupId, 0, 0, payload, null);
     }
 
     static LogRecord createMarker(Type type) {
@@ -62,20 +71,27 @@ public record LogRecord(Type type, UUID groupId, long term, long index, byte[] p
     }
 
     public int countBytes() {
-        return RecordHeader.BYTES + payload.length + blocks.length;
+        return RecordHeader.BYTES + payload.length + countBlockBytes();
     }
 
     /** Returns the bytes that the record counts as towards a checkpoint. */
     long computeWeight() {
-        int extentCount = blocks.length == 0 ? 0 : ByteBuffer.wrap(blocks).getInt();
+        int extentCount = blocks == null ? 0 : blocks.getExtentCount();
         return Math.max(countBytes(), (long) MIN_EXTENT_WEIGHT * Math.max(1, extentCount));
     }
 
     RecordHeader createHeader(long stamp, int durableBytes) {
         CRC32C crc = new CRC32C();
         crc.update(payload);
-        crc.update(blocks);
+        if (blocks != null) {
+            crc.update(type == Type.INDEXED_ENTRY ? blocks.copyIndex() : blocks.getBytes());
+        }
         return new RecordHeader(
-                stamp, durableBytes, type, groupId, term, index, payload.length, blocks.length, (int) crc.getValue());
+                stamp, durableBytes, type, groupId, term, index, payload.length, countBlockBytes(), (int)
+                        crc.getValue());
+    }
+
+    private int countBlockBytes() {
+        return blocks == null ? 0 : blocks.getByteCount();
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.storage.log;
 
+import dev.custody.model.BlockBatch;
 import dev.custody.storage.file.Checksums;
 import java.nio.ByteBuffer;
 import java.util.UUID;
@@ -69,8 +70,16 @@ public record RecordHeader(
 
     /** {@code position} is that of this header in {@code content}, here and below. */
     boolean hasValidBody(ByteBuffer content, int position) {
-        return countRecordBytes() <= content.limit() - position
-                && Checksums.computeChecksum(content, position + BYTES, payloadLength + blocksLength) == bodyChecksum;
+        if (countRecordBytes() > content.limit() - position) {
+            return false;
+        }
+        long excludedBytes = type == LogRecord.Type.INDEXED_ENTRY
+                ? BlockBatch.readDataByteCount(content, position + BYTES + payloadLength)
+                : 0;
+        return excludedBytes <= blocksLength
+                && Checksums.computeChecksum(
+                                content, position + BYTES, payloadLength + blocksLength - (int) excludedBytes)
+                        == bodyChecksum;
     }
 
     byte[] copyPayload(ByteBuffer content, int position) {

@@ -1,5 +1,6 @@
 package dev.custody.storage.log;
 
+import dev.custody.model.BlockBatch;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
@@ -99,7 +100,10 @@ final class SegmentWriter {
             long stamp = RecordHeader.computeStamp(salt, placed.segmentNumber(), placed.position());
             appendBytes(placed.record().createHeader(stamp, durableBytes).encode());
             appendBytes(ByteBuffer.wrap(placed.record().payload()));
-            appendBytes(ByteBuffer.wrap(placed.record().blocks()));
+            BlockBatch blocks = placed.record().blocks();
+            if (blocks != null) {
+                appendBytes(ByteBuffer.wrap(blocks.getBytes()));
+            }
         }
         padSegment(durableBytes);
         flushBuffer();

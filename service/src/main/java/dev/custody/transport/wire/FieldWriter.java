@@ -24,7 +24,11 @@ sealed interface FieldWriter {
 
     void writeMessage(int fieldNumber, MessageType type, Object value) throws IOException;
 
+    /** Returns whether a batch is written without its data blocks. */
+    boolean omitsBlockData();
+
     final class Counter implements FieldWriter {
+        private final boolean omitsBlockData;
         private long byteCount;
         private long referencedBytes;
 
@@ -32,6 +36,15 @@ sealed interface FieldWriter {
         private int[] messageLengths = new int[8];
 
         private int messageCount;
+
+        Counter(boolean omitsBlockData) {
+            this.omitsBlockData = omitsBlockData;
+        }
+
+        @Override
+        public boolean omitsBlockData() {
+            return omitsBlockData;
+        }
 
         long getByteCount() {
             return byteCount;
@@ -72,6 +85,7 @@ sealed interface FieldWriter {
     }
 
     final class Filler implements FieldWriter {
+        private final boolean omitsBlockData;
         private final ByteBuf buffer;
         private final int startIndex;
         private final CodedOutputStream output;
@@ -87,6 +101,12 @@ sealed interface FieldWriter {
             startIndex = buffer.writerIndex();
             output = CodedOutputStream.newInstance(buffer.nioBuffer(startIndex, (int) counter.getCopiedBytes()));
             messageLengths = counter.messageLengths;
+            omitsBlockData = counter.omitsBlockData;
+        }
+
+        @Override
+        public boolean omitsBlockData() {
+            return omitsBlockData;
         }
 
         ByteBuf joinParts() {

@@ -1,6 +1,7 @@
 package dev.custody.transport.wire;
 
 import com.google.protobuf.CodedInputStream;
+import dev.custody.model.BlockBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufUtil;
@@ -48,8 +49,22 @@ public final class ProtobufCodec<T> {
      * replaces that buffer, and refers to the large arrays of {@code value}.
      */
     public ByteBuf encodeValue(T value, int maxBytes, IntFunction<ByteBuf> allocateBuffer) {
+        return encodeFields(value, new FieldWriter.Counter(false), maxBytes, allocateBuffer);
+    }
+
+    /** Omits the data blocks of the one batch in {@code value}, which the caller passes to {@link #decodeWithBlockData}. */
+    public ByteBuf encodeWithoutBlockData(T value, int maxBytes, IntFunction<ByteBuf> allocateBuffer) {
+        return encodeFields(value, new FieldWriter.Counter(true), maxBytes, allocateBuffer);
+    }
+
+    /** Verifies {@code data} against its checksums in {@code body}. The result has its own reference to it. */
+    public T decodeWithBlockData(ByteBuf body, BlockBuffer data) throws IOException {
+        return ScopedValue.where(Scalar.DETACHED_DATA, data).call(() -> decodeValue(body));
+    }
+
+    private ByteBuf encodeFields(
+            T value, FieldWriter.Counter counter, int maxBytes, IntFunction<ByteBuf> allocateBuffer) {
         try {
-            var counter = new FieldWriter.Counter();
             type.writeFields(counter, value);
             if (counter.getByteCount() > maxBytes) {
                 throw new IllegalArgumentException(

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import dev.custody.model.BlockBatch;
+import dev.custody.model.BlockBuffer;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ enum Scalar implements ValueType {
     STRING,
     BYTES,
     BLOCKS;
+
+    /** The data blocks of the batch in the message that is being read, if they were sent outside it. */
+    static final ScopedValue<BlockBuffer> DETACHED_DATA = ScopedValue.newInstance();
 
     /** Returns the value of a primitive field that is absent. */
     @Nullable
@@ -50,7 +54,10 @@ enum Scalar implements ValueType {
             case DOUBLE -> output.writeFixed64(fieldNumber, Double.doubleToLongBits((Double) value));
             case STRING -> output.writeBytes(fieldNumber, ((String) value).getBytes(UTF_8));
             case BYTES -> output.writeBytes(fieldNumber, (byte[]) value);
-            case BLOCKS -> output.writeBytes(fieldNumber, ((BlockBatch) value).getBytes());
+            case BLOCKS -> {
+                var blocks = (BlockBatch) value;
+                output.writeBytes(fieldNumber, output.omitsBlockData() ? blocks.copyIndex() : blocks.getBytes());
+            }
         }
     }
 
@@ -64,7 +71,18 @@ enum Scalar implements ValueType {
             case DOUBLE -> input.readDouble();
             case STRING -> input.readString();
             case BYTES -> input.readByteArray();
-            case BLOCKS -> BlockBatch.wrap(input.readByteArray());
+            case BLOCKS -> createBatch(input.readByteArray());
         };
+    }
+
+    private static BlockBatch createBatch(byte[] bytes) throws IOException {
+        if (!DETACHED_DATA.isBound()) {
+            return BlockBatch.wrap(bytes);
+        }
+        BlockBatch blocks = BlockBatch.joinParts(bytes, DETACHED_DATA.get().createReference());
+        if (!blocks.hasValidChecksums()) {
+            throw new IOException("a block does not match its checksum");
+        }
+        return blocks;
     }
 }

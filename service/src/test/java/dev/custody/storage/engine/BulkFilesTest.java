@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks entries whose blocks bypass the shared log. {@link StoreModelTest} crashes the store among them. */
 class BulkFilesTest {
@@ -125,6 +126,16 @@ class BulkFilesTest {
 
         assertThat(entry.isBulk()).isTrue();
         assertThat(entry.blocks().getBytes()).isEqualTo(createChunk(0).getBytes());
+    }
+
+    /** The positions are those of the last block checksum and of the first and last byte of the data. */
+    @ParameterizedTest
+    @ValueSource(ints = {BLOCK_BYTES - 1, BLOCK_BYTES, (CHUNK_BLOCK_COUNT + 1) * BLOCK_BYTES - 1})
+    void refusesToReadAnEntryWithAFlippedBit(int position) {
+        commitChunk(0);
+        volume.flipBit(fixture.getOnlyFile(FileKind.BULK), position);
+
+        assertThatThrownBy(() -> fixture.getLog().readEntries(2, 1)).isInstanceOf(CorruptDataException.class);
     }
 
     @Test

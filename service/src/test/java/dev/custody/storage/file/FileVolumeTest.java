@@ -73,13 +73,36 @@ class FileVolumeTest {
         volume.createFile("uncached");
 
         for (int position = 0; position < content.length; position += length) {
-            volume.writeUncached(
+            volume.writeDurably(
                     "uncached",
                     position,
-                    buffer.clear().put(content, position, length).flip());
+                    List.of(buffer.clear().put(content, position, length).flip()));
 
             assertThat(volume.readFile("uncached")).isEqualTo(ByteBuffer.wrap(content, 0, position + length));
         }
+    }
+
+    @Test
+    void writesHeapAndNativeSourcesInOrder() {
+        int length = Volume.UNCACHED_ALIGNMENT_BYTES;
+        byte[] content = new byte[3 * length];
+        new SplittableRandom(1).nextBytes(content);
+        ByteBuffer nativeSource = ByteBuffer.allocateDirect(2 * length)
+                .alignedSlice(length)
+                .put(content, length, length)
+                .flip();
+        volume.createFile("mixed");
+
+        volume.writeDurably(
+                "mixed",
+                0,
+                List.of(
+                        ByteBuffer.wrap(content, 0, length),
+                        nativeSource,
+                        ByteBuffer.allocate(0),
+                        ByteBuffer.wrap(content, 2 * length, length)));
+
+        assertThat(volume.readFile("mixed")).isEqualTo(ByteBuffer.wrap(content));
     }
 
     /** Linux refuses this position with {@code EINVAL}, as it does on a file system with larger sectors. */
@@ -88,8 +111,10 @@ class FileVolumeTest {
         byte[] content = {1, 2, 3};
         volume.createFile("unaligned");
 
-        volume.writeUncached(
-                "unaligned", 1, ByteBuffer.allocateDirect(content.length).put(0, content));
+        volume.writeDurably(
+                "unaligned",
+                1,
+                List.of(ByteBuffer.allocateDirect(content.length).put(0, content)));
 
         assertThat(volume.readFile("unaligned")).isEqualTo(ByteBuffer.wrap(new byte[] {0, 1, 2, 3}));
     }
