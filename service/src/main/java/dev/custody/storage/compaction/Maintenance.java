@@ -56,6 +56,7 @@ public final class Maintenance {
     private final LogReclaimer reclaimer;
     private final RewriteQueue smallRewrites;
     private final RewriteQueue largeRewrites;
+    private final BulkIndexMerger indexMerger;
 
     /** The groups whose fold or compaction waits until the disk has more time. */
     private final Set<RewriteTarget> deferredGroups = new LinkedHashSet<>();
@@ -75,6 +76,7 @@ public final class Maintenance {
         this.groups = groups;
         WriteAheadLog writeAheadLog = load.writeAheadLog();
         reclaimer = new LogReclaimer(context, writeAheadLog, load, this::planLogReclaim, this::completeRewrite);
+        indexMerger = new BulkIndexMerger(context);
         smallRewrites = new RewriteQueue(context, writeAheadLog, this::choosePace, this::completeRewrite);
         largeRewrites = new RewriteQueue(context, writeAheadLog, this::choosePace, this::completeRewrite);
     }
@@ -131,6 +133,7 @@ public final class Maintenance {
         }
         if (defersBulkRuns) {
             groupsWithDeferredBulkRuns.add(group);
+            indexMerger.startMergeIfDue(group);
         } else if (planner.hasFoldableRuns() || prefersBandwidthToSpace()) {
             deferredGroups.add(group);
         }

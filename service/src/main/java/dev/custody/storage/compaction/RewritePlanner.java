@@ -137,6 +137,10 @@ public final class RewritePlanner {
         };
     }
 
+    boolean isClaimed(Run run) {
+        return claimedRuns.contains(run);
+    }
+
     boolean hasFoldableRuns() {
         return !listFoldableRuns(Run::holdsOwnData).isEmpty() || findCopyOut() != null;
     }

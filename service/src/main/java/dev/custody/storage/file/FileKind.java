@@ -52,7 +52,12 @@ public enum FileKind {
     }
 
     public boolean matchesName(String fileName) {
-        return fileName.equals(formatName(parseNumber(fileName)));
+        return matchesExtension(fileName) && fileName.equals(formatName(parseNumber(fileName)));
+    }
+
+    /** A faster {@link #matchesName}, for a name that came from {@link #formatName}. */
+    public boolean matchesExtension(String fileName) {
+        return fileName.endsWith(extension);
     }
 
     /** Returns the magic number and format version that start a file. Base files are raw and have no header. */

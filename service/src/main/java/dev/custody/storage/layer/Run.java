@@ -45,7 +45,7 @@ public record Run(
             @Stored("endSegmentNumber") long endSegmentNumber,
             @Stored("fileNames") List<String> fileNames) {
         boolean refersToBulkFilesOnly() {
-            return !fileNames.isEmpty() && fileNames.stream().allMatch(FileKind.BULK::matchesName);
+            return !fileNames.isEmpty() && fileNames.stream().allMatch(FileKind.BULK::matchesExtension);
         }
     }
 
