@@ -68,7 +68,7 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
                 .orElse(1);
         Double remainingSeconds = completedCount > 0 && completedCount == outcomes.size()
                 ? Double.valueOf(0)
-                : estimateSeconds(groups, intervalSeconds, ageMillis, readMonotonicMillis() - startMillis);
+                : estimateSeconds(groups, intervalSeconds, readMonotonicMillis() - startMillis);
         return new JobProgress(
                 job.getRequestId(),
                 job.priorities().jobPriority(),
@@ -96,7 +96,7 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
 
     /** The replies are up to {@code queryMillis} old, which is seconds if the query waited for an unavailable group. */
     private static @Nullable Double estimateSeconds(
-            List<ResyncProgress> groups, int intervalSeconds, long ageMillis, long queryMillis) {
+            List<ResyncProgress> groups, int intervalSeconds, long queryMillis) {
         if (groups.stream().allMatch(ResyncProgress::complete) || countPeerUnreachable(groups) > 0) {
             // The groups that remain have not answered, or cannot proceed.
             return null;
@@ -106,8 +106,7 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
                         .map(group -> new CompletionForecast.Transfer(
                                 group.totalBytes() - group.receivedBytes(), group.dataHistory()))
                         .toList(),
-                intervalSeconds,
-                sumBytes(groups, ResyncProgress::receivedBytes) * 1000.0 / Math.max(1, ageMillis));
+                intervalSeconds);
         return seconds == null ? null : Math.max(0, seconds - queryMillis / 1000.0);
     }
 

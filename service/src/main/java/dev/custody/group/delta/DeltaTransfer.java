@@ -184,7 +184,7 @@ public final class DeltaTransfer implements Flow {
 
     /** Ends a transfer whose last chunk the standby has confirmed. */
     public void complete() {
-        window.acknowledgeChunks(END_ADDRESS);
+        acknowledgeChunks(END_ADDRESS);
         close();
     }
 
@@ -197,6 +197,11 @@ public final class DeltaTransfer implements Flow {
     @Override
     public Precedence getPrecedence() {
         return precedence;
+    }
+
+    @Override
+    public List<String> listPeerNodes() {
+        return List.of(plan.peerNode());
     }
 
     @Override
@@ -246,7 +251,7 @@ public final class DeltaTransfer implements Flow {
 
     private void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
         long stagedAddress = acknowledgement.stagedAddress();
-        remainingBlockCount = Math.max(0, remainingBlockCount - window.acknowledgeChunks(stagedAddress));
+        remainingBlockCount = Math.max(0, remainingBlockCount - acknowledgeChunks(stagedAddress));
         if (sharesPayloads) {
             entryNodes = acknowledgement.entryNodes();
         }
@@ -261,6 +266,12 @@ public final class DeltaTransfer implements Flow {
             source = openSource(stagedAddress);
             unsentBytes = Math.max(unsentBytes, getRemainingBytes());
         }
+    }
+
+    private long acknowledgeChunks(long stagedAddress) {
+        long dataBlockCount = window.acknowledgeChunks(stagedAddress);
+        scheduler.recordCommit(this, dataBlockCount * BLOCK_BYTES);
+        return dataBlockCount;
     }
 
     private ChunkSource openSource(long startAddress) {

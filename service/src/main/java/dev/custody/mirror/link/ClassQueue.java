@@ -24,12 +24,13 @@ final class ClassQueue {
     private final RateEstimator recentSends = new RateEstimator(CREDIT_MILLIS);
     private final Comparator<Flow> flowOrder =
             Comparator.<Flow>comparingInt(flow -> flow.getPrecedence().rank()).thenComparingLong(this::getSortKey);
-    private long criticalBytes = Long.MAX_VALUE;
+    private final FlowOrder order;
     private long sentBytes;
     private long limitBytes;
 
     /** {@code flows} is a view of all the shard's flows, whose classes change while they run. */
-    ClassQueue(TrafficClass trafficClass, Collection<Flow> flows) {
+    ClassQueue(TrafficClass trafficClass, Collection<Flow> flows, FlowOrder order) {
+        this.order = order;
         this.trafficClass = trafficClass;
         this.flows = flows;
     }
@@ -40,7 +41,6 @@ final class ClassQueue {
 
     void applyGrant(CreditGrant grant) {
         limitBytes = grant.limitBytes().get(trafficClass.getIndex());
-        criticalBytes = trafficClass == TrafficClass.UNPROTECTED ? grant.criticalBytes() : Long.MAX_VALUE;
     }
 
     void adjustCharge(long byteCount) {
@@ -105,17 +105,28 @@ final class ClassQueue {
     }
 
     private @Nullable Flow findNextFlow() {
+        if (trafficClass == TrafficClass.BACKGROUND) {
+            // A protected flow can request credit only while its connections have room, which this credit would fill
+            // first.
+            for (Flow flow : flows) {
+                if (TrafficClass.PROTECTED.includes(flow.getPrecedence())
+                        && flow.getSendableBytes() > 0
+                        && flow.isReady()) {
+                    return flow;
+                }
+            }
+        }
         return trafficClass.isOrdered()
                 ? flows.stream().filter(this::isReady).min(flowOrder).orElse(null)
                 : selector.selectNext(flows, this::isReady);
     }
 
     private long getSortKey(Flow flow) {
-        return CriticalPath.computeSortKey(flow.getUnsentBytes(), criticalBytes);
+        return order.computeSortKey(flow);
     }
 
     private boolean hasDemand(Flow flow) {
-        return trafficClass.includes(flow.getPrecedence()) && flow.getSendableBytes() > 0;
+        return trafficClass.includes(flow.getPrecedence()) && !order.isSuspended(flow) && flow.getSendableBytes() > 0;
     }
 
     private boolean isReady(Flow flow) {

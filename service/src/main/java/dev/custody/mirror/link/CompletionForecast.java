@@ -1,8 +1,6 @@
 package dev.custody.mirror.link;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -13,13 +11,11 @@ import org.jspecify.annotations.Nullable;
  * would be far too low whenever the largest transfers finish alone, at what their own nodes deliver.
  */
 public final class CompletionForecast {
-    /** The length of a step is this fraction of a lower bound on the result. */
-    private static final int STEPS_PER_LOWER_BOUND = 100;
-
-    private static final int RECENT_SECONDS = 3;
-
-    /** A transfer below this fraction of the usual rate is waiting for its turn, and gets only the aging share. */
+    /** A transfer below this fraction of its rate in an adjacent bucket was waiting, and got only the aging share. */
     private static final double MIN_RUNNING_RATE_RATIO = 0.2;
+
+    /** A transfer below this fraction of the usual rate is taken to be waiting for the link. */
+    private static final double MIN_NODE_LIMITED_RATE_RATIO = 0.3;
 
     /** Above the aging share, whose steady trickle says nothing of a transfer's limit. */
     private static final double MIN_SUSTAINED_BYTES_RATIO = 0.1;
@@ -27,18 +23,19 @@ public final class CompletionForecast {
     /** Four full chunks. A waiting transfer gets a few in each bucket, and so do short ones. */
     private static final long MIN_SUSTAINED_BUCKET_BYTES = 4 << 20;
 
-    /** Below this fraction of its earlier rate the link has room, so the transfers limit themselves. */
-    private static final double MAX_UNSATURATED_RATE_RATIO = 0.8;
+    /**
+     * One group's deltas.
+     *
+     * @param nodes the group's source and replicas, by names that are unique across both regions
+     */
+    public record Transfer(DeltaBacklog backlog, RateHistory history, List<String> nodes) {
+        /** For a group without writers, on unknown nodes. */
+        public Transfer(long remainingBytes, RateHistory history) {
+            this(DeltaBacklog.createWithoutWrites(remainingBytes), history, List.of());
+        }
 
-    public record Transfer(long remainingBytes, RateHistory history) {}
-
-    private static final class Backlog {
-        private final double maxBytesPerSecond;
-        private double byteCount;
-
-        Backlog(long byteCount, double maxBytesPerSecond) {
-            this.byteCount = byteCount;
-            this.maxBytesPerSecond = maxBytesPerSecond;
+        long getRemainingBytes() {
+            return backlog.remainingBytes();
         }
     }
 
@@ -48,10 +45,8 @@ public final class CompletionForecast {
      * Returns null if nothing has arrived in the last {@code intervalSeconds}.
      *
      * @param transfers includes the complete ones
-     * @param meanBytesPerSecond of all the transfers together, since they began
      */
-    public static @Nullable Double predictSeconds(
-            List<Transfer> transfers, int intervalSeconds, double meanBytesPerSecond) {
+    public static @Nullable Double predictSeconds(List<Transfer> transfers, int intervalSeconds) {
         RateHistory total = RateHistory.addHistories(
                 transfers.stream().map(Transfer::history).toList());
         double linkRate = (double) total.computeTypicalBytesPerSecond(intervalSeconds);
@@ -59,24 +54,17 @@ public final class CompletionForecast {
             return null;
         }
         double usualRate = computeUsualTransferRate(transfers, total, intervalSeconds);
-        boolean hasRoom = total.computeTypicalBytesPerSecond(RECENT_SECONDS)
-                < MAX_UNSATURATED_RATE_RATIO * Math.max(linkRate, meanBytesPerSecond);
-        List<Backlog> backlogs = new ArrayList<>();
+        double maxRate = transfers.stream()
+                .flatMapToLong(transfer -> transfer.history().streamRates(intervalSeconds))
+                .asDoubleStream()
+                .reduce(usualRate, Math::max);
+        var nodeBound = new NodeBound(transfers);
+        var simulation = new ScheduleSimulation(linkRate, linkRate / maxRate);
         for (Transfer transfer : transfers) {
-            if (transfer.remainingBytes() > 0) {
-                double rate = hasRoom ? computeOwnRate(transfer.history(), usualRate) : usualRate;
-                backlogs.add(new Backlog(transfer.remainingBytes(), rate));
-            }
+            simulation.addGroup(transfer.backlog(), Math.max(maxRate, nodeBound.estimateExclusiveRate(transfer)));
         }
-        return simulateSchedule(backlogs, linkRate, linkRate / usualRate);
-    }
-
-    /** Returns {@code usualRate} for a transfer that is not running. The last second counts if its turn has just come. */
-    private static double computeOwnRate(RateHistory history, double usualRate) {
-        return history.streamRates(RECENT_SECONDS).allMatch(rate -> rate >= MIN_RUNNING_RATE_RATIO * usualRate)
-                ? Math.max(
-                        history.computeTypicalBytesPerSecond(RECENT_SECONDS), history.computeTypicalBytesPerSecond(1))
-                : usualRate;
+        return Math.max(
+                simulation.runUntilProtected(), nodeBound.computeSeconds(MIN_NODE_LIMITED_RATE_RATIO * usualRate));
     }
 
     /** Returns the rate at which one transfer delivered the median byte, or infinity while the transfers are too short. */
@@ -113,38 +101,5 @@ public final class CompletionForecast {
                 .filter(index -> Math.min(history.getBytes(index - 1), history.getBytes(index + 1))
                         > MIN_RUNNING_RATE_RATIO * history.getBytes(index))
                 .mapToLong(history::getBytes);
-    }
-
-    /** In each step the link is full or every transfer runs at its limit, so there are at most twice the lower bound's. */
-    private static double simulateSchedule(List<Backlog> backlogs, double linkRate, double parallelFlowCount) {
-        double stepSeconds = computeLowerBoundSeconds(backlogs, linkRate) / STEPS_PER_LOWER_BOUND;
-        double seconds = 0;
-        while (!backlogs.isEmpty()) {
-            // A step that can be the last is cut to what remains.
-            double elapsedSeconds = Math.min(stepSeconds, computeLowerBoundSeconds(backlogs, linkRate));
-            long criticalBytes = CriticalPath.computeCriticalBytes((long) sumBytes(backlogs), parallelFlowCount);
-            backlogs.sort(Comparator.comparingLong(
-                    backlog -> CriticalPath.computeSortKey((long) backlog.byteCount, criticalBytes)));
-            double linkBytes = linkRate * elapsedSeconds;
-            for (Backlog backlog : backlogs) {
-                double sentBytes =
-                        Math.min(Math.min(backlog.byteCount, linkBytes), backlog.maxBytesPerSecond * elapsedSeconds);
-                backlog.byteCount -= sentBytes;
-                linkBytes -= sentBytes;
-            }
-            backlogs.removeIf(backlog -> backlog.byteCount < 1);
-            seconds += elapsedSeconds;
-        }
-        return seconds;
-    }
-
-    private static double computeLowerBoundSeconds(List<Backlog> backlogs, double linkRate) {
-        return backlogs.stream()
-                .mapToDouble(backlog -> backlog.byteCount / backlog.maxBytesPerSecond)
-                .reduce(sumBytes(backlogs) / linkRate, Math::max);
-    }
-
-    private static double sumBytes(List<Backlog> backlogs) {
-        return backlogs.stream().mapToDouble(backlog -> backlog.byteCount).sum();
     }
 }

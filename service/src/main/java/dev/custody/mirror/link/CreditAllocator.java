@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.mirror.link.LinkMessage.CreditGrant;
 import dev.custody.mirror.link.LinkMessage.CreditRequest;
 import dev.custody.mirror.link.LinkMessage.DemandReport;
+import dev.custody.mirror.link.LinkMessage.ResourceStatus;
 import dev.custody.model.NodeId;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;
@@ -24,6 +25,9 @@ final class CreditAllocator {
 
     private static final long SATURATION_MILLIS = 500;
 
+    /** Long, because background flows send a burst from every shard each time that this expires too early. */
+    private static final long NODE_LIMITED_MILLIS = 5_000;
+
     record ShardId(NodeId node, int shardIndex) {}
 
     private final EventLoop loop;
@@ -32,6 +36,12 @@ final class CreditAllocator {
     private final FairSelector<TrafficClass> classSelector = new FairSelector<>();
     private final Map<TrafficClass, FairSelector<ShardAccounts>> shardSelectors = new EnumMap<>(TrafficClass.class);
     private final CriticalPath criticalPath = new CriticalPath();
+    private final Bottlenecks bottlenecks;
+    private int nodeCount = 1;
+
+    /** Until then the flows of groups count as limited by their nodes, since all their requests were granted. */
+    private long nodeLimitedUntilMillis;
+
     private long nextRoundMillis;
     private long saturatedUntilMillis;
     private boolean isRoundScheduled;
@@ -40,6 +50,8 @@ final class CreditAllocator {
         this.loop = loop;
         this.nextRoundMillis = loop.getMonotonicMillis();
         this.saturatedUntilMillis = nextRoundMillis;
+        this.nodeLimitedUntilMillis = nextRoundMillis;
+        this.bottlenecks = new Bottlenecks(nextRoundMillis);
         this.capacity = new LinkCapacity(nextRoundMillis);
     }
 
@@ -51,6 +63,7 @@ final class CreditAllocator {
             Consumer<CreditGrant> grantSender) {
         capacity.setCeiling(ceilingBytesPerSecond);
         capacity.setNodeCount(nodeCount);
+        this.nodeCount = nodeCount;
         shards.computeIfAbsent(shardId, _ -> new ShardAccounts(report, grantSender))
                 .applyReport(report, loop.getMonotonicMillis(), capacity);
         scheduleRound();
@@ -81,7 +94,21 @@ final class CreditAllocator {
         LinkStatus status = capacity.describeLink(nowMillis < saturatedUntilMillis);
         long criticalBytes = CriticalPath.computeCriticalBytes(
                 countBacklogBytes(), criticalPath.estimateParallelFlowCount(status.deliveredBytesPerSecond()));
-        shards.values().forEach(shard -> shard.sendGrantIfDue(capacity.getChunkBytes(), criticalBytes, status));
+        ResourceStatus resources = updateResources(nowMillis, status);
+        shards.values()
+                .forEach(shard -> shard.sendGrantIfDue(capacity.getChunkBytes(), criticalBytes, status, resources));
+    }
+
+    private ResourceStatus updateResources(long nowMillis, LinkStatus status) {
+        if (!hasRequest(TrafficClass.PROTECTED) && !hasRequest(TrafficClass.UNPROTECTED)) {
+            nodeLimitedUntilMillis = nowMillis + NODE_LIMITED_MILLIS;
+        }
+        bottlenecks.updateIfDue(
+                nowMillis,
+                shards.values().stream().flatMap(shard -> shard.getLoads().stream()),
+                nodeCount,
+                status.deliveredBytesPerSecond());
+        return bottlenecks.describeResources(nowMillis >= nodeLimitedUntilMillis);
     }
 
     private long countBacklogBytes() {

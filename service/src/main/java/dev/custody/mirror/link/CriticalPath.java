@@ -37,7 +37,7 @@ final class CriticalPath {
     }
 
     /** Critical flows go largest first, and then the others smallest first. */
-    static long computeSortKey(long unsentBytes, long criticalBytes) {
-        return unsentBytes >= criticalBytes ? -unsentBytes : unsentBytes;
+    static long computeSortKey(long unsentBytes, boolean isCritical) {
+        return isCritical ? -unsentBytes : unsentBytes;
     }
 }

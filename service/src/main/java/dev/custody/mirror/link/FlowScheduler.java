@@ -27,6 +27,8 @@ public final class FlowScheduler {
     private final FairSelector<ClassQueue> queueSelector = new FairSelector<>();
     private final CoalescedTask sendTask;
     private final LongSupplier ceilingBytesPerSecond;
+    private final ResourceMeter meter;
+    private final FlowOrder order;
     private LinkStatus status;
     private int chunkBytes = LinkCapacity.MIN_CHUNK_BYTES;
     private long criticalBytes = Long.MAX_VALUE;
@@ -37,12 +39,14 @@ public final class FlowScheduler {
     private boolean isReportScheduled;
     private boolean isRefreshScheduled;
 
-    FlowScheduler(EventLoop loop, Network regionNetwork, LongSupplier ceilingBytesPerSecond) {
+    FlowScheduler(int shardIndex, EventLoop loop, Network regionNetwork, LongSupplier ceilingBytesPerSecond) {
         this.loop = loop;
         this.regionNetwork = regionNetwork;
         this.coordinator = new CoordinatorChoice(regionNetwork);
+        this.meter = new ResourceMeter(regionNetwork.getLocalNode().name(), shardIndex);
+        this.order = new FlowOrder(meter);
         this.queues = TrafficClass.ALL.stream()
-                .map(trafficClass -> new ClassQueue(trafficClass, flows))
+                .map(trafficClass -> new ClassQueue(trafficClass, flows, order))
                 .toList();
         this.sendTask = new CoalescedTask(loop, this::startChunk);
         this.ceilingBytesPerSecond = ceilingBytesPerSecond;
@@ -67,11 +71,13 @@ public final class FlowScheduler {
 
     public void addFlow(Flow flow) {
         flows.add(flow);
+        meter.addFlow(flow, loop.getMonotonicMillis());
         handleFlowChange();
     }
 
     public void removeFlow(Flow flow) {
         flows.remove(flow);
+        meter.removeFlow(flow);
         queues.forEach(queue -> queue.removeFlow(flow));
         handleFlowChange();
     }
@@ -88,6 +94,11 @@ public final class FlowScheduler {
         handleFlowChange();
     }
 
+    /** Records that the peer region has committed {@code byteCount} uncompressed bytes of {@code flow}. */
+    public void recordCommit(Flow flow, long byteCount) {
+        meter.recordCommit(flow, loop.getMonotonicMillis(), byteCount);
+    }
+
     public void handleFlowChange() {
         sendTask.scheduleRun();
         if (!isReportScheduled) {
@@ -100,6 +111,7 @@ public final class FlowScheduler {
     void handleGrant(String senderName, CreditGrant grant) {
         if (coordinator.acceptAnswer(senderName)) {
             queues.forEach(queue -> queue.applyGrant(grant));
+            order.applyGrant(grant);
             chunkBytes = grant.chunkBytes();
             criticalBytes = grant.criticalBytes();
             status = grant.status();
@@ -131,7 +143,8 @@ public final class FlowScheduler {
                 flows.stream()
                         .map(Flow::getNodeLimitedBytesPerSecond)
                         .filter(rate -> rate > 0)
-                        .toList());
+                        .toList(),
+                meter.listLoads(flows, nowMillis));
         minLatencyMillis = null;
         regionNetwork.send(coordinator.chooseCoordinator(nowMillis), report);
         if (!flows.isEmpty() && !isRefreshScheduled) {

@@ -26,7 +26,7 @@ public final class LinkCoordinator {
 
     /** Serves the reports that arrive on one shard, and returns that shard's scheduler. Call it on {@code shardLoop}. */
     public FlowScheduler attachShard(int shardIndex, EventLoop shardLoop, Network regionNetwork) {
-        FlowScheduler scheduler = new FlowScheduler(shardLoop, regionNetwork, ceilingBytesPerSecond);
+        FlowScheduler scheduler = new FlowScheduler(shardIndex, shardLoop, regionNetwork, ceilingBytesPerSecond);
         regionNetwork.registerHandler(LinkMessage.class, (sender, message) -> {
             switch (message) {
                 case CreditGrant grant -> scheduler.handleGrant(sender.name(), grant);

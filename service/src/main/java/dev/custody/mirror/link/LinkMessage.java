@@ -24,11 +24,13 @@ public sealed interface LinkMessage extends Message {
             @Wire(3) long deliveredBytes,
             @Wire(4) List<Demand> demands,
             @Wire(5) @Nullable Long minLatencyMillis,
-            @Wire(6) List<Long> nodeLimitedRates)
+            @Wire(6) List<Long> nodeLimitedRates,
+            @Wire(7) List<ResourceLoad> loads)
             implements LinkMessage {
         public DemandReport {
             demands = copyPerClass(demands);
             nodeLimitedRates = List.copyOf(nodeLimitedRates);
+            loads = List.copyOf(loads);
         }
     }
 
@@ -42,7 +44,8 @@ public sealed interface LinkMessage extends Message {
             @Wire(1) List<Long> limitBytes,
             @Wire(2) int chunkBytes,
             @Wire(3) long criticalBytes,
-            @Wire(4) LinkStatus status)
+            @Wire(4) LinkStatus status,
+            @Wire(5) ResourceStatus resources)
             implements LinkMessage {
         public CreditGrant {
             limitBytes = copyPerClass(limitBytes);
@@ -73,6 +76,42 @@ public sealed interface LinkMessage extends Message {
             @Wire(3) long byteCount) {
         static final Comparator<CreditRequest> ORDER =
                 Comparator.comparingInt(CreditRequest::rank).thenComparingLong(CreditRequest::sortKey);
+    }
+
+    /**
+     * The unprotected flows that use one {@linkplain ResourceMeter resource}, and the rate of their commits.
+     *
+     * @param reserved whether a flow that background flows must not slow is using the resource
+     */
+    record ResourceLoad(
+            @Wire(1) String resource,
+            @Wire(2) long unsentBytes,
+            @Wire(3) long largestFlowBytes,
+            @Wire(4) long bytesPerSecond,
+            @Wire(5) boolean reserved) {
+        ResourceLoad addLoad(ResourceLoad other) {
+            return new ResourceLoad(
+                    resource,
+                    unsentBytes + other.unsentBytes,
+                    Math.max(largestFlowBytes, other.largestFlowBytes),
+                    bytesPerSecond + other.bytesPerSecond,
+                    reserved || other.reserved);
+        }
+    }
+
+    /**
+     * The coordinator's conclusions from the loads of all shards.
+     *
+     * @param bottlenecks the resources whose largest flows go first
+     * @param reservedResources those that background flows must not use, because they may be limiting unprotected flows
+     */
+    record ResourceStatus(
+            @Wire(1) List<ResourceLoad> bottlenecks,
+            @Wire(2) List<String> reservedResources) {
+        public ResourceStatus {
+            bottlenecks = List.copyOf(bottlenecks);
+            reservedResources = List.copyOf(reservedResources);
+        }
     }
 
     private static <T> List<T> copyPerClass(List<T> values) {

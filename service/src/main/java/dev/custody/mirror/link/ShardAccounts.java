@@ -2,13 +2,15 @@ package dev.custody.mirror.link;
 
 import dev.custody.mirror.link.LinkMessage.CreditGrant;
 import dev.custody.mirror.link.LinkMessage.DemandReport;
+import dev.custody.mirror.link.LinkMessage.ResourceLoad;
+import dev.custody.mirror.link.LinkMessage.ResourceStatus;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** The coordinator's record of one shard: its last report, and its credit in each traffic class. */
 final class ShardAccounts {
     /** Several report intervals. The credit of a shard that has died or is paused returns to the others after it. */
-    private static final long TIMEOUT_MILLIS = 1_000;
+    static final long TIMEOUT_MILLIS = 1_000;
 
     private final Consumer<CreditGrant> grantSender;
     private final List<CreditAccount> accounts;
@@ -32,6 +34,10 @@ final class ShardAccounts {
 
     List<Long> getNodeLimitedRates() {
         return report.nodeLimitedRates();
+    }
+
+    List<ResourceLoad> getLoads() {
+        return report.loads();
     }
 
     long getOutstandingBytes() {
@@ -66,11 +72,25 @@ final class ShardAccounts {
         isGrantDue = true;
     }
 
-    void sendGrantIfDue(int chunkBytes, long criticalBytes, LinkStatus status) {
+    void sendGrantIfDue(int chunkBytes, long criticalBytes, LinkStatus status, ResourceStatus resources) {
         if (isGrantDue) {
             isGrantDue = false;
             grantSender.accept(new CreditGrant(
-                    accounts.stream().map(CreditAccount::getLimitBytes).toList(), chunkBytes, criticalBytes, status));
+                    accounts.stream().map(CreditAccount::getLimitBytes).toList(),
+                    chunkBytes,
+                    criticalBytes,
+                    status,
+                    selectRelevant(resources)));
         }
+    }
+
+    /** Keeps a grant small in a large region. */
+    private ResourceStatus selectRelevant(ResourceStatus resources) {
+        return new ResourceStatus(
+                resources.bottlenecks().stream()
+                        .filter(bottleneck -> report.loads().stream()
+                                .anyMatch(load -> load.resource().equals(bottleneck.resource())))
+                        .toList(),
+                getAccount(TrafficClass.BACKGROUND).getUnsentBytes() > 0 ? resources.reservedResources() : List.of());
     }
 }

@@ -14,7 +14,7 @@ public enum TrafficClass {
     AGING(1),
 
     /** Peer branches and copies of backups, in strict order. */
-    BACKGROUND(0.2);
+    BACKGROUND(0.05);
 
     static final List<TrafficClass> ALL = List.of(values());
 

@@ -129,11 +129,12 @@ class LargeRegionTest {
                     + byteCount * 1_000_000L / FLOW_BYTES_PER_SECOND;
             scheduler.scheduleAt(
                     receiverBusyUntilMicros + ONE_WAY_MICROS,
-                    () -> sender.loop().execute(() -> acknowledgeChunk(endAddress)));
+                    () -> sender.loop().execute(() -> acknowledgeChunk(endAddress, byteCount)));
             return byteCount;
         }
 
-        private void acknowledgeChunk(long endAddress) {
+        private void acknowledgeChunk(long endAddress, int byteCount) {
+            sender.flows().recordCommit(this, byteCount);
             window.acknowledgeChunks(endAddress);
             if (endAddress == totalBytes) {
                 completedCount++;

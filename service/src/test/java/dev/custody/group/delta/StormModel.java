@@ -1,12 +1,16 @@
 package dev.custody.group.delta;
 
+import dev.custody.mirror.link.CompletionForecast;
+import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.Flow;
 import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.mirror.link.LinkCoordinator;
 import dev.custody.mirror.link.Precedence;
+import dev.custody.mirror.link.RateHistory;
 import dev.custody.mirror.link.TrafficClass;
 import dev.custody.model.NodeId;
 import dev.custody.model.Shards;
+import dev.custody.runtime.flow.RateEstimator;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
@@ -21,6 +25,8 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,7 +60,7 @@ final class StormModel {
     private final Server link;
     private final Queueing queueing;
     private final long startMicros;
-    private int flowCount;
+    private final List<WindowedFlow> flows = new ArrayList<>();
 
     StormModel(int nodeCount, long linkBytesPerSecond, Queueing queueing, LongSupplier nodeBytesPerSecond) {
         this.queueing = queueing;
@@ -65,17 +71,17 @@ final class StormModel {
         for (String nodeName : nodeNames) {
             var loop = new SimulatedEventLoop(scheduler);
             Network network = fabric.attachNode(new NodeId(nodeName, 1), loop, nodeNames);
-            FlowScheduler flows =
+            FlowScheduler flowScheduler =
                     new LinkCoordinator(loop, () -> CEILING_BYTES_PER_SECOND).attachShard(0, loop, network);
-            senders.add(new Sender(loop, network, flows, new Server(nodeBytesPerSecond.getAsLong())));
+            senders.add(new Sender(loop, network, flowScheduler, new Server(nodeBytesPerSecond.getAsLong())));
             receivers.add(new Server(nodeBytesPerSecond.getAsLong()));
         }
         scheduler.runFor(Duration.ofSeconds(1));
         startMicros = scheduler.getTimeMicros();
     }
 
-    /** Starts a flow between nodes that {@code random} chooses. */
-    void startFlow(long byteCount, Random random) {
+    /** Starts a flow between nodes that {@code random} chooses. The result gives its duration in seconds, once it has ended. */
+    DoubleSupplier startFlow(long byteCount, Random random, Precedence precedence) {
         Sender sender = senders.get(random.nextInt(senders.size()));
         List<Server> replicas = random.ints(0, receivers.size())
                 .distinct()
@@ -84,17 +90,55 @@ final class StormModel {
                 .toList();
         // A path takes only the node count from the network, and both regions have the same.
         Route route = routes.computeIfAbsent(
-                List.of(sender, flowCount % Shards.COUNT, replicas.getFirst()),
+                List.of(sender, flows.size() % Shards.COUNT, replicas.getFirst()),
                 _ -> new Route(
                         new PeerPath(sender.network(), "peer", TransferOptions.DEFAULT.bytesPerStripe()),
                         new HashMap<>()));
-        sender.flows().addFlow(new WindowedFlow(sender, route, replicas, byteCount));
-        flowCount++;
+        var flow = new WindowedFlow(sender, route, replicas, byteCount, precedence);
+        flows.add(flow);
+        sender.flows().addFlow(flow);
+        long flowStartMicros = scheduler.getTimeMicros();
+        return () -> (flow.endMicros - flowStartMicros) / 1e6;
+    }
+
+    void runFor(Duration duration) {
+        scheduler.runFor(duration);
+    }
+
+    /** The node serves no chunk for {@code duration}. */
+    void stallReceiver(int nodeIndex, Duration duration) {
+        receivers.get(nodeIndex).stallEndMicros = scheduler.getTimeMicros() + duration.toNanos() / 1000;
+    }
+
+    /** Returns the forecast's relative error in each second, from when a fifth has arrived until 5 s before the end. */
+    List<Double> measureForecastErrors() {
+        long totalBytes = flows.stream().mapToLong(flow -> flow.totalBytes).sum();
+        Map<Integer, Double> forecastsBySecond = new TreeMap<>();
+        for (int seconds = 1; completionSeconds.size() < flows.size(); seconds++) {
+            scheduler.runFor(Duration.ofSeconds(1));
+            long committedBytes =
+                    flows.stream().mapToLong(flow -> flow.committedBytes).sum();
+            if (5 * committedBytes >= totalBytes) {
+                forecastsBySecond.put(
+                        seconds,
+                        CompletionForecast.predictSeconds(
+                                flows.stream()
+                                        .map(WindowedFlow::describeTransfer)
+                                        .toList(),
+                                Math.clamp(seconds / 2, 1, 30)));
+            }
+        }
+        double endSeconds = completionSeconds.getLast();
+        return forecastsBySecond.entrySet().stream()
+                .filter(forecast -> endSeconds - forecast.getKey() >= 5)
+                .map(forecast -> forecast.getValue() / (endSeconds - forecast.getKey()) - 1)
+                .toList();
     }
 
     /** Returns each flow's time to completion in seconds, in ascending order. */
     List<Double> runUntilDelivered() {
-        scheduler.runUntil("all flows are delivered", () -> completionSeconds.size() == flowCount, Duration.ofHours(1));
+        scheduler.runUntil(
+                "all flows are delivered", () -> completionSeconds.size() == flows.size(), Duration.ofHours(1));
         return completionSeconds;
     }
 
@@ -125,6 +169,7 @@ final class StormModel {
         private boolean isBusy;
         private long busyMicros;
         private long waitMicros;
+        private long stallEndMicros;
         private int chunkCount;
 
         Server(long bytesPerSecond) {
@@ -149,10 +194,11 @@ final class StormModel {
                 waitMicros += scheduler.getTimeMicros() - entry.arrivalMicros();
                 chunkCount++;
                 busyMicros += entry.serviceMicros();
-                scheduler.scheduleAt(scheduler.getTimeMicros() + entry.serviceMicros(), () -> {
-                    entry.onCompletion().run();
-                    serveNextEntry();
-                });
+                scheduler.scheduleAt(
+                        Math.max(scheduler.getTimeMicros(), stallEndMicros) + entry.serviceMicros(), () -> {
+                            entry.onCompletion().run();
+                            serveNextEntry();
+                        });
             }
         }
     }
@@ -161,7 +207,7 @@ final class StormModel {
     private final class Connection {
         private final Server senderServer;
         private final Queue<Segment> segments = new ArrayDeque<>();
-        private long congestionWindowBytes = Long.getLong("cw", INITIAL_CONGESTION_WINDOW_BYTES);
+        private long congestionWindowBytes = INITIAL_CONGESTION_WINDOW_BYTES;
         private long inFlightBytes;
         private long enqueuedBytes;
 
@@ -215,11 +261,16 @@ final class StormModel {
         private final SendWindow window;
         private final Queue<SendWindow.SentChunk> arrivals = new ArrayDeque<>();
         private final Map<Long, SendWindow.SentChunk> heldChunksByStartAddress = new HashMap<>();
+        private final RateEstimator commits = new RateEstimator(30_000);
+        private final Precedence precedence;
+        private long endMicros;
+        private long committedBytes;
         private long stagedAddress;
         private long sentBytes;
         private long uncommittedBytes;
 
-        WindowedFlow(Sender sender, Route route, List<Server> replicas, long totalBytes) {
+        WindowedFlow(Sender sender, Route route, List<Server> replicas, long totalBytes, Precedence precedence) {
+            this.precedence = precedence;
             this.sender = sender;
             this.replicas = replicas;
             this.totalBytes = totalBytes;
@@ -227,9 +278,24 @@ final class StormModel {
             window = new SendWindow(sender.loop(), sender.flows(), route.path());
         }
 
+        CompletionForecast.Transfer describeTransfer() {
+            return new CompletionForecast.Transfer(
+                    DeltaBacklog.createWithoutWrites(totalBytes - committedBytes),
+                    RateHistory.fromEstimator(commits, scheduler.getTimeMillis()),
+                    Stream.concat(Stream.of(sender.network().getLocalNode().name()), listPeerNodes().stream())
+                            .toList());
+        }
+
         @Override
         public Precedence getPrecedence() {
-            return Precedence.createUnprotected(5, true);
+            return precedence;
+        }
+
+        @Override
+        public List<String> listPeerNodes() {
+            return replicas.stream()
+                    .map(replica -> "peer-" + receivers.indexOf(replica))
+                    .toList();
         }
 
         @Override
@@ -307,11 +373,15 @@ final class StormModel {
 
         private void commitChunk(SendWindow.SentChunk chunk) {
             uncommittedBytes -= chunk.byteCount();
+            committedBytes += chunk.byteCount();
+            commits.addBytes(scheduler.getTimeMillis(), chunk.byteCount());
             stageChunks();
             runAfterPropagation(() -> {
                 window.acknowledgeChunks(chunk.endAddress());
+                sender.flows().recordCommit(this, chunk.byteCount());
                 if (chunk.endAddress() == totalBytes) {
-                    completionSeconds.add((scheduler.getTimeMicros() - startMicros) / 1e6);
+                    endMicros = scheduler.getTimeMicros();
+                    completionSeconds.add((endMicros - startMicros) / 1e6);
                     sender.flows().removeFlow(this);
                 }
             });

@@ -62,8 +62,7 @@ class CompletionForecastTest {
         List<Long> buckets = new ArrayList<>(Collections.nCopies(12, 5 * MB));
         var transfer = new Transfer(200 * MB, new RateHistory(buckets).addSilence(3_000));
 
-        assertThat(CompletionForecast.predictSeconds(List.of(transfer), 9, 10 * MB))
-                .isBetween(19.9, 20.1);
+        assertThat(CompletionForecast.predictSeconds(List.of(transfer), 9)).isBetween(19.9, 20.1);
     }
 
     @Test
@@ -75,15 +74,15 @@ class CompletionForecastTest {
                     new Transfer(0, new RateHistory(List.of(MB)).addSilence(index % 4 * RateHistory.BUCKET_MILLIS)));
         }
 
-        assertThat(CompletionForecast.predictSeconds(transfers, 2, 20 * MB)).isBetween(9.9, 10.1);
+        assertThat(CompletionForecast.predictSeconds(transfers, 2)).isBetween(9.9, 10.1);
     }
 
     @Test
     void predictsFromSparseChunksButNotFromNone() {
         var sparse = new Transfer(10 * MB, new RateHistory(List.of(MB)).addSilence(2_000));
 
-        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 10, 0)).isBetween(99.0, 101.0);
-        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 1, 0)).isNull();
+        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 10)).isBetween(99.0, 101.0);
+        assertThat(CompletionForecast.predictSeconds(List.of(sparse), 1)).isNull();
     }
 
     private static List<ModelFlow> startFlows(
@@ -113,12 +112,10 @@ class CompletionForecastTest {
             List<Transfer> transfers =
                     flows.stream().map(ModelFlow::describeTransfer).toList();
             long deliveredBytes = totalBytes
-                    - transfers.stream().mapToLong(Transfer::remainingBytes).sum();
+                    - transfers.stream().mapToLong(Transfer::getRemainingBytes).sum();
             if (5 * deliveredBytes >= totalBytes) {
                 forecasts.add(new Forecast(
-                        seconds,
-                        CompletionForecast.predictSeconds(
-                                transfers, Math.clamp(seconds / 2, 1, 30), (double) deliveredBytes / seconds)));
+                        seconds, CompletionForecast.predictSeconds(transfers, Math.clamp(seconds / 2, 1, 30))));
             }
         }
         return forecasts;

@@ -60,6 +60,22 @@ class LinkSchedulingTest {
     void startsLargestFlowEarlyIfItCannotFillLink() {
         var region = new ModelRegion(3, 10 * RATE, 10 * RATE);
         ModelFlow largest = region.startFlow(11, 2000 * MB, RESYNC);
+        largest.sourceBytesPerSecond = 200 * MB;
+        List<ModelFlow> flows = new ArrayList<>(List.of(largest));
+        for (int flowIndex = 0; flowIndex < 80; flowIndex++) {
+            flows.add(region.startFlow(flowIndex % 11, 100 * MB, RESYNC));
+        }
+
+        region.runUntilDelivered(flows);
+
+        // The link needs 20 s. Started last, the largest flow would end after 26 s.
+        assertThat(flows).allSatisfy(flow -> assertThat(flow.completionSeconds).isLessThan(21));
+    }
+
+    @Test
+    void startsLargestFlowEarlyIfNoFlowCanFillLink() {
+        var region = new ModelRegion(3, 10 * RATE, 10 * RATE);
+        ModelFlow largest = region.startFlow(11, 2000 * MB, RESYNC);
         List<ModelFlow> flows = new ArrayList<>(List.of(largest));
         for (int flowIndex = 0; flowIndex < 80; flowIndex++) {
             flows.add(region.startFlow(flowIndex % 11, 100 * MB, RESYNC));

@@ -22,6 +22,7 @@ final class ModelRegion {
     private final long startMicros;
     private long linkBytesPerSecond;
     private long linkBusyUntilMicros;
+    private int flowCount;
 
     ModelRegion(int nodeCount, long ceilingBytesPerSecond, long linkBytesPerSecond) {
         this.linkBytesPerSecond = linkBytesPerSecond;
@@ -96,6 +97,7 @@ final class ModelRegion {
         /** From the start of the model. */
         double completionSeconds;
 
+        private final String sourceName = "source-" + flowCount++;
         private final SimulatedEventLoop loop;
         private final FlowScheduler shard;
         private final RateEstimator deliveries = new RateEstimator(30_000);
@@ -112,7 +114,9 @@ final class ModelRegion {
 
         CompletionForecast.Transfer describeTransfer() {
             return new CompletionForecast.Transfer(
-                    totalBytes - deliveredBytes, RateHistory.fromEstimator(deliveries, scheduler.getTimeMillis()));
+                    DeltaBacklog.createWithoutWrites(totalBytes - deliveredBytes),
+                    RateHistory.fromEstimator(deliveries, scheduler.getTimeMillis()),
+                    List.of(sourceName));
         }
 
         boolean isDelivered() {
@@ -167,6 +171,7 @@ final class ModelRegion {
         private void acknowledgeChunk(int byteCount, long sendMicros) {
             deliveredBytes += byteCount;
             deliveries.addBytes(scheduler.getTimeMillis(), byteCount);
+            shard.recordCommit(this, byteCount);
             shard.recordDelivery(byteCount, (scheduler.getTimeMicros() - sendMicros) / 1000);
             if (isDelivered()) {
                 completionSeconds = (scheduler.getTimeMicros() - startMicros) / 1e6;

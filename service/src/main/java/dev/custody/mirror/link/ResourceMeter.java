@@ -1,0 +1,106 @@
+package dev.custody.mirror.link;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.mirror.link.LinkMessage.ResourceLoad;
+import dev.custody.runtime.flow.RateEstimator;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Measures the backlog and the rate of one shard's unprotected flows on each resource that they use. A flow's resources
+ * are its shard, its node, and each of its replicas in the peer region.
+ */
+final class ResourceMeter {
+    private static final long RATE_INTERVAL_MILLIS = 500;
+
+    /** Most deltas of protected groups end sooner. There is always one, so background flows cannot wait for them all. */
+    private static final long PROTECTED_RESERVATION_DELAY_MILLIS = 1_000;
+
+    private record Registration(List<String> resources, long startMillis) {}
+
+    private final List<String> localResources;
+    private final Map<Flow, Registration> registrations = new HashMap<>();
+    private final Map<String, RateEstimator> commitsByResource = new HashMap<>();
+    private List<ResourceLoad> loads = List.of();
+    private long nextUpdateMillis = Long.MIN_VALUE;
+
+    ResourceMeter(String nodeName, int shardIndex) {
+        this.localResources = List.of("node/" + nodeName, "shard/" + nodeName + "/" + shardIndex);
+    }
+
+    void addFlow(Flow flow, long nowMillis) {
+        List<String> resources = new ArrayList<>(localResources);
+        flow.listPeerNodes().forEach(nodeName -> resources.add("peer/" + nodeName));
+        registrations.put(flow, new Registration(resources, nowMillis));
+    }
+
+    /** Returns an empty list for a flow that has been removed. */
+    List<String> listResources(Flow flow) {
+        Registration registration = registrations.get(flow);
+        return registration == null ? List.of() : registration.resources();
+    }
+
+    void removeFlow(Flow flow) {
+        registrations.remove(flow);
+    }
+
+    void recordCommit(Flow flow, long nowMillis, long byteCount) {
+        if (TrafficClass.UNPROTECTED.includes(flow.getPrecedence())) {
+            for (String resource : listResources(flow)) {
+                commitsByResource
+                        .computeIfAbsent(resource, _ -> new RateEstimator(RATE_INTERVAL_MILLIS))
+                        .addBytes(nowMillis, byteCount);
+            }
+        }
+    }
+
+    /** Recomputes the loads at most once per {@link Bottlenecks#UPDATE_INTERVAL_MILLIS}, unless {@code flows} is empty. */
+    List<ResourceLoad> listLoads(Collection<Flow> flows, long nowMillis) {
+        if (nowMillis >= nextUpdateMillis || flows.isEmpty()) {
+            nextUpdateMillis = nowMillis + Bottlenecks.UPDATE_INTERVAL_MILLIS;
+            loads = flows.isEmpty() ? List.of() : computeLoads(flows, nowMillis);
+        }
+        return loads;
+    }
+
+    private List<ResourceLoad> computeLoads(Collection<Flow> flows, long nowMillis) {
+        Map<String, ResourceLoad> loadsByResource = new TreeMap<>();
+        commitsByResource.values().removeIf(commits -> commits.getBytes(nowMillis) == 0);
+        commitsByResource.forEach((resource, commits) -> loadsByResource.put(
+                resource, new ResourceLoad(resource, 0, 0, commits.getBytesPerSecond(nowMillis), false)));
+        for (Flow flow : flows) {
+            long unsentBytes = TrafficClass.UNPROTECTED.includes(flow.getPrecedence()) ? flow.getUnsentBytes() : 0;
+            boolean reserves = reservesResources(flow, nowMillis);
+            if (unsentBytes > 0 || reserves) {
+                for (String resource : listResources(flow)) {
+                    loadsByResource.merge(
+                            resource,
+                            new ResourceLoad(resource, unsentBytes, unsentBytes, 0, reserves),
+                            ResourceLoad::addLoad);
+                }
+            }
+        }
+        return List.copyOf(loadsByResource.values());
+    }
+
+    /** A stalled flow has no bytes in flight and cannot send, so it reserves nothing. */
+    private boolean reservesResources(Flow flow, long nowMillis) {
+        boolean isEligible = switch (flow.getPrecedence().trafficClass()) {
+            case PROTECTED ->
+                nowMillis - requireNonNull(registrations.get(flow)).startMillis() >= PROTECTED_RESERVATION_DELAY_MILLIS;
+            case UNPROTECTED, AGING -> true;
+            case BACKGROUND -> false;
+        };
+        return isEligible && flow.getUnsentBytes() > 0 && flow.getInFlightBytes() + flow.getSendableBytes() > 0;
+    }
+
+    /** Every flow uses exactly one shard, so the loads of all shards add up to that of the link. */
+    static boolean isShard(String resource) {
+        return resource.startsWith("shard/");
+    }
+}
