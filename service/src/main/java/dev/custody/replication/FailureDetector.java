@@ -18,10 +18,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Silence is counted in this loop's own ticks. They stop while the process is paused and slow down while it is
  * overloaded, so a node does not suspect others because of its own delays.
+ *
+ * <p>The heartbeats of an idle pair are batched with those of the other shards. While a pair exchanges other messages,
+ * or a reply is late, they take the shard's own connection, and so test that too.
  */
 final class FailureDetector {
     static final Duration TICK_INTERVAL = Duration.ofMillis(250);
     static final int SUSPICION_TICKS = 8;
+    /** A batched heartbeat takes two ticks for its round trip, or three if the nodes' ticks are not aligned. */
+    private static final int MAX_BATCHED_SILENCE_TICKS = 3;
+
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
 
     private final class Boot {
@@ -42,6 +48,8 @@ final class FailureDetector {
 
         @Nullable
         NodeId lastResponder;
+
+        long busyUntilTick;
     }
 
     private final EventLoop loop;
@@ -104,20 +112,45 @@ final class FailureDetector {
         return node != null && !isStopping(node);
     }
 
+    /** Records that a message other than a heartbeat has passed to or from {@code nodeName}. */
+    void recordTraffic(String nodeName) {
+        Peer peer = peers.get(nodeName);
+        if (peer != null) {
+            peer.busyUntilTick = tickCount + SUSPICION_TICKS;
+        }
+    }
+
+    boolean isIdle(String nodeName) {
+        return tickCount > getPeer(nodeName).busyUntilTick;
+    }
+
+    /** Sends a heartbeat or its reply. */
+    void sendMessage(String nodeName, ReplicationMessage message, boolean batched) {
+        if (batched && !localNodeStopping) {
+            network.sendBatched(nodeName, message);
+        } else {
+            network.send(nodeName, message);
+        }
+    }
+
     /** Returns whether a boot that was alive no longer is. */
     boolean advanceTick() {
         tickCount++;
-        peers.forEach((nodeName, peer) -> {
-            if (peer.lastResponder != null
-                    && !isStopping(peer.lastResponder)
-                    && tickCount - getBoot(peer.lastResponder).lastReplyTick == SUSPICION_TICKS + 1) {
-                LOG.warn("node={} has not answered {} heartbeats", nodeName, SUSPICION_TICKS);
+        boolean hasNewSuspect = false;
+        for (Map.Entry<String, Peer> entry : peers.entrySet()) {
+            Peer peer = entry.getValue();
+            Boot responder = peer.lastResponder == null ? null : peer.boots.get(peer.lastResponder.bootId());
+            long silentTicks =
+                    responder == null || responder.stopping ? Long.MAX_VALUE : tickCount - responder.lastReplyTick;
+            if (silentTicks == SUSPICION_TICKS + 1) {
+                LOG.warn("node={} has not answered {} heartbeats", entry.getKey(), SUSPICION_TICKS);
             }
-            sendHeartbeat(nodeName);
-        });
-        return peers.values().stream()
-                .flatMap(peer -> peer.boots.values().stream())
-                .anyMatch(boot -> tickCount - boot.lastReplyTick == SUSPICION_TICKS + 1);
+            sendHeartbeat(entry.getKey(), tickCount > peer.busyUntilTick && silentTicks <= MAX_BATCHED_SILENCE_TICKS);
+            for (Boot boot : peer.boots.values()) {
+                hasNewSuspect |= tickCount - boot.lastReplyTick == SUSPICION_TICKS + 1;
+            }
+        }
+        return hasNewSuspect;
     }
 
     void recordReply(NodeId sender, LeaseReply reply) {
@@ -147,7 +180,7 @@ final class FailureDetector {
 
     private Peer getPeer(String nodeName) {
         return peers.computeIfAbsent(nodeName, _ -> {
-            sendHeartbeat(nodeName);
+            sendHeartbeat(nodeName, false);
             return new Peer();
         });
     }
@@ -155,12 +188,12 @@ final class FailureDetector {
     private Boot getBoot(NodeId node) {
         return getPeer(node.name()).boots.computeIfAbsent(node.bootId(), _ -> {
             var boot = new Boot();
-            sendHeartbeat(node.name());
+            sendHeartbeat(node.name(), false);
             return boot;
         });
     }
 
-    private void sendHeartbeat(String nodeName) {
-        network.send(nodeName, new LeaseRequest(++lastSequence, loop.getMonotonicMillis()));
+    private void sendHeartbeat(String nodeName, boolean batched) {
+        sendMessage(nodeName, new LeaseRequest(++lastSequence, loop.getMonotonicMillis(), batched), batched);
     }
 }

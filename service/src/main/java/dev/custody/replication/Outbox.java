@@ -94,6 +94,7 @@ final class Outbox {
 
     /** Handles the flow control of a batch whose messages have been processed. */
     void recordBatch(NodeId sender, ReplicationBatch batch) {
+        detector.recordTraffic(sender.name());
         Channel channel = getChannel(sender);
         channel.availableBytes = batch.availableBytes();
         channel.creditWithheldByDestination = batch.creditWithheld();
@@ -244,6 +245,7 @@ final class Outbox {
             messages = new ArrayList<>();
             batchByteCount = 0;
             creditNeeded = false;
+            detector.recordTraffic(destination.name());
             network.send(destination.name(), batch);
         }
     }

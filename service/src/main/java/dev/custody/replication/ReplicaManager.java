@@ -153,6 +153,7 @@ public final class ReplicaManager {
     }
 
     private void handleTick() {
+        network.deliverBatchedMessages();
         monitorSync();
         boolean hasNewSuspect = context.detector().advanceTick();
         context.leases().removeReplacedBoots();
@@ -178,13 +179,15 @@ public final class ReplicaManager {
         }
         long bootId = context.localNode().bootId();
         if (message instanceof LeaseRequest request) {
-            network.send(
-                    sender.name(),
-                    context.leases()
-                            .answerRequest(sender, request, context.store().getAvailableBytes()));
+            LeaseReply reply = context.leases()
+                    .answerRequest(sender, request, context.store().getAvailableBytes());
+            context.detector().sendMessage(sender.name(), reply, request.batched());
         } else if (message instanceof LeaseReply reply && reply.requesterBootId() == bootId) {
             context.leases().recordReply(sender, reply);
-            context.outbox().recordAvailableBytes(sender, reply.availableBytes());
+            // A batch, which reports the space too, overtakes a batched reply.
+            if (!reply.request().batched() || context.detector().isIdle(sender.name())) {
+                context.outbox().recordAvailableBytes(sender, reply.availableBytes());
+            }
             context.detector().recordReply(sender, reply);
         } else if (message instanceof ReplicationBatch batch && batch.receiverBootId() == bootId) {
             batch.messages().forEach(replicaMessage -> receiveReplicaMessage(sender, replicaMessage));

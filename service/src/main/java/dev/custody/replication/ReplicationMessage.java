@@ -13,9 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages between the replicas of one shard. Any of them may be lost, duplicated or reordered. */
 public sealed interface ReplicationMessage extends Message {
-    /** The heartbeat of a node pair. {@code sequence} and {@code sentMillis} mean something only to the sender. */
+    /**
+     * The heartbeat of a node pair. {@code sequence} and {@code sentMillis} mean something only to the sender.
+     *
+     * @param batched the request and its reply may each wait for a node's next heartbeat
+     */
     @Wire(15)
-    record LeaseRequest(@Wire(1) long sequence, @Wire(2) long sentMillis) implements ReplicationMessage {}
+    record LeaseRequest(
+            @Wire(1) long sequence,
+            @Wire(2) long sentMillis,
+            @Wire(3) boolean batched) implements ReplicationMessage {}
 
     /**
      * The answer to a heartbeat.

@@ -6,6 +6,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.IoEventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -40,10 +42,13 @@ public final class NettyEventLoop implements EventLoop {
         submitUnlessClosed(() -> thread.schedule(() -> runGuarded(task), delay.toNanos(), TimeUnit.NANOSECONDS));
     }
 
-    /** Rounds each deadline to a common grid, so that the timers of an idle loop share their wake-ups. */
+    /**
+     * Rounds each deadline to a grid of the wall clock, so that an idle loop's timers share their wake-ups, and so do the
+     * heartbeats that arrive from nodes with synchronized clocks.
+     */
     @Override
     public void scheduleRepeatedly(Duration interval, Runnable task) {
-        schedule(alignDelay(interval, System.nanoTime()), () -> {
+        schedule(alignDelay(interval, ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now())), () -> {
             task.run();
             scheduleRepeatedly(interval, task);
         });

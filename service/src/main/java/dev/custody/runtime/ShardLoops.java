@@ -27,7 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** A node's threads: one event loop per shard, one that accepts connections, loops for bulk connections, and a shared pool for blocking work. */
+/** A node's threads: one event loop per shard, one that accepts connections, one for heartbeats, loops for bulk connections, and a shared pool for blocking work. */
 public final class ShardLoops implements AutoCloseable {
     /** Netty's default allocator does not pool a buffer of over 1 MiB, such as a 1 MiB read with its header. */
     public static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
@@ -41,6 +41,7 @@ public final class ShardLoops implements AutoCloseable {
             new ConnectionLimit<>("nbd_port", DescriptorBudget.MAX_NBD_CONNECTION_COUNT, Channel::close);
     private final IoEventLoop acceptorThread;
     private final NettyEventLoop acceptorLoop;
+    private final NettyEventLoop heartbeatLoop;
     private final List<NettyEventLoop> shardLoops;
     private final List<NettyEventLoop> bulkLoops;
     private final AtomicInteger bulkLoopCounter = new AtomicInteger();
@@ -51,6 +52,7 @@ public final class ShardLoops implements AutoCloseable {
         this.fatalHandler = fatalHandler;
         acceptorThread = createThread("acceptor");
         acceptorLoop = new NettyEventLoop(acceptorThread, backgroundPool, fatalHandler);
+        heartbeatLoop = createLoop("heartbeat");
         shardLoops = IntStream.range(0, Shards.COUNT)
                 .mapToObj(index -> createLoop("shard" + index))
                 .toList();
@@ -76,6 +78,10 @@ public final class ShardLoops implements AutoCloseable {
     /** Returns the loops for bulk connections in turn. Each starts its thread when it is first used. */
     public NettyEventLoop selectBulkLoop() {
         return bulkLoops.get(Math.floorMod(bulkLoopCounter.getAndIncrement(), bulkLoops.size()));
+    }
+
+    public NettyEventLoop getHeartbeatLoop() {
+        return heartbeatLoop;
     }
 
     public NettyEventLoop getAcceptorLoop() {

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A channel after its handshake. Messages flow from the dialing node only. Heartbeats, which are empty frames, flow in
- * both directions, so the dialing node hears from the other end however much it has queued.
+ * both directions, so the dialing node hears from the other end however much it has queued. An unused connection relies on
+ * those of the {@link HeartbeatPeer} instead.
  *
  * <p>TLS, checksums, copying and decoding run on the channel's loop, which for a transfer is not the shard's.
  */
@@ -28,10 +29,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final NettyEventLoop channelLoop;
     private final Channel channel;
     private final Handshake remote;
+    private final boolean isDialed;
     private final FrameDecoder decoder;
     private final FrameQueue unsentFrames;
     private final AtomicInteger ticksSinceReceive = new AtomicInteger();
     private int ticksSinceSend;
+
+    /** Whether bytes have passed from the dialing node since the last heartbeat of the accepting node. */
+    private volatile boolean isAnswerDue;
+
+    private int unansweredTicks;
 
     interface FrameDecoder {
         /** Returns what the shard's loop must do for a body or a heartbeat. An exception closes the connection. */
@@ -44,11 +51,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             NettyEventLoop channelLoop,
             Channel channel,
             Handshake remote,
+            boolean isDialed,
             FrameDecoder decoder) {
         this.shardLoop = shardLoop;
         this.channelLoop = channelLoop;
         this.channel = channel;
         this.remote = remote;
+        this.isDialed = isDialed;
         this.decoder = decoder;
         unsentFrames = new FrameQueue(channelLoop, channel);
     }
@@ -69,6 +78,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             @Override
             public void channelRead(ChannelHandlerContext context, Object bytes) {
                 ticksSinceReceive.set(0);
+                isAnswerDue = !isDialed;
                 context.fireChannelRead(bytes);
             }
         });
@@ -94,6 +104,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     /** Takes ownership of {@code frame}, and finishes it. */
     void sendFrame(ByteBuf frame) {
         ticksSinceSend = 0;
+        if (isAnswerDue != isDialed) {
+            isAnswerDue = isDialed;
+            unansweredTicks = 0;
+        }
         channelLoop.runOnLoop(() -> queueFrame(frame));
     }
 
@@ -109,12 +123,31 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         unsentFrames.addFrame(Frames.finishFrame(frame));
     }
 
-    void handleTick() {
-        if (ticksSinceReceive.incrementAndGet() > (remote.bulk() ? Ticks.BULK_TIMEOUT : Ticks.TIMEOUT)) {
+    /** {@code remoteSilentTicks} have passed since the remote shard last ran, according to its node's heartbeats. */
+    void handleTick(int remoteSilentTicks) {
+        int silentTicks = ticksSinceReceive.incrementAndGet();
+        unansweredTicks = isDialed && isAnswerDue ? unansweredTicks + 1 : 0;
+        int unexplainedTicks = Math.min(silentTicks, Math.max(remoteSilentTicks, unansweredTicks));
+        if (unexplainedTicks > (remote.bulk() ? Ticks.BULK_TIMEOUT : Ticks.TIMEOUT)
+                || silentTicks > Ticks.IDLE_TIMEOUT) {
             closeChannel();
-        } else if (++ticksSinceSend >= (remote.bulk() ? Ticks.BULK_HEARTBEAT_INTERVAL : Ticks.HEARTBEAT_INTERVAL)) {
+        } else if (++ticksSinceSend >= computeHeartbeatInterval(remoteSilentTicks)) {
             sendHeartbeat();
         }
+    }
+
+    /** Replaces {@link #handleTick} where both ends send frames regularly by themselves. */
+    void closeIfSilent() {
+        if (ticksSinceReceive.incrementAndGet() > Ticks.TIMEOUT) {
+            closeChannel();
+        }
+    }
+
+    private int computeHeartbeatInterval(int remoteSilentTicks) {
+        if (remoteSilentTicks > Ticks.MAX_NODE_HEARTBEAT_AGE || (isAnswerDue && !isDialed)) {
+            return remote.bulk() ? Ticks.BULK_HEARTBEAT_INTERVAL : Ticks.HEARTBEAT_INTERVAL;
+        }
+        return isDialed ? Ticks.IDLE_HEARTBEAT_INTERVAL : Ticks.IDLE_TIMEOUT;
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelInitializer;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ final class Dialer {
     private final Transport.Scope scope;
     private final ChannelSecurity security;
     private final Runnable onEstablished;
-    private final Runnable onFrame;
+    private final Function<NodeId, Connection.FrameDecoder> decoderFactory;
     private final List<Channel> attempts = new ArrayList<>();
     private final List<ByteBuf> queuedFrames = new ArrayList<>();
     private long queuedBytes;
@@ -42,19 +43,24 @@ final class Dialer {
             Transport.Scope scope,
             ChannelSecurity security,
             Runnable onEstablished,
-            Runnable onFrame) {
+            Function<NodeId, Connection.FrameDecoder> decoderFactory) {
         this.loop = loop;
         this.channelLoop = channelLoop;
         this.scope = scope;
         this.security = security;
         this.onEstablished = onEstablished;
-        this.onFrame = onFrame;
+        this.decoderFactory = decoderFactory;
     }
 
     /** Returns the node at the other end, or null if there is no connection. */
     @Nullable
     NodeId findRemoteNode() {
         return connection != null && connection.isOpen() ? connection.getRemoteNode() : null;
+    }
+
+    @Nullable
+    Connection findConnection() {
+        return isConnected() ? connection : null;
     }
 
     boolean usesBulkLoop() {
@@ -77,10 +83,11 @@ final class Dialer {
         queuedBytes += frame.readableBytes();
     }
 
-    void handleTick() {
+    /** See {@link Connection#handleTick}. */
+    void handleTick(int remoteSilentTicks) {
         ticksUntilDial = Math.max(0, ticksUntilDial - 1);
         if (connection != null && connection.isOpen()) {
-            connection.handleTick();
+            connection.handleTick(remoteSilentTicks);
         }
         // The next connection raises the generation, which tells the protocols that messages were lost.
         if (!queuedFrames.isEmpty() && ++queueAgeTicks > Ticks.TIMEOUT) {
@@ -147,7 +154,7 @@ final class Dialer {
         }
         attempts.remove(channel);
         closeChannels();
-        var established = new Connection(loop, channelLoop, channel, reply, _ -> onFrame);
+        var established = new Connection(loop, channelLoop, channel, reply, true, decoderFactory.apply(reply.sender()));
         connection = established;
         established.startReading();
         established.sendHeartbeat();

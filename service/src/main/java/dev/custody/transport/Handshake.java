@@ -5,6 +5,7 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Shards;
 import dev.custody.model.Wire;
 import dev.custody.transport.wire.ProtobufCodec;
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,6 +24,9 @@ record Handshake(
         @Wire(4) int shardIndex,
         @Wire(5) boolean bulk,
         @Wire(6) boolean usesBulkLoop) {
+    /** The {@code shardIndex} of a {@link HeartbeatPeer}'s connection. */
+    static final int ALL_SHARDS = -1;
+
     static final int MAX_BYTES = 1024;
     static final int TIMEOUT_MILLIS = 3000;
 
@@ -35,7 +39,7 @@ record Handshake(
     Handshake {
         Names.checkName("sender", sender.name());
         Names.checkName("receiver", receiverName);
-        if (shardIndex < 0 || shardIndex >= Shards.COUNT) {
+        if (shardIndex < ALL_SHARDS || shardIndex >= Shards.COUNT) {
             throw new IllegalArgumentException("shardIndex=%d must be below %d".formatted(shardIndex, Shards.COUNT));
         }
     }
@@ -54,6 +58,13 @@ record Handshake(
         ByteBuffer body = ByteBuffer.allocate(PREFIX_BYTES + fields.length).putLong(MAGIC);
         ProtocolVersion.writeVersions(body);
         return body.put(fields).array();
+    }
+
+    /** Returns the frame with which {@code localNode} accepts this handshake. */
+    ByteBuf encodeReply(RegionIds regionIds, NodeId localNode) {
+        return Frames.encodeFrame(
+                new Handshake(regionIds.local(), localNode, sender.name(), shardIndex, bulk, usesBulkLoop)
+                        .encodeBody());
     }
 
     /** Returns why the node {@code localName} must refuse this handshake, or null if it may accept it. */

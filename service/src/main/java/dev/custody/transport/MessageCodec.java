@@ -21,6 +21,10 @@ final class MessageCodec {
         return codec.encodeValue(message, Frames.MAX_BODY_BYTES, Frames::allocateFrame);
     }
 
+    byte[] encodeBody(Message message) {
+        return codec.encodeValue(message);
+    }
+
     /** Throws {@link DecoderException} if {@code body} is malformed. */
     Message decodeBody(ByteBuf body) throws UnknownVariantException {
         try {

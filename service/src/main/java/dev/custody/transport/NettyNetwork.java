@@ -6,6 +6,7 @@ import dev.custody.runtime.ShardLoops;
 import dev.custody.security.ChannelSecurity;
 import dev.custody.transport.wire.UnknownVariantException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -13,7 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class NettyNetwork implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
 
+    /** Bounds the memory of a stalled shard. Further batched messages are dropped. */
+    private static final int MAX_BATCHED_MESSAGE_COUNT = 10_000;
+
     private final ShardLoops loops;
     private final NettyEventLoop loop;
     private final int shardIndex;
@@ -29,6 +36,8 @@ final class NettyNetwork implements Network {
     private final Transport.Scope scope;
     private final MessageCodec codec;
     private final ChannelSecurity security;
+    private final Function<String, HeartbeatPeer> heartbeatPeers;
+    private final BlockingQueue<Runnable> batchedDeliveries = new LinkedBlockingQueue<>(MAX_BATCHED_MESSAGE_COUNT);
     private final List<Handler<?>> handlers = new ArrayList<>();
     private final Map<String, RemoteNode> remoteNodes = new HashMap<>();
     private Map<String, InetSocketAddress> addresses = Map.of();
@@ -47,7 +56,8 @@ final class NettyNetwork implements Network {
             NodeId localNode,
             Transport.Scope scope,
             MessageCodec codec,
-            ChannelSecurity security) {
+            ChannelSecurity security,
+            Function<String, HeartbeatPeer> heartbeatPeers) {
         this.loops = loops;
         this.loop = loops.getLoop(shardIndex);
         this.shardIndex = shardIndex;
@@ -55,6 +65,7 @@ final class NettyNetwork implements Network {
         this.scope = scope;
         this.codec = codec;
         this.security = security;
+        this.heartbeatPeers = heartbeatPeers;
         nodeNames = scope == Transport.Scope.REGION ? List.of(localNode.name()) : List.of();
     }
 
@@ -70,6 +81,29 @@ final class NettyNetwork implements Network {
         } else if (addresses.containsKey(nodeName)) {
             getRemoteNode(nodeName).sendFrame(codec.encodeFrame(message), message.isBulk(), message.getStripeIndex());
         }
+    }
+
+    @Override
+    public void sendBatched(String nodeName, Message message) {
+        RemoteNode node = remoteNodes.get(nodeName);
+        HeartbeatMailbox mailbox = node == null ? null : node.findUsableMailbox();
+        if (mailbox == null) {
+            send(nodeName, message);
+        } else {
+            mailbox.addMessage(codec.encodeBody(message));
+        }
+    }
+
+    @Override
+    public void deliverBatchedMessages() {
+        List<Runnable> deliveries = new ArrayList<>();
+        batchedDeliveries.drainTo(deliveries);
+        deliveries.forEach(Runnable::run);
+    }
+
+    /** Unlike the other methods, it runs on the heartbeat loop. */
+    void addBatchedMessage(NodeId sender, byte[] encodedMessage) {
+        var _ = batchedDeliveries.offer(decodeMessage(sender, Unpooled.wrappedBuffer(encodedMessage)));
     }
 
     @Override
@@ -127,11 +161,9 @@ final class NettyNetwork implements Network {
             return;
         }
         NodeId sender = handshake.sender();
-        var reply = new Handshake(
-                regionIds.local(), localNode, sender.name(), shardIndex, handshake.bulk(), handshake.usesBulkLoop());
         getRemoteNode(sender.name())
                 .acceptChannel(channelLoop, channel, handshake, body -> decodeMessage(sender, body));
-        channel.writeAndFlush(Frames.encodeFrame(reply.encodeBody()));
+        channel.writeAndFlush(handshake.encodeReply(regionIds, localNode));
     }
 
     /** A message of a later release is dropped alone, so that the other groups keep the connection. */
@@ -152,7 +184,14 @@ final class NettyNetwork implements Network {
 
     private RemoteNode getRemoteNode(String nodeName) {
         return remoteNodes.computeIfAbsent(nodeName, name -> {
-            var node = new RemoteNode(loops, localNode, shardIndex, name, scope, security);
+            var node = new RemoteNode(
+                    loops,
+                    localNode,
+                    shardIndex,
+                    name,
+                    scope,
+                    security,
+                    heartbeatPeers.apply(name).getMailbox(shardIndex));
             node.updateRoute(addresses.get(name), regionIds);
             return node;
         });

@@ -22,6 +22,15 @@ public interface Network {
     void send(String nodeName, Message message);
 
     /**
+     * Sends a small message with the node's next heartbeat, within 250 ms, so that all shards share one packet. It may
+     * then wait at the destination until that calls {@link #deliverBatchedMessages}.
+     */
+    void sendBatched(String nodeName, Message message);
+
+    /** Runs the handlers of the batched messages that have arrived. */
+    void deliverBatchedMessages();
+
+    /**
      * Starts to open up to {@code stripeCount} bulk connections to the node, and returns how many of them can be used
      * now, which is at least 1. Messages keep their order only within one stripe. Unused stripes close by themselves.
      * Except for a region's first stripe, their sockets are served off the shard's loop.

@@ -21,6 +21,7 @@ final class RemoteNode {
     private final String name;
     private final Transport.Scope scope;
     private final ChannelSecurity security;
+    private final HeartbeatMailbox mailbox;
     private final Dialer controlDialer;
     private final List<Dialer> bulkDialers = new ArrayList<>();
     private final List<Connection> acceptedConnections = new ArrayList<>();
@@ -29,6 +30,7 @@ final class RemoteNode {
     private long generation;
     private long ticksSinceStripeUse;
     private long ticksSinceReceive = Ticks.TIMEOUT;
+    private boolean hasNodeHeartbeats;
 
     RemoteNode(
             ShardLoops loops,
@@ -36,7 +38,8 @@ final class RemoteNode {
             int shardIndex,
             String name,
             Transport.Scope scope,
-            ChannelSecurity security) {
+            ChannelSecurity security,
+            HeartbeatMailbox mailbox) {
         this.loops = loops;
         this.loop = loops.getLoop(shardIndex);
         this.localNode = localNode;
@@ -44,7 +47,9 @@ final class RemoteNode {
         this.name = name;
         this.scope = scope;
         this.security = security;
-        controlDialer = new Dialer(loop, loop, scope, security, this::handleControlEstablished, this::recordReceive);
+        this.mailbox = mailbox;
+        controlDialer =
+                new Dialer(loop, loop, scope, security, this::handleControlEstablished, _ -> _ -> this::recordReceive);
         addBulkDialer();
     }
 
@@ -61,6 +66,12 @@ final class RemoteNode {
             ticksSinceStripeUse = 0;
         }
         (bulk ? bulkDialers.get(stripeIndex < bulkDialers.size() ? stripeIndex : 0) : controlDialer).sendFrame(frame);
+    }
+
+    /** Returns null unless the shard's own connection is up too, because node heartbeats must not hide its failure. */
+    @Nullable
+    HeartbeatMailbox findUsableMailbox() {
+        return hasNodeHeartbeats && controlDialer.isConnected() ? mailbox : null;
     }
 
     /** See {@link Network#openStripes}. */
@@ -94,7 +105,7 @@ final class RemoteNode {
     /** Serves an accepted channel. {@code decoder} receives each body that is not a heartbeat. */
     void acceptChannel(
             NettyEventLoop channelLoop, Channel channel, Handshake handshake, Connection.FrameDecoder decoder) {
-        var connection = new Connection(loop, channelLoop, channel, handshake, new Connection.FrameDecoder() {
+        var connection = new Connection(loop, channelLoop, channel, handshake, false, new Connection.FrameDecoder() {
             private boolean confirmed;
 
             @Override
@@ -117,10 +128,15 @@ final class RemoteNode {
 
     void handleTick() {
         ticksSinceReceive++;
+        int remoteSilentTicks = mailbox.recordShardTick();
+        hasNodeHeartbeats = remoteSilentTicks <= Ticks.MAX_NODE_HEARTBEAT_AGE;
+        if (controlDialer.isConnected()) {
+            ticksSinceReceive = Math.min(ticksSinceReceive, remoteSilentTicks);
+        }
         acceptedConnections.removeIf(connection -> !connection.isOpen());
-        acceptedConnections.forEach(Connection::handleTick);
-        controlDialer.handleTick();
-        bulkDialers.forEach(Dialer::handleTick);
+        acceptedConnections.forEach(connection -> connection.handleTick(remoteSilentTicks));
+        controlDialer.handleTick(remoteSilentTicks);
+        bulkDialers.forEach(dialer -> dialer.handleTick(remoteSilentTicks));
         if (++ticksSinceStripeUse > Ticks.STRIPE_IDLE_TIMEOUT && bulkDialers.size() > 1) {
             bulkDialers.removeLast().closeChannels();
         }
@@ -135,7 +151,8 @@ final class RemoteNode {
         // Inside a region the first stripe carries clients' requests, which two more thread hand-offs would delay.
         NettyEventLoop channelLoop =
                 scope == Transport.Scope.REGION && bulkDialers.isEmpty() ? loop : loops.selectBulkLoop();
-        bulkDialers.add(new Dialer(loop, channelLoop, scope, security, this::recordEstablished, this::recordReceive));
+        bulkDialers.add(
+                new Dialer(loop, channelLoop, scope, security, this::recordEstablished, _ -> _ -> this::recordReceive));
     }
 
     private void handleAcceptedEstablished(NodeId sender) {

@@ -17,6 +17,14 @@ final class Ticks {
 
     static final int BULK_HEARTBEAT_INTERVAL = 20;
 
+    /** A shard sends its own heartbeats when the node's last one is older than this. */
+    static final int MAX_NODE_HEARTBEAT_AGE = HEARTBEAT_INTERVAL + 2;
+
+    /** While node heartbeats arrive, an unused connection is probed only often enough to keep a firewall's state. */
+    static final int IDLE_HEARTBEAT_INTERVAL = 240;
+
+    static final int IDLE_TIMEOUT = 3 * IDLE_HEARTBEAT_INTERVAL;
+
     /** How long the bulk connections after the first stay open without a message. */
     static final int STRIPE_IDLE_TIMEOUT = 120;
 

@@ -7,8 +7,10 @@ import dev.custody.runtime.ShardLoops;
 import dev.custody.security.ChannelSecurity;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ public final class Transport {
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
     private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    /** The shards' ticks come first, so that a node heartbeat carries the messages of the same tick. */
+    private static final Duration NODE_HEARTBEAT_DELAY = Duration.ofMillis(20);
+
     /** Whose nodes a transport addresses. */
     public enum Scope {
         /** The node's own region, itself included. */
@@ -34,7 +39,9 @@ public final class Transport {
 
     private final ShardLoops loops;
     private final NodeId localNode;
+    private final Scope scope;
     private final ChannelSecurity security;
+    private final Map<String, HeartbeatPeer> heartbeatPeers = new ConcurrentHashMap<>();
     private final List<NettyNetwork> networks;
     private Map<String, InetSocketAddress> addresses = Map.of();
     private volatile @Nullable RegionIds regionIds;
@@ -45,10 +52,12 @@ public final class Transport {
             ShardLoops loops, Scope scope, NodeId localNode, List<Class<?>> messageTypes, ChannelSecurity security) {
         this.security = security;
         this.loops = loops;
+        this.scope = scope;
         this.localNode = localNode;
         var codec = new MessageCodec(messageTypes);
         networks = IntStream.range(0, Shards.COUNT)
-                .mapToObj(index -> new NettyNetwork(loops, index, localNode, scope, codec, security))
+                .mapToObj(index ->
+                        new NettyNetwork(loops, index, localNode, scope, codec, security, this::getHeartbeatPeer))
                 .toList();
     }
 
@@ -59,6 +68,9 @@ public final class Transport {
             HandshakeReader.initializeChannel(channel, request -> routeChannel(channel, request));
         });
         networks.forEach(NettyNetwork::start);
+        NettyEventLoop loop = loops.getHeartbeatLoop();
+        Runnable tickPeers = () -> heartbeatPeers.values().forEach(HeartbeatPeer::handleTick);
+        loop.scheduleRepeatedly(Ticks.DURATION, () -> loop.schedule(NODE_HEARTBEAT_DELAY, tickPeers));
         return (InetSocketAddress) listener.localAddress();
     }
 
@@ -88,6 +100,28 @@ public final class Transport {
             NettyNetwork network = networks.get(shardIndex);
             loops.getLoop(shardIndex).execute(() -> network.updateRoutes(currentAddresses, currentRegionIds));
         }
+        loops.getHeartbeatLoop().execute(() -> {
+            currentAddresses.keySet().forEach(this::getHeartbeatPeer);
+            heartbeatPeers.forEach((name, peer) -> peer.updateRoute(currentAddresses.get(name), currentRegionIds));
+        });
+    }
+
+    private HeartbeatPeer getHeartbeatPeer(String nodeName) {
+        HeartbeatPeer.MessageSink sink =
+                (shardIndex, sender, message) -> networks.get(shardIndex).addBatchedMessage(sender, message);
+        return heartbeatPeers.computeIfAbsent(
+                nodeName, name -> new HeartbeatPeer(loops.getHeartbeatLoop(), localNode, name, scope, security, sink));
+    }
+
+    private void acceptHeartbeatChannel(Channel channel, Handshake handshake) {
+        // The expected region may have changed while the channel moved.
+        RegionIds currentRegionIds = regionIds;
+        if (currentRegionIds == null || handshake.findRefusal(currentRegionIds, localNode.name()) != null) {
+            channel.close();
+            return;
+        }
+        getHeartbeatPeer(handshake.sender().name()).acceptChannel(channel, handshake);
+        channel.writeAndFlush(handshake.encodeReply(currentRegionIds, localNode));
     }
 
     private void routeChannel(Channel channel, Handshake handshake) {
@@ -98,6 +132,10 @@ public final class Transport {
             return;
         }
         channel.config().setAutoRead(false);
+        if (handshake.shardIndex() == Handshake.ALL_SHARDS) {
+            loops.getHeartbeatLoop().adoptChannel(channel, () -> acceptHeartbeatChannel(channel, handshake));
+            return;
+        }
         NettyNetwork network = networks.get(handshake.shardIndex());
         NettyEventLoop shardLoop = loops.getLoop(handshake.shardIndex());
         NettyEventLoop channelLoop = handshake.usesBulkLoop() ? loops.selectBulkLoop() : shardLoop;

@@ -40,6 +40,7 @@ final class WireSchemaTest {
         schema.addOneof("Message", NodeMessages.TYPES);
         schema.addType(MemberReport.class);
         schema.addType(Class.forName(WireSchemaTest.class.getModule(), "dev.custody.transport.Handshake"));
+        schema.addType(Class.forName(WireSchemaTest.class.getModule(), "dev.custody.transport.NodeHeartbeat"));
         return schema.listLines();
     }
 

@@ -5,15 +5,18 @@ import dev.custody.transport.Message;
 import dev.custody.transport.Network;
 import dev.custody.transport.WireCodec;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Connects simulated nodes, whose names are unique. Two regions need three fabrics: one for each region, and one for
@@ -21,6 +24,7 @@ import java.util.function.Predicate;
  */
 public final class NetworkFabric {
     private static final long REACHABILITY_TIMEOUT_MILLIS = 3000;
+    private static final long BATCHING_DELAY_MICROS = 20_000;
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
     private static final Duration MAX_REORDERING_DELAY = Duration.ofMillis(300);
 
@@ -30,6 +34,8 @@ public final class NetworkFabric {
         long lastDeliveryMicros;
         final Map<Integer, Long> lastBulkDeliveryMicrosByStripe = new HashMap<>();
     }
+
+    private record BatchedMessage(Message content) implements Message {}
 
     private record RouteKey(String sender, String receiver) {}
 
@@ -132,6 +138,9 @@ public final class NetworkFabric {
             return timeMicros
                     + TimeUnit.MICROSECONDS.convert(scheduler.drawDuration(Duration.ZERO, MAX_REORDERING_DELAY));
         }
+        if (message instanceof BatchedMessage) {
+            return timeMicros + BATCHING_DELAY_MICROS;
+        }
         if (message != null && message.isBulk()) {
             return route.lastBulkDeliveryMicrosByStripe.merge(message.getStripeIndex(), timeMicros, Math::max);
         }
@@ -152,6 +161,7 @@ public final class NetworkFabric {
         private final SimulatedEventLoop loop;
         private final List<String> addressableNodes;
         private final Map<Class<?>, BiConsumer<NodeId, Message>> handlers = new LinkedHashMap<>();
+        private final Queue<Runnable> batchedDeliveries = new ArrayDeque<>();
         private final Map<String, Long> lastArrivalMillis = new HashMap<>();
         private final Map<String, Long> connectedBootIds = new HashMap<>();
         private final Map<String, Long> connectionGenerations = new HashMap<>();
@@ -169,14 +179,30 @@ public final class NetworkFabric {
 
         @Override
         public void send(String nodeName, Message message) {
+            sendCopy(nodeName, message, UnaryOperator.identity());
+        }
+
+        @Override
+        public void sendBatched(String nodeName, Message message) {
+            sendCopy(nodeName, message, BatchedMessage::new);
+        }
+
+        @Override
+        public void deliverBatchedMessages() {
+            while (!batchedDeliveries.isEmpty()) {
+                batchedDeliveries.remove().run();
+            }
+        }
+
+        private void sendCopy(String nodeName, Message message, UnaryOperator<Message> wrapper) {
             sentMessageCount++;
             Message copy = copyThroughCodec(message);
             if (dropFilter.test(copy) || drawFault(lossProbability)) {
                 return;
             }
-            transmit(nodeName, copy);
+            transmit(nodeName, wrapper.apply(copy));
             if (drawFault(duplicationProbability)) {
-                transmit(nodeName, copy);
+                transmit(nodeName, wrapper.apply(copy));
             }
         }
 
@@ -234,6 +260,14 @@ public final class NetworkFabric {
             if (previousBootId == null || previousBootId != sender.bootId()) {
                 connectionGenerations.merge(sender.name(), 1L, Long::sum);
             }
+            if (message instanceof BatchedMessage(Message content)) {
+                batchedDeliveries.add(() -> dispatchMessage(sender, content));
+            } else {
+                dispatchMessage(sender, message);
+            }
+        }
+
+        private void dispatchMessage(NodeId sender, Message message) {
             handlers.forEach((protocol, handler) -> {
                 if (protocol.isInstance(message)) {
                     handler.accept(sender, message);

@@ -1,0 +1,35 @@
+package dev.custody.transport;
+
+import dev.custody.transport.NodeHeartbeat.ShardHeartbeat;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What one shard's loop and the heartbeat loop exchange about one other node, without waking each other. Thread-safe. */
+final class HeartbeatMailbox {
+    private final List<byte[]> unsentMessages = new ArrayList<>();
+    private int localSilentTicks = Ticks.IDLE_TIMEOUT;
+    private int remoteSilentTicks = Ticks.IDLE_TIMEOUT;
+
+    /** Records a tick of the local shard, and returns the ticks since the remote shard is known to have run. */
+    synchronized int recordShardTick() {
+        localSilentTicks = -1;
+        remoteSilentTicks = Math.min(remoteSilentTicks + 1, Ticks.IDLE_TIMEOUT);
+        return remoteSilentTicks;
+    }
+
+    synchronized void addMessage(byte[] encodedMessage) {
+        unsentMessages.add(encodedMessage);
+    }
+
+    /** Must be called once in each tick of the heartbeat loop. */
+    synchronized ShardHeartbeat takeHeartbeat() {
+        localSilentTicks = Math.min(localSilentTicks + 1, Ticks.IDLE_TIMEOUT);
+        var heartbeat = new ShardHeartbeat(localSilentTicks, List.copyOf(unsentMessages));
+        unsentMessages.clear();
+        return heartbeat;
+    }
+
+    synchronized void recordRemoteSilence(int silentTicks) {
+        remoteSilentTicks = Math.clamp(silentTicks, 0, remoteSilentTicks);
+    }
+}

@@ -1,0 +1,43 @@
+package dev.custody.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.replication.ReplicationMessage.LeaseRequest;
+import dev.custody.replication.ReplicationMessage.ReplicationBatch;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class BatchedHeartbeatTest extends GroupFixture {
+    @Test
+    void idleGroupKeepsItsLeaseWithBatchedHeartbeatsAlone() {
+        var recorder = new MessageRecorder(region.getFabric());
+
+        for (int readIndex = 0; readIndex < 100; readIndex++) {
+            region.getNode("n1").findStateMachine(groupId).readUnderLease();
+            region.getScheduler().runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(history.getReadCount()).isEqualTo(100);
+        assertThat(recorder.listMessages(ReplicationBatch.class)).isEmpty();
+        assertThat(recorder.listMessages(LeaseRequest.class)).isNotEmpty().allMatch(LeaseRequest::batched);
+    }
+
+    @Test
+    void writeMovesHeartbeatsToTheConnectionOfTheShard() {
+        var recorder = new MessageRecorder(region.getFabric());
+
+        region.commitWrites(groupId, 1);
+        runForSeconds(1);
+
+        assertThat(recorder.listMessages(LeaseRequest.class)).anyMatch(request -> !request.batched());
+    }
+
+    @Test
+    void lossOfEveryBatchedHeartbeatChangesNoPlacement() {
+        region.getFabric().setDropFilter(message -> message instanceof LeaseRequest request && request.batched());
+
+        runForSeconds(30);
+
+        assertThat(getPlacement().version()).isEqualTo(1);
+    }
+}
