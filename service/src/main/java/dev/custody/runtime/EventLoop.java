@@ -12,6 +12,9 @@ import java.util.random.RandomGenerator;
  * defect or a failed disk, and halts the node.
  */
 public interface EventLoop extends Executor {
+    /** The interval of the heartbeats, for which even an idle loop wakes up. */
+    Duration IDLE_TICK_INTERVAL = Duration.ofMillis(250);
+
     /** Queues {@code task} behind the tasks already queued. It never runs inside this call. */
     @Override
     void execute(Runnable task);
@@ -30,9 +33,14 @@ public interface EventLoop extends Executor {
     RandomGenerator getRandom();
 
     default void scheduleRepeatedly(Duration interval, Runnable task) {
-        schedule(interval, () -> {
+        scheduleRepeatedly(() -> interval, task);
+    }
+
+    /** Reads the next interval after each run. */
+    default void scheduleRepeatedly(Supplier<Duration> intervalSource, Runnable task) {
+        schedule(intervalSource.get(), () -> {
             task.run();
-            scheduleRepeatedly(interval, task);
+            scheduleRepeatedly(intervalSource, task);
         });
     }
 }

@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 
 /** An {@link EventLoop} on one Netty thread, which also serves the shard's sockets. */
 public final class NettyEventLoop implements EventLoop {
-    private static final long MAX_ALIGNMENT_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long MAX_ALIGNMENT_NANOS = IDLE_TICK_INTERVAL.toNanos();
 
     private final IoEventLoop thread;
     private final Executor backgroundPool;
@@ -47,10 +47,10 @@ public final class NettyEventLoop implements EventLoop {
      * heartbeats that arrive from nodes with synchronized clocks.
      */
     @Override
-    public void scheduleRepeatedly(Duration interval, Runnable task) {
-        schedule(alignDelay(interval, ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now())), () -> {
+    public void scheduleRepeatedly(Supplier<Duration> intervalSource, Runnable task) {
+        schedule(alignDelay(intervalSource.get(), ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now())), () -> {
             task.run();
-            scheduleRepeatedly(interval, task);
+            scheduleRepeatedly(intervalSource, task);
         });
     }
 

@@ -55,7 +55,11 @@ public final class ShardSupervisor implements ServerSupervisor {
             }
         }
         network.registerHandler(ServerMessage.class, this::handleMessage);
-        loop.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
+        loop.scheduleRepeatedly(
+                () -> hostedGroups.isEmpty() && activeExecutions.isEmpty()
+                        ? EventLoop.IDLE_TICK_INTERVAL
+                        : TICK_INTERVAL,
+                this::runTick);
     }
 
     @Override

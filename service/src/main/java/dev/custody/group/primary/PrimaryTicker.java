@@ -75,7 +75,11 @@ public final class PrimaryTicker {
     public void start() {
         lastTickMillis = loop.getMonotonicMillis();
         resumeMillis = lastTickMillis;
-        loop.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
+        loop.scheduleRepeatedly(
+                () -> nonIdlePrimaries.isEmpty() && queuedPriorities.isEmpty()
+                        ? EventLoop.IDLE_TICK_INTERVAL
+                        : TICK_INTERVAL,
+                this::runTick);
     }
 
     /** Returns when this process last started or resumed from a pause. Silence before that time proves nothing. */
