@@ -21,7 +21,20 @@ final class ResourceMeter {
     /** Most deltas of protected groups end sooner. There is always one, so background flows cannot wait for them all. */
     private static final long PROTECTED_RESERVATION_DELAY_MILLIS = 1_000;
 
-    private record Registration(List<String> resources, long startMillis) {}
+    /** A flow without a commit for this long is stalled or queued, and reserves nothing. */
+    private static final long RESERVATION_TIMEOUT_MILLIS = 2_000;
+
+    private static final class Registration {
+        private final List<String> resources;
+        private final long startMillis;
+        private long progressMillis;
+
+        Registration(List<String> resources, long startMillis) {
+            this.resources = resources;
+            this.startMillis = startMillis;
+            this.progressMillis = startMillis;
+        }
+    }
 
     private final List<String> localResources;
     private final Map<Flow, Registration> registrations = new HashMap<>();
@@ -42,7 +55,7 @@ final class ResourceMeter {
     /** Returns an empty list for a flow that has been removed. */
     List<String> listResources(Flow flow) {
         Registration registration = registrations.get(flow);
-        return registration == null ? List.of() : registration.resources();
+        return registration == null ? List.of() : registration.resources;
     }
 
     void removeFlow(Flow flow) {
@@ -50,6 +63,11 @@ final class ResourceMeter {
     }
 
     void recordCommit(Flow flow, long nowMillis, long byteCount) {
+        Registration registration = registrations.get(flow);
+        if (registration == null || byteCount == 0) {
+            return;
+        }
+        registration.progressMillis = nowMillis;
         if (TrafficClass.UNPROTECTED.includes(flow.getPrecedence())) {
             for (String resource : listResources(flow)) {
                 commitsByResource
@@ -88,15 +106,16 @@ final class ResourceMeter {
         return List.copyOf(loadsByResource.values());
     }
 
-    /** A stalled flow has no bytes in flight and cannot send, so it reserves nothing. */
     private boolean reservesResources(Flow flow, long nowMillis) {
+        Registration registration = requireNonNull(registrations.get(flow));
         boolean isEligible = switch (flow.getPrecedence().trafficClass()) {
-            case PROTECTED ->
-                nowMillis - requireNonNull(registrations.get(flow)).startMillis() >= PROTECTED_RESERVATION_DELAY_MILLIS;
+            case PROTECTED -> nowMillis - registration.startMillis >= PROTECTED_RESERVATION_DELAY_MILLIS;
             case UNPROTECTED, AGING -> true;
             case BACKGROUND -> false;
         };
-        return isEligible && flow.getUnsentBytes() > 0 && flow.getInFlightBytes() + flow.getSendableBytes() > 0;
+        return isEligible
+                && flow.getUnsentBytes() > 0
+                && nowMillis - registration.progressMillis < RESERVATION_TIMEOUT_MILLIS;
     }
 
     /** Every flow uses exactly one shard, so the loads of all shards add up to that of the link. */
