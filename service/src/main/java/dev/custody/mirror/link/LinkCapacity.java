@@ -5,7 +5,7 @@ import dev.custody.runtime.flow.TokenBucket;
 
 /**
  * The two limits on a region's sending. A token bucket holds the configured rate. A window follows a link, or a standby,
- * that delivers less: it holds the deliveries of the interval that {@link LinkDelay} sets, so it doubles every round
+ * that delivers less: it holds the deliveries of the interval that {@link LinkDelay} sets, so it grows every round
  * trip until a queue forms, and needs no loss signal.
  */
 final class LinkCapacity {
@@ -21,9 +21,12 @@ final class LinkCapacity {
     /** The window shrinks gradually, so that a short pause of the standby is not followed by a slow start. */
     private static final double WINDOW_HALF_LIFE_MILLIS = 500;
 
+    /** A quarter of the longest window, which can therefore grow fourfold in each round trip. */
+    private static final long RATE_INTERVAL_MILLIS = LinkDelay.MAX_WINDOW_MILLIS / 4;
+
     private static final long BURST_MILLIS = 50;
 
-    private final RateEstimator windowDeliveries = new RateEstimator(LinkDelay.MAX_WINDOW_MILLIS);
+    private final RateEstimator windowDeliveries = new RateEstimator(RATE_INTERVAL_MILLIS);
     private final LinkDelay delay = new LinkDelay();
     private final RateEstimator recentDeliveries = new RateEstimator(1000);
     private final TokenBucket bucket;
