@@ -100,7 +100,7 @@ final class CreditAllocator {
     }
 
     private ResourceStatus updateResources(long nowMillis, LinkStatus status) {
-        if (!hasForegroundRequest()) {
+        if (!hasRequest(TrafficClass.PROTECTED) && !hasRequest(TrafficClass.UNPROTECTED)) {
             nodeLimitedUntilMillis = nowMillis + NODE_LIMITED_MILLIS;
         }
         bottlenecks.updateIfDue(
@@ -133,24 +133,12 @@ final class CreditAllocator {
                 .mapToLong(ShardAccounts::getOutstandingBytes)
                 .sum();
         while (true) {
-            TrafficClass trafficClass = selectClass(outstandingBytes);
-            if (trafficClass == null) {
-                return TrafficClass.ALL.stream().noneMatch(this::hasRequest);
+            TrafficClass trafficClass = classSelector.selectNext(TrafficClass.ALL, this::hasRequest);
+            if (trafficClass == null || !capacity.hasRoom(outstandingBytes)) {
+                return trafficClass == null;
             }
             outstandingBytes += grantChunk(trafficClass);
         }
-    }
-
-    /** Background flows have a smaller window, except for their share by weight beside other flows. */
-    private @Nullable TrafficClass selectClass(long outstandingBytes) {
-        boolean isBackgroundOnly = !hasForegroundRequest();
-        return capacity.hasRoom(outstandingBytes, isBackgroundOnly)
-                ? classSelector.selectNext(TrafficClass.ALL, this::hasRequest)
-                : null;
-    }
-
-    private boolean hasForegroundRequest() {
-        return hasRequest(TrafficClass.PROTECTED) || hasRequest(TrafficClass.UNPROTECTED);
     }
 
     private long grantChunk(TrafficClass trafficClass) {

@@ -73,11 +73,8 @@ final class LinkCapacity {
     }
 
     /** {@code outstandingBytes} is all the credit that is unspent or in flight. */
-    boolean hasRoom(long outstandingBytes, boolean isBackgroundOnly) {
-        double maxBytes = isBackgroundOnly
-                ? minWindowBytes + (windowBytes - (double) minWindowBytes) * delay.computeBackgroundWindowRatio()
-                : windowBytes;
-        return bucket.getTokenBytes() > 0 && outstandingBytes < maxBytes;
+    boolean hasRoom(long outstandingBytes) {
+        return bucket.getTokenBytes() > 0 && outstandingBytes < windowBytes;
     }
 
     /** A chunk occupies the link for at most about 15 ms, so that an urgent one never waits long behind another. */

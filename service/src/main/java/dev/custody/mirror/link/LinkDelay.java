@@ -9,10 +9,6 @@ final class LinkDelay {
     static final long MAX_WINDOW_MILLIS = 400;
 
     private static final long TARGET_QUEUE_MILLIS = 40;
-
-    /** Above the target, because the window also holds unspent credit and the chunks that wait at the nodes. */
-    private static final long BACKGROUND_QUEUE_MILLIS = 100;
-
     private static final long PERIOD_MILLIS = 500;
 
     /** Below 1, because a period's first receipts still show the previous period's queue. */
@@ -46,11 +42,6 @@ final class LinkDelay {
 
     long getWindowMillis() {
         return windowMillis;
-    }
-
-    /** Returns the part of the window that background flows may fill, so that other flows find a short queue at any time. */
-    double computeBackgroundWindowRatio() {
-        return Math.min(1, ((double) roundTripMillis + BACKGROUND_QUEUE_MILLIS) / (double) Math.max(1, windowMillis));
     }
 
     private void completePeriod() {
