@@ -68,8 +68,9 @@ class StormTest {
         Precedence precedence = Precedence.createProtected(60_000);
         double referenceSeconds = measureFlowSeconds(400 * MB, 50 * MB, precedence, 300 * MB, 0);
 
+        // Each of the 7 round trips of a new connection's slow start passes through the queue of the full link.
         assertThat(measureFlowSeconds(400 * MB, 50 * MB, precedence, 300 * MB, 60))
-                .isLessThan(1.05 * referenceSeconds);
+                .isLessThan(referenceSeconds + 7 * 0.2);
     }
 
     @Test
