@@ -12,12 +12,23 @@ import org.jspecify.annotations.Nullable;
  * @param logIndex the position in the sender's log, which orders its records
  * @param snapshotIds the snapshots retained on its live history, oldest first; after a release the last is final
  * @param atFork whether it has stood down, or is being reseeded, and has not yet received the survivor's delta
+ * @param branchSnapshotId the newest snapshot of the peer branch that it holds, which is no part of its live history
  */
 public record PeerRecord(
         @Wire(1) @Stored("logIndex") long logIndex,
         @Wire(2) @Stored("custody") CustodyRecord custody,
         @Wire(3) @Stored("snapshotIds") List<UUID> snapshotIds,
-        @Wire(4) @Stored("atFork") boolean atFork) {
+        @Wire(4) @Stored("atFork") boolean atFork,
+        @Wire(5) @Stored("branchSnapshotId") @Nullable UUID branchSnapshotId) {
+
+    public PeerRecord(long logIndex, CustodyRecord custody, List<UUID> snapshotIds, boolean atFork) {
+        this(logIndex, custody, snapshotIds, atFork, null);
+    }
+
+    /** Returns the snapshot on which the sender would stage a delta. */
+    public @Nullable UUID findDeltaBaseId() {
+        return custody.isStandby() ? snapshotIds.getLast() : branchSnapshotId;
+    }
     /**
      * Returns whether this record is not earlier than {@code known} and says something else. Two records differ at one
      * index if the sender was restored from old media, and its log has since grown back to that index.
@@ -25,7 +36,8 @@ public record PeerRecord(
     public boolean supersedes(@Nullable PeerRecord known) {
         return known == null
                 || (logIndex >= known.logIndex
-                        && !known.equals(new PeerRecord(known.logIndex, custody, snapshotIds, atFork)));
+                        && !known.equals(
+                                new PeerRecord(known.logIndex, custody, snapshotIds, atFork, branchSnapshotId)));
     }
 
     /** Returns the newest snapshot that both regions retain, or null if there is none. */

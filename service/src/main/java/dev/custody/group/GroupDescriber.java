@@ -17,7 +17,6 @@ import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
-import dev.custody.model.PeerBranchStatus;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -71,9 +70,7 @@ record GroupDescriber(
                         : fork.snapshot().timeMillis(),
                 state.findLastWriteMillis(),
                 transfers.getCeilingBytesPerSecond(),
-                custody.isSplit()
-                        ? new PeerBranchStatus(mirror.computeAgeSeconds(), 0, divergedSize.dataBytes(), 0, null)
-                        : null);
+                mirror.describeBranches(divergedSize.dataBytes()));
     }
 
     GroupReply.Detail buildDetail(@Nullable String afterBackupId) {

@@ -81,10 +81,11 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         var otherGroups = new OtherGroups(context, shard.groups());
         this.reader = new DiskReader(context);
         this.servers = new ServerControl(context, shard.context().servers());
-        this.mirror = new GroupMirror(context, writeTimes, servers, shard.transfers(), shard.scans(), shard.ticker());
+        this.mirror = new GroupMirror(
+                context, writeTimes, servers, shard.transfers(), shard.scans(), shard.ticker(), shard.branchBudget());
         this.lag = new LagControl(context, mirror, shard.transfers());
         this.startWaiter = new ServerStartWaiter(context, mirror, servers, otherGroups);
-        this.commands = new CustodyCommands(context, mirror, servers, shard.reservations());
+        this.commands = new CustodyCommands(context, mirror, servers, shard.reservations(), shard.branchBudget());
         this.resyncs = new ResyncRequests(context, mirror, resyncDataBytes, shard.transfers());
         this.failoverSource = new FailoverSource(context, mirror, servers);
         this.failoverTarget = new FailoverTarget(context, mirror);

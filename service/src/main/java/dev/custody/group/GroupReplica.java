@@ -8,6 +8,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.CommandCodec;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.PeerBranch;
 import dev.custody.group.state.StateSize;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
@@ -41,8 +42,10 @@ final class GroupReplica implements StateMachine {
         this.writeTimes = new WriteTimes(shard.context().loop(), state.getChain());
         this.shard = shard;
         recordSize(encodedState);
+        recordBranchSize();
         layers.setStagingLayerSource(() -> {
-            SnapshotChain.Staging staging = state.getChain().getStaging();
+            SnapshotChain destination = state.findDeltaDestination();
+            SnapshotChain.Staging staging = destination == null ? null : destination.getStaging();
             return staging == null ? Layers.EMPTY : staging.layerId();
         });
         layers.setFoldTargetSource(() -> state.getCustody().atFork()
@@ -56,6 +59,7 @@ final class GroupReplica implements StateMachine {
         if (command instanceof GroupCommand.StageChunk chunk
                 && state.getCustody().atFork()) {
             resyncDataBytes.addBytes(shard.context().loop().getMonotonicMillis(), chunk.dataBytes());
+            shard.branchBudget().recordResyncChunk();
         }
         notifyFailpoints(command);
         state.apply(entry.index(), command, new EntryEditor(layers, entry));
@@ -64,6 +68,7 @@ final class GroupReplica implements StateMachine {
         } else {
             writeTimes.recordChain();
             layers.retainLayers(state.listRetainedLayerIds());
+            recordBranchSize();
             if (addsOrDropsSpec(command)) {
                 recordSize(state.encode());
             }
@@ -117,6 +122,12 @@ final class GroupReplica implements StateMachine {
         } else if (committed instanceof GroupCommand.StageChunk chunk) {
             (chunk.completed() == null ? Failpoint.AFTER_STAGING : Failpoint.AFTER_DELTA_COMMIT).notifyHandler(groupId);
         }
+    }
+
+    private void recordBranchSize() {
+        PeerBranch branch = state.getBranch();
+        shard.branchBudget()
+                .recordDiscardableBytes(groupId, branch.awaitsAdoption() ? 0 : branch.estimateDataBytes(layers));
     }
 
     private void recordSize(byte[] encodedState) {

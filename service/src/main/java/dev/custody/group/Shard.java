@@ -4,6 +4,8 @@ import dev.custody.custody.PeerRecord;
 import dev.custody.group.command.SpaceReservations;
 import dev.custody.group.delta.ChunkRelay;
 import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.primary.BranchBudget;
+import dev.custody.group.primary.NodeBranchLoad;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.ShardContext;
@@ -44,11 +46,12 @@ public final class Shard {
     private final ChunkRelay chunkRelay;
     private final LocalClients localClients = new LocalClients();
 
-    public Shard(ShardContext context, ShardStore store, TransferScheduler transfers) {
+    public Shard(ShardContext context, ShardStore store, TransferScheduler transfers, NodeBranchLoad branchLoad) {
         this.context = context;
         Map<UUID, GroupPrimary> primaries = new LinkedHashMap<>();
         DeferredTasks deferredTasks = new DeferredTasks(context.loop());
         this.client = new RoutingGroupClient(context.loop(), deferredTasks, context.regionNetwork(), context.catalog());
+        var reservations = new SpaceReservations();
         this.services = new ShardServices(
                 context,
                 store,
@@ -58,7 +61,8 @@ public final class Shard {
                 new WriteAdmission(context.loop(), store, transfers.getWaitTimes()),
                 deferredTasks,
                 new ScanQueue(context.loop(), store),
-                new SpaceReservations(),
+                reservations,
+                new BranchBudget(context.loop(), store, branchLoad, reservations::getTotalBytes),
                 new PrimaryTicker(context.loop(), deferredTasks, context.linkNetwork(), primaries.values()),
                 primaries);
 
@@ -82,6 +86,7 @@ public final class Shard {
         context.linkNetwork().registerHandler(MirrorMessage.class, this::handleMirrorMessage);
         replicaManager.start();
         services.ticker().start();
+        services.branchBudget().start();
     }
 
     public ReplicaManager getReplicaManager() {

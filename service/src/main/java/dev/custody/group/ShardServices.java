@@ -2,6 +2,7 @@ package dev.custody.group;
 
 import dev.custody.group.command.SpaceReservations;
 import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.ShardContext;
@@ -24,5 +25,6 @@ record ShardServices(
         DeferredTasks deferredTasks,
         ScanQueue scans,
         SpaceReservations reservations,
+        BranchBudget branchBudget,
         PrimaryTicker ticker,
         Map<UUID, GroupPrimary> primaries) {}

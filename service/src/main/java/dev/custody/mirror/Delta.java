@@ -24,7 +24,7 @@ public record Delta(
         return epoch == 0;
     }
 
-    boolean isOlderThan(Delta other) {
+    public boolean isOlderThan(Delta other) {
         return epoch != other.epoch ? epoch < other.epoch : sequence < other.sequence;
     }
 }

@@ -1,7 +1,5 @@
 package dev.custody.mirror;
 
-import dev.custody.model.Backup;
-import dev.custody.model.LostRange;
 import dev.custody.model.Wire;
 import dev.custody.replication.PayloadSharing;
 import dev.custody.transport.Message;
@@ -117,42 +115,6 @@ public sealed interface MirrorMessage extends Message {
                     newPayload,
                     bypassesLog,
                     completed);
-        }
-    }
-
-    /** Asks the peer to store a backup, which then crosses as a delta from a snapshot that both regions retain. */
-    @Wire(9)
-    record CopyOffer(
-            @Wire(1) UUID groupId,
-            @Wire(2) UUID copyId,
-            @Wire(3) UUID baseSnapshotId,
-            @Wire(4) Backup label,
-            @Wire(5) Layout layout)
-            implements MirrorMessage {}
-
-    @Wire(10)
-    record CopyAnswer(
-            @Wire(1) UUID groupId,
-            @Wire(2) UUID copyId,
-            @Wire(3) State state,
-            @Wire(4) long stagedAddress,
-            @Wire(5) List<LostRange> lostRanges)
-            implements MirrorMessage {
-        /** The receiver's committed state. */
-        public enum State {
-            @Wire(1)
-            STAGING,
-            @Wire(2)
-            COMPLETE,
-            @Wire(3)
-            UNKNOWN_BASE,
-            @Wire(4)
-            NO_SPACE,
-            /** Answers a chunk: the copy is complete or cannot go on, and an offer tells which. */
-            @Wire(5)
-            NOT_STAGING,
-            @Wire(6)
-            LIMIT_EXCEEDED
         }
     }
 

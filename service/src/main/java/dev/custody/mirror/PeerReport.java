@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A primary's committed view of a group, as sent to the peer region. Only {@code record} is logged there.
  *
- * @param stagedTargetId the snapshot whose delta is staged below {@code stagedAddress}
- * @param stagedBytes the data staged so far, during a resync; otherwise 0
+ * @param stagedTargetId the snapshot whose delta is staged below {@code stagedAddress}, on the disks or in a branch
+ * @param stagedBytes the data staged so far, during a resync or in a branch; otherwise 0
  * @param resyncPriority the priority that an operator gave the resync that is under way
  * @param hasSpace whether a standby has room for more of a delta
  * @param ageMillis the age of the sender's oldest write that its oldest snapshot lacks; 0 without one
- * @param unmirroredBytes an upper bound on the data that the sender would have to mirror
+ * @param unmirroredBytes an upper bound on the data that the sender would have to mirror, beyond its branch
  * @param storedBytes the same for a full copy
  * @param keptBackupIds the complete backups that the sender is not about to delete
  */
@@ -32,7 +32,8 @@ public record PeerReport(
         @Wire(9) long unmirroredBytes,
         @Wire(10) long storedBytes,
         @Wire(11) List<ServerCondition> serversNotRunning,
-        @Wire(12) List<String> keptBackupIds) {
+        @Wire(12) List<String> keptBackupIds,
+        @Wire(13) BranchReport branch) {
     /** Replaces the estimates by a count. That of a full copy also bounds a delta. */
     public PeerReport withCountedBytes(boolean isFullCopy, long dataBytes) {
         return new PeerReport(
@@ -47,6 +48,7 @@ public record PeerReport(
                 Math.min(unmirroredBytes, dataBytes),
                 isFullCopy ? dataBytes : storedBytes,
                 serversNotRunning,
-                keptBackupIds);
+                keptBackupIds,
+                branch);
     }
 }

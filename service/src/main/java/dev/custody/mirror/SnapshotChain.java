@@ -8,6 +8,7 @@ import dev.custody.model.Extent;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,10 @@ public final class SnapshotChain {
         return retained == null && snapshotId.equals(Snapshot.INITIAL.id())
                 ? new Retained(Snapshot.INITIAL, Layers.EMPTY, NEVER)
                 : retained;
+    }
+
+    public List<Retained> listSnapshots() {
+        return snapshots;
     }
 
     public List<UUID> listSnapshotIds() {
@@ -183,6 +188,33 @@ public final class SnapshotChain {
         if (index > 0) {
             snapshots = List.copyOf(snapshots.subList(index, snapshots.size()));
         }
+    }
+
+    /**
+     * Drops the snapshots before the one in the peer's branch, except the oldest and the candidates for the fork, which
+     * {@code peerSnapshotIds} has. Their writes still count as unmirrored.
+     */
+    public void acknowledgeBranch(UUID branchSnapshotId, List<UUID> peerSnapshotIds) {
+        int branchIndex = listSnapshotIds().indexOf(branchSnapshotId);
+        List<Retained> kept = new ArrayList<>();
+        long oldestWriteMillis = NEVER;
+        for (int index = 0; index < snapshots.size(); index++) {
+            Retained retained = snapshots.get(index);
+            oldestWriteMillis = Math.min(oldestWriteMillis, retained.oldestWriteMillis());
+            if (index == 0
+                    || index >= branchIndex
+                    || peerSnapshotIds.contains(retained.snapshot().id())) {
+                kept.add(new Retained(retained.snapshot(), retained.layerId(), oldestWriteMillis));
+                oldestWriteMillis = NEVER;
+            }
+        }
+        snapshots = List.copyOf(kept);
+    }
+
+    /** Replaces the history by the newest snapshot of {@code branch}, and continues the delta that is staged there. */
+    public void adoptHistory(SnapshotChain branch) {
+        resetTo(branch.getNewest());
+        staging = branch.staging;
     }
 
     /** Points the disks and the spec at {@code retained}, and forgets the rest of the history. */

@@ -56,7 +56,11 @@ public enum JobAction {
     RESTORE_IN_PLACE,
     @Wire(16)
     @Stored("RESTORE_AS_GROUP")
-    RESTORE_AS_GROUP;
+    RESTORE_AS_GROUP,
+    /** Keeps the newest snapshot that the peer mirrored during a split as a backup. */
+    @Wire(17)
+    @Stored("KEEP_BRANCH")
+    KEEP_BRANCH;
 
     public boolean isStandDown() {
         return this == RESYNC || this == RESEED;

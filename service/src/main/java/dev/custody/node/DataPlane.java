@@ -7,6 +7,7 @@ import dev.custody.group.Shard;
 import dev.custody.group.delta.TransferOptions;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.AuditSink;
+import dev.custody.group.primary.NodeBranchLoad;
 import dev.custody.group.primary.ShardContext;
 import dev.custody.group.rpc.AttachmentLister;
 import dev.custody.group.rpc.GroupClient;
@@ -60,6 +61,7 @@ final class DataPlane implements GroupClient, AttachmentLister {
     private final LinkCoordinator linkCoordinator;
     private final ProcessDriver serverDriver;
     private final ShardInstruments instruments = new ShardInstruments();
+    private final NodeBranchLoad branchLoad = new NodeBranchLoad();
     private final GracefulShutdown shutdown = new GracefulShutdown();
     private final CompletableFuture<GroupClient> groupClient = new CompletableFuture<>();
     private final CompletableFuture<List<AttachmentLister>> attachmentListers = new CompletableFuture<>();
@@ -185,7 +187,7 @@ final class DataPlane implements GroupClient, AttachmentLister {
                 linkNetwork,
                 linkCoordinator.attachShard(shardIndex, loop, regionNetwork),
                 TransferOptions.DEFAULT.withSkippingOfUnchangedBlocks(configuration.skipUnchangedBlocks()));
-        Shard shard = new Shard(context, store, transfers);
+        Shard shard = new Shard(context, store, transfers, branchLoad);
         shard.start();
         instruments.probeLoop(loop);
         instruments.addWaitTimes(shard.getWriteWaitTimes(), transfers.getWaitTimes());

@@ -169,7 +169,7 @@ final class FollowerSet {
     }
 
     /** Returns the space on the fullest replica that commits wait for, this one included. */
-    private long findMinAvailableBytes() {
+    long findMinAvailableBytes() {
         long availableBytes = context.store().getAvailableBytes();
         for (FollowerProgress follower : followers.values()) {
             if (follower.isNearlyCaughtUp() || isRequired(follower.getNode())) {

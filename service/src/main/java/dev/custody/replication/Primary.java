@@ -72,6 +72,11 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     @Override
+    public long getMinAvailableBytes() {
+        return followers.findMinAvailableBytes();
+    }
+
+    @Override
     public boolean requestSpace(long byteCount) {
         return !closed && followers.requestSpace(byteCount);
     }

@@ -19,6 +19,9 @@ public interface ReplicatedLog {
     /** Returns the space for block data that the group has if it continues on its two members with the most. */
     long getAvailableBytes();
 
+    /** Returns the space for block data on the fullest replica that commits wait for. */
+    long getMinAvailableBytes();
+
     /**
      * Returns whether {@code byteCount} of block data fit on every replica that commits wait for. If not, the members
      * without that space leave the in-sync set, provided that two others remain, so a later call may succeed.

@@ -34,6 +34,9 @@ public interface ShardStore {
     /** Returns the recently measured free space that block data may use, less a reserve and the next checkpoint's needs. */
     long getAvailableBytes();
 
+    /** Returns the size of that reserve. */
+    long getReservedBytes();
+
     /** Removes the group's replica, if any, whose {@link GroupStore} is then unusable. Durable through {@link #sync}. */
     void deleteGroup(UUID groupId);
 

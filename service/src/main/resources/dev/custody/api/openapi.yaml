@@ -589,7 +589,8 @@ components:
     JobAction:
       type: string
       enum: [takeover, release, resync, reseed, failover, pause_mirror, resume_mirror, delete_group, start_drill,
-             stop_drill, hold_backup, unhold_backup, delete_backup, copy_backup, restore_in_place, restore_as_group]
+             stop_drill, hold_backup, unhold_backup, delete_backup, copy_backup, restore_in_place, restore_as_group,
+             keep_branch]
     JobTarget:
       type: object
       additionalProperties: false

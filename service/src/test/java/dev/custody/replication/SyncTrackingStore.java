@@ -79,6 +79,11 @@ final class SyncTrackingStore implements ShardStore {
     }
 
     @Override
+    public long getReservedBytes() {
+        return delegate.getReservedBytes();
+    }
+
+    @Override
     public long getAvailableBytes() {
         return delegate.getAvailableBytes();
     }

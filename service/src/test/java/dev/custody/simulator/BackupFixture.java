@@ -12,7 +12,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 
-/** A resolved split in which each side wrote a range of its own. South survived, and north holds the backup. */
+/** A resolved split in which each side wrote a range of its own. South survived, and north alone holds the backup. */
 final class BackupFixture {
     static final int DISK_BYTES = 1 << 20;
     static final int LOSER_BYTES = 160 * Blocks.BLOCK_BYTES;
@@ -26,7 +26,7 @@ final class BackupFixture {
     final ModelDisk survivor;
 
     BackupFixture(long seed) {
-        pair = new PairFixture(seed, DISK_BYTES);
+        pair = new PairFixture(seed, DISK_BYTES, false);
         north = pair.north;
         south = pair.south;
         pair.cutLink();

@@ -31,6 +31,10 @@ final class ContinuityChecks implements ClientChecks {
         return expectedBackups;
     }
 
+    void recordRestore(byte[] backupImage) {
+        oracle.recordRestore(oracle.identifyImage(backupImage, "the restored backup"));
+    }
+
     @Override
     public Consumer<Version> beginAttach(Detail detail, Version acknowledged, List<Version> unanswered) {
         Version mirrored = oracle.getMirroredVersion();

@@ -80,9 +80,10 @@ final class FieldReportsTest {
             site.region().listNodes().forEach(node -> node.getProcess().loop().stepWallClock(Duration.ofDays(3_650)));
         }
         pair.scheduler.runFor(Duration.ofMinutes(10));
+        long survivorEpoch = pair.south.awaitStatus(GROUP_NAME).epoch();
         var sentBlockCount = new AtomicLong();
         pair.link.setDropFilter(message -> {
-            if (message instanceof DeltaChunk chunk) {
+            if (message instanceof DeltaChunk chunk && chunk.delta().epoch() == survivorEpoch) {
                 sentBlockCount.addAndGet(chunk.payload().blocks().getDataBlockCount());
             }
             return false;

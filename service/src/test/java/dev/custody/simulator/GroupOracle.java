@@ -22,6 +22,7 @@ final class GroupOracle {
     private final Map<ByteBuffer, Version> versionsByImage = new HashMap<>();
     private final Version initialVersion;
     private Version mirroredVersion;
+    private Version restoredVersion;
     private String mirroredEvidence = "the initial state";
     private String enforcingRegionName = "";
     private long enforcementStartMillis = Long.MAX_VALUE;
@@ -76,7 +77,8 @@ final class GroupOracle {
         return mirroredVersion;
     }
 
-    void recordMirrored(Version version, String evidence) {
+    void recordMirrored(Version claimed, String evidence) {
+        Version version = removeReplacedWrites(claimed);
         if (version.includes(mirroredVersion)) {
             mirroredEvidence = evidence;
             mirroredVersion = version;
@@ -84,6 +86,18 @@ final class GroupOracle {
         assertThat(mirroredVersion.includes(version))
                 .as("%s: both %s and %s were reported as mirrored", groupName, version, mirroredVersion)
                 .isTrue();
+    }
+
+    /** An operator is about to replace the disks by {@code restored}, and so gives up the mirrored writes that it lacks. */
+    void recordRestore(Version restored) {
+        restoredVersion = restored;
+        mirroredVersion = removeReplacedWrites(mirroredVersion);
+    }
+
+    private Version removeReplacedWrites(Version version) {
+        return restoredVersion == null || version.includes(restoredVersion)
+                ? version
+                : version.findCommonAncestor(restoredVersion);
     }
 
     /** Returns null if another version already has this image. */

@@ -38,6 +38,10 @@ final class PairFixture {
     }
 
     PairFixture(long seed, int diskBytes) {
+        this(seed, diskBytes, true);
+    }
+
+    PairFixture(long seed, int diskBytes, boolean splitMirroring) {
         scheduler = new Scheduler(seed);
         link = new NetworkFabric(scheduler);
         north = Site.create(scheduler, new RegionPair("north", "south", true), link, List.of(), _ -> {});
@@ -46,7 +50,8 @@ final class PairFixture {
                 .map(name -> new DiskSpec(name, diskBytes))
                 .toList();
         ServerSpec server = new ServerSpec("db", 1, null, Map.of(), Map.of(), disks);
-        GroupSpec spec = new GroupSpec(GROUP_NAME, 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server));
+        GroupSpec spec = new GroupSpec(
+                GROUP_NAME, 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server), null, splitMirroring);
         north.region().placeGroup(GROUP_NAME);
         assertThat(north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false))
                         .result()

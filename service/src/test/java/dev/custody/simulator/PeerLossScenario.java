@@ -71,13 +71,16 @@ final class PeerLossScenario {
         int jobCount = active.operator().listJobs().size();
 
         DiskClient client = remaining.clients().get(groupName);
-        // Only a complete delta of newer custody supersedes the region's own writes.
-        Version expected = client.getAttachedEpoch() >= transferredEpoch ? client.getAcknowledged() : mirrored;
+        Version acknowledged = client.getAcknowledged();
+        boolean wasNewerDeltaSent = client.getAttachedEpoch() < transferredEpoch;
         Site replacement = random.nextBoolean() ? replaceRegion() : null;
         if (replacement != null && !remaining.operator().isIdle(JobAction.FAILOVER)) {
             failBackFrom(replacement);
         }
-        activateGroup();
+        boolean recoveredFromDelta = activateGroup();
+        // Only a complete delta of newer custody on the disks, and not in a branch, supersedes the region's own writes.
+        Version expected =
+                wasNewerDeltaSent && (recoveredFromDelta || !acknowledged.includes(mirrored)) ? mirrored : acknowledged;
         List<Job> changeJobs = active.operator().listJobs().subList(earlierJobCount, jobCount);
         Job restore = findUnrefusedJob(changeJobs, JobAction.RESTORE_IN_PLACE);
         if (restore != null) {
@@ -204,8 +207,8 @@ final class PeerLossScenario {
         }
     }
 
-    /** A stand-down refuses the takeover until its servers have stopped. */
-    private void activateGroup() {
+    /** A stand-down refuses the takeover until its servers have stopped. Returns whether it recovered from a delta. */
+    private boolean activateGroup() {
         long deadlineMillis = deployment.scheduler.getTimeMillis() + Site.RECOVERY_TIMEOUT.toMillis();
         CommandResult takeover;
         do {
@@ -217,6 +220,12 @@ final class PeerLossScenario {
                 .isEqualTo(Outcome.DONE);
         deployment.record(takeover.message());
         if (takeover.backupId() != null) {
+            if (takeover.message().contains("mirrored during the split")
+                    && remaining.checks().containsKey(groupName)) {
+                // The adopted branch must hold all that was reported as mirrored, before the restore replaces it.
+                remaining.awaitVerifiedDisks(groupName);
+                remaining.checks().get(groupName).recordRestore(remaining.readImage(groupName, takeover.backupId()));
+            }
             // The group's client attaches as soon as the region is active, so the restore needs force.
             CommandResult restore = remaining.runJob(
                     groupName, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(takeover.backupId()));
@@ -224,6 +233,8 @@ final class PeerLossScenario {
                     .as("restore without the peer: %s", restore)
                     .isEqualTo(Outcome.DONE);
         }
+        return takeover.message().contains("recovered from a snapshot")
+                || takeover.message().contains("recovered from the final snapshot");
     }
 
     /** Only the region that deleted the group has its final state. */

@@ -54,7 +54,11 @@ final class RandomOperations {
             case 6 -> cutLinkForLong();
             case 7, 8 -> submitJob(site, groupName, JobAction.TAKEOVER);
             case 9 -> submitJob(site, groupName, random.nextBoolean() ? JobAction.RELEASE : JobAction.RESEED);
-            case 10, 11, 12 -> submitInBothRegions(groupName, JobAction.RESYNC);
+            case 10 -> {
+                submitInBothRegions(groupName, JobAction.KEEP_BRANCH);
+                submitInBothRegions(groupName, JobAction.RESYNC);
+            }
+            case 11, 12 -> submitInBothRegions(groupName, JobAction.RESYNC);
             case 13, 14, 15 -> applyPlan(site, groupName);
             case 16, 17 -> submitInBothRegions(groupName, JobAction.FAILOVER);
             case 18, 19 -> site.operator().retryOrCancelJob();

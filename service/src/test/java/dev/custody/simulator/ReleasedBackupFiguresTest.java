@@ -4,11 +4,14 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.mirror.BranchReport;
 import dev.custody.mirror.ChunkPayload;
+import dev.custody.mirror.CopyOffer;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.Layout;
-import dev.custody.mirror.MirrorMessage.CopyOffer;
+import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.mirror.PeerReport;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
@@ -28,11 +31,20 @@ final class ReleasedBackupFiguresTest {
     private static final Duration COMMIT_DURATION = Duration.ofMillis(150);
 
     private final PairFixture pair = new PairFixture();
+    private PeerReport southReport;
 
     @Test
     void showsAllDataOfEachBackupWhileAnotherAwaitsItsComparison() {
+        pair.link.setDropFilter(message -> {
+            if (message instanceof MirrorMessage.CustodyAnswer answer
+                    && answer.report().record().custody().isStandby()) {
+                southReport = answer.report();
+            }
+            return false;
+        });
         pair.writeBytes(pair.north, DATA_BYTES);
         pair.awaitMirrored();
+        pair.cutLink();
         Network sender = pair.link.attachNode(
                 new NodeId("south-mock", 1),
                 new SimulatedEventLoop(pair.scheduler),
@@ -72,7 +84,22 @@ final class ReleasedBackupFiguresTest {
                 false);
         String primaryName = pair.findPrimary(pair.north).getName();
 
-        sender.send(primaryName, new CopyOffer(groupId, copyId, baseId, label, Layout.create(detail.spec())));
+        var offer = new CopyOffer(copyId, baseId, label, Layout.create(detail.spec()), List.of(), false, false, 0);
+        var report = new PeerReport(
+                southReport.record(),
+                southReport.protection(),
+                null,
+                0,
+                0,
+                null,
+                true,
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                new BranchReport(false, List.of(), offer, null));
+        sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);
         Delta delta = Delta.identifyBackupCopy(baseId, copyId);
         var payload = new ChunkPayload(BlockBatch.EMPTY, null);

@@ -77,10 +77,11 @@ record RequestOracle(RegionRecord local, RegionRecord peer, BackupCatalog backup
 
     /** A copy and a deletion of one backup have no known order, so either outcome is legal then. */
     private void checkBackupList() {
-        Set<String> expectedIds =
-                local.listDoneJobs(JobAction.RESYNC, JobAction.RESEED, JobAction.RESTORE_IN_PLACE).stream()
-                        .map(job -> getResult(job).backupId())
-                        .collect(Collectors.toSet());
+        Set<String> expectedIds = local
+                .listDoneJobs(JobAction.RESYNC, JobAction.RESEED, JobAction.RESTORE_IN_PLACE, JobAction.KEEP_BRANCH)
+                .stream()
+                .map(job -> getResult(job).backupId())
+                .collect(Collectors.toSet());
         local.listOwnJobs().stream()
                 .filter(RegionRecord::hasKeptFinalState)
                 .forEach(job -> expectedIds.add(getResult(job).backupId()));
@@ -89,6 +90,9 @@ record RequestOracle(RegionRecord local, RegionRecord peer, BackupCatalog backup
         Set<String> allowedIds = new HashSet<>(expectedIds);
         peer.listDoneJobs(JobAction.RESYNC, JobAction.RESEED)
                 .forEach(job -> allowedIds.add(getResult(job).backupId()));
+        local.detail().backups().stream()
+                .filter(this::isBranchOfDeletedBackup)
+                .forEach(label -> allowedIds.add(label.id()));
         allowedIds.addAll(listTargetIds(peer.listOwnJobs().stream()
                 .filter(job -> getAction(job) == JobAction.COPY_BACKUP
                         && List.of(Outcome.DONE, Outcome.FAILED)
@@ -98,6 +102,14 @@ record RequestOracle(RegionRecord local, RegionRecord peer, BackupCatalog backup
                 .as("backups of %s", describeGroup())
                 .matches(ids -> ids.containsAll(expectedIds), "has all of " + expectedIds)
                 .isSubsetOf(allowedIds);
+    }
+
+    /** A branch is the last copy of a backup that the peer deleted before it had copied it. */
+    private boolean isBranchOfDeletedBackup(Backup label) {
+        return label.cause() == Backup.Cause.PEER_BRANCH
+                && listTargetIds(peer.listDoneJobs(JobAction.DELETE_BACKUP)).stream()
+                        .anyMatch(id ->
+                                backups.getContent(id).label().spannedEpochs().contains(label.epoch()));
     }
 
     private static List<String> listTargetIds(List<Job> jobs) {

@@ -5,6 +5,7 @@ import dev.custody.gateway.Gateway;
 import dev.custody.group.Shard;
 import dev.custody.group.delta.TransferOptions;
 import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.primary.NodeBranchLoad;
 import dev.custody.group.primary.ShardContext;
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.mirror.link.FlowScheduler;
@@ -76,7 +77,7 @@ final class SimulatedNode {
         TransferOptions options = TransferOptions.SMALL.withSkippingOfUnchangedBlocks(id.bootId() % 4 == 0);
         var transfers = new TransferScheduler(loop, context.linkNetwork(), flows, options);
         ShardStore store = DiskShardStore.open(loop, volume, StorageOptions.SMALL.withMaxStateBytes(maxStateBytes));
-        Shard shard = new Shard(context, store, transfers);
+        Shard shard = new Shard(context, store, transfers, new NodeBranchLoad());
         loop.execute(shard::start);
         process = new NodeProcess(
                 id,

@@ -75,6 +75,8 @@ record Site(
                 () -> region.listAuditEvents(groupName).stream()
                         .filter(event ->
                                 !List.of("begin_stand_down", "become_standby").contains(event.action()))
+                        .filter(event -> !(event.action().equals("keep_branch")
+                                && event.requestId().isEmpty()))
                         .filter(event -> List.of("started", "done").contains(event.outcome()))
                         .map(event -> event.action() + " " + event.requestId())
                         .collect(Collectors.toSet())

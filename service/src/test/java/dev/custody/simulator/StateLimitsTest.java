@@ -211,7 +211,8 @@ final class StateLimitsTest {
 
     @Test
     void limitsQueuedCopies() {
-        pair.link.setDropFilter(message -> message instanceof MirrorMessage.CopyOffer);
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk chunk
+                && chunk.delta().isBackupCopy());
         // A primary runs 32 changes at once, and its successor inherits their copies.
         for (int round = 0; round < 4; round++) {
             GroupReply.Status status =

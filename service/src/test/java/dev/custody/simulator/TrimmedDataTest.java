@@ -19,7 +19,7 @@ final class TrimmedDataTest {
     private static final int WRITTEN_BYTES = 2 << 20;
     private static final int SCATTERED_RANGE_COUNT = 21_000;
 
-    private final PairFixture pair = new PairFixture(1, 256 << 20);
+    private final PairFixture pair = new PairFixture(1, 256 << 20, false);
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

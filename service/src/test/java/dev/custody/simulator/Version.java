@@ -33,6 +33,14 @@ final class Version {
         return version.number == other.number;
     }
 
+    Version findCommonAncestor(Version other) {
+        Version version = this;
+        while (!other.includes(version)) {
+            version = version.parent;
+        }
+        return version;
+    }
+
     /** Returns the newest version of this one's history that was acknowledged before {@code timeMillis}. */
     Version findAcknowledgedBefore(long timeMillis) {
         Version version = this;

@@ -11,9 +11,7 @@ import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.Layout;
-import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.link.RateHistory;
-import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.DiskSpec;
@@ -131,28 +129,6 @@ final class MessageFuzzTest {
                         new GroupMessage.Call(id, 1, new GroupRequest.ReleaseOrigin("r")),
                         new GroupMessage.Call(
                                 id, 1, new GroupRequest.ListBackupChanges(new Attachment(0, 512, 0, "b"), 0)),
-                        new MirrorMessage.CopyOffer(
-                                id,
-                                id,
-                                id,
-                                new Backup(
-                                        "b",
-                                        "g",
-                                        "north",
-                                        1,
-                                        List.of(1L),
-                                        id,
-                                        0,
-                                        0,
-                                        "r",
-                                        "o",
-                                        spec,
-                                        0,
-                                        0L,
-                                        Backup.Cause.STAND_DOWN,
-                                        false),
-                                Layout.create(spec)),
-                        new MirrorMessage.CopyAnswer(id, id, MirrorMessage.CopyAnswer.State.STAGING, 0, List.of()),
                         new GroupMessage.Call(id, 1, new GroupRequest.PrioritizeResync("r", 1, 1)),
                         new GroupMessage.Call(id, 1, new GroupRequest.GetResyncProgress("r", 1)),
                         new GroupMessage.Response(1, new GroupReply.Acknowledged()),

@@ -65,7 +65,7 @@ public record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
 
     private void logDeletion(AttemptRun run, String backupId, String messageSuffix) {
         if (!run.attempt().dryRun()) {
-            mirror.getCopySender().cancelCopies(backupId);
+            mirror.getCopyQueue().cancelCopies(backupId);
         }
         run.finish(
                 CommandResults.createDone(

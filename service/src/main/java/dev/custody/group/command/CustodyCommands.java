@@ -10,6 +10,7 @@ import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
+import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
@@ -20,6 +21,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.rpc.GroupRequest.Attempt;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.PeerBranch;
 import dev.custody.group.state.RequestTable;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.Snapshot;
@@ -31,6 +33,7 @@ import dev.custody.model.Outcome;
 import dev.custody.runtime.Failpoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,7 @@ public final class CustodyCommands {
 
     private final PrimaryContext context;
     private final SpaceReservations reservations;
+    private final BranchBudget branchBudget;
     private final GroupMirror mirror;
     private final ServerControl servers;
     private final ReleaseCompletion releases;
@@ -52,9 +56,14 @@ public final class CustodyCommands {
     private @Nullable List<String> unstoppedServersAtSeal;
 
     public CustodyCommands(
-            PrimaryContext context, GroupMirror mirror, ServerControl servers, SpaceReservations reservations) {
+            PrimaryContext context,
+            GroupMirror mirror,
+            ServerControl servers,
+            SpaceReservations reservations,
+            BranchBudget branchBudget) {
         this.context = context;
         this.reservations = reservations;
+        this.branchBudget = branchBudget;
         this.mirror = mirror;
         this.servers = servers;
         this.releases = new ReleaseCompletion(context, mirror);
@@ -92,7 +101,27 @@ public final class CustodyCommands {
         if (!isStandDownAllowedLocally(run, request)) {
             return;
         }
-        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> handlePeerReport(run, request, report, false));
+        checkPeer(run, request, null);
+    }
+
+    /** An answer that a snapshot of the branch has overtaken cannot list it, so the query is repeated. */
+    private void checkPeer(AttemptRun run, GroupRequest.StandDown request, @Nullable UUID countedForkId) {
+        PeerBranch branch = context.getProposed().getBranch();
+        UUID newestIdAtQuery = branch.findNewestId();
+        Consumer<@Nullable PeerReport> callback = report -> {
+            if (report != null
+                    && !Objects.equals(newestIdAtQuery, branch.findNewestId())
+                    && !branch.isListedIn(report.record().snapshotIds())) {
+                checkPeer(run, request, countedForkId);
+            } else {
+                handlePeerReport(run, request, report, countedForkId != null);
+            }
+        };
+        if (countedForkId == null) {
+            mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, callback);
+        } else {
+            mirror.readCountedReport(countedForkId, callback);
+        }
     }
 
     private void handlePeerReport(
@@ -188,17 +217,16 @@ public final class CustodyCommands {
         UUID forkSnapshotId = request.reseed()
                 ? Snapshot.INITIAL.id()
                 : peer.findFork(context.getProposed().getChain().listSnapshotIds());
-        long requiredBytes = request.reseed() ? report.storedBytes() : report.unmirroredBytes();
+        var size = ResyncSize.compute(context, report, forkSnapshotId, request.reseed());
         if (run.refuseIfPresent(
                 rules.checkStandDownAgainstPeer(getCustody(), forkSnapshotId, peer, request.expectedPeerTakeoverId()),
                 peerTakeoverId)) {
             return;
         }
-        Refusal spaceRefusal = rules.checkSpace(requiredBytes, countUnreservedBytes());
+        Refusal spaceRefusal = rules.checkSpace(size.requiredBytes(), countUnreservedBytes(size.adoptedBytes()));
         if (spaceRefusal != null && !isCounted) {
             // The peer's estimate includes data that was overwritten or trimmed later.
-            mirror.readCountedReport(
-                    requireNonNull(forkSnapshotId), counted -> handlePeerReport(run, request, counted, true));
+            checkPeer(run, request, requireNonNull(forkSnapshotId));
             return;
         }
         if (run.refuseIfPresent(spaceRefusal, peerTakeoverId)) {
@@ -226,9 +254,11 @@ public final class CustodyCommands {
                 : new CommandResult(Outcome.RUNNING, null, message, epoch, peerTakeoverId, demotion.backupId());
         if (!attempt.dryRun()) {
             hasReservation = true;
-            reservations.reserveSpace(context.getGroupId(), requiredBytes);
+            reservations.reserveSpace(context.getGroupId(), size.requiredBytes());
         }
-        run.finish(result, entry -> new GroupCommand.BeginStandDown(entry, demotion, requiredBytes));
+        run.finish(
+                result,
+                entry -> new GroupCommand.BeginStandDown(entry, demotion, size.deltaBytes(), size.adoptsBranch()));
     }
 
     /**
@@ -260,6 +290,8 @@ public final class CustodyCommands {
 
     void sealStandDown() {
         Failpoint.BEFORE_SEAL.notifyHandler(context.getGroupId());
+        // A resync can end with its seal, after which a running release could not tell it from a handover.
+        releases.advance();
         List<String> unstoppedServers = requireNonNull(unstoppedServersAtSeal);
         unstoppedServersAtSeal = null;
         isStoppingForSeal = false;
@@ -274,15 +306,19 @@ public final class CustodyCommands {
                 begun.result().peerTakeoverId(),
                 demotion.backupId());
         RequestTable.Entry finished = begun.withResult(result, context.getLoop().getWallClockMillis());
-        context.propose(new GroupCommand.Seal(finished, context.getRegions().localRegion()), SnapshotChain.ERASURE);
+        UUID copyId = context.getProposed().usesSplitMirroring() ? context.generateId() : null;
+        context.propose(
+                new GroupCommand.Seal(finished, context.getRegions().localRegion(), copyId), SnapshotChain.ERASURE);
     }
 
     private @Nullable PlanRules findPlanRules(GroupRequest.StandDown request) {
         return request.planned() == null ? null : new PlanRules(context.getRules(), request.planned());
     }
 
-    private long countUnreservedBytes() {
-        return Math.max(0, context.getLog().getAvailableBytes() - reservations.getTotalBytes());
+    /** Branches count as free, except the resync's own {@code adoptedBytes}, because its chunks displace them. */
+    private long countUnreservedBytes(long adoptedBytes) {
+        long discardableBytes = Math.max(0, branchBudget.getDiscardableBytes() - adoptedBytes);
+        return Math.max(0, context.getLog().getAvailableBytes() + discardableBytes - reservations.getTotalBytes());
     }
 
     public AttemptRun createRun(Attempt attempt, JobAction action, Consumer<GroupReply> respond) {

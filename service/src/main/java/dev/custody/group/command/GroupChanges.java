@@ -15,6 +15,7 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.PeerBranch;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.Backup;
@@ -22,6 +23,7 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -69,6 +71,7 @@ public final class GroupChanges {
             case DELETE_BACKUP ->
                 new BackupDeletions(context, mirror)
                         .deleteBackup(run, requireNonNull(backupId), target.requirePeerCopy());
+            case KEEP_BRANCH -> keepBranch(run);
             case COPY_BACKUP -> copyBackup(run, requireNonNull(backupId));
             case RESTORE_IN_PLACE -> {
                 StoredBackup backup = getBackup(target);
@@ -104,9 +107,32 @@ public final class GroupChanges {
     private void copyBackup(AttemptRun run, String backupId) {
         mirror.runAfterContactAttempt(() -> {
             if (isAllowed(run, () -> rules.checkBackupExists(backupId))) {
-                mirror.getCopySender().copyBackup(run, backupId);
+                mirror.getCopyQueue().copyBackup(run, backupId);
             }
         });
+    }
+
+    /** The branch stays open, because its source may return. */
+    private void keepBranch(AttemptRun run) {
+        if (!isAllowed(run, rules::checkBranchBackup)) {
+            return;
+        }
+        PeerBranch branch = context.getProposed().getBranch();
+        String backupId = requireNonNull(branch.deriveBackupId());
+        String peerRegion = context.getRegions().peerRegion();
+        Instant snapshotTime = Instant.ofEpochMilli(
+                requireNonNull(branch.findSnapshot()).snapshot().timeMillis());
+        String message = "backup %s holds the disks of %s as of %s; later writes are missing"
+                .formatted(backupId, peerRegion, snapshotTime);
+        run.finish(
+                new CommandResult(
+                        Outcome.DONE,
+                        null,
+                        message,
+                        getEpoch(),
+                        null,
+                        run.attempt().dryRun() ? null : backupId),
+                entry -> new GroupCommand.KeepBranch(entry, backupId, peerRegion, entry.timeMillis()));
     }
 
     private void setHold(AttemptRun run, StoredBackup backup, boolean held) {

@@ -65,7 +65,7 @@ final class ReleaseCompletion {
         if (isDelivered) {
             return createResult(entry.result(), Outcome.DONE, null, "");
         }
-        if (!isCurrentRelease) {
+        if (!isCurrentRelease || custody.demotion() != null) {
             return createFailure(
                     entry,
                     "{peer} had not confirmed the final snapshot when custody changed again in {local}. Next: custody group show {group}");

@@ -9,7 +9,7 @@ public final class SpaceReservations {
     private final Map<UUID, Long> bytesByGroup = new HashMap<>();
     private long totalBytes;
 
-    long getTotalBytes() {
+    public long getTotalBytes() {
         return totalBytes;
     }
 

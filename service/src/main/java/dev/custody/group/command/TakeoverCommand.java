@@ -110,6 +110,9 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
         if (getSource() == RecoverySource.FINAL_SNAPSHOT) {
             return ", recovered from the final snapshot of the release, which holds every write";
         }
+        if (getCustody().atFork() && context.getProposed().getResync().hasAdoptedSnapshot()) {
+            return ", recovered from the last snapshot that {peer} mirrored during the split, without the later writes of {peer}";
+        }
         if (getCustody().atFork()) {
             return ", recovered from the fork of an incomplete resync, without the later writes of {peer}";
         }

@@ -1,30 +1,78 @@
 package dev.custody.group.delta;
 
 import dev.custody.custody.RegionCustody;
+import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.PeerBranch;
+import dev.custody.mirror.CopyProgress;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.PeerChannel;
+import dev.custody.mirror.PeerReport;
+import dev.custody.mirror.SnapshotChain;
+import dev.custody.mirror.SnapshotChain.Staging;
 import dev.custody.model.Blocks;
 import dev.custody.runtime.Failpoint;
 import dev.custody.runtime.flow.RateEstimator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Stages a delta's chunks in the standby's log. The disks stay at the previous snapshot until the last one commits. */
+/**
+ * Stages the peer's deltas in the log: for a standby's disks, the peer branch or a backup's copy. Each stays at its previous
+ * snapshot until the last chunk commits. A delta does not say which of the first two it is for, so it continues across a seal.
+ */
 public final class DeltaReceiver implements ChunkReceiver.Target {
     private final PrimaryContext context;
     private final ScanQueue scans;
     private final PeerChannel channel;
+    private final BranchBudget budget;
     private final ChunkReceiver chunks;
+    private final CopyTarget copyTarget;
+    private final ChunkReceiver copyChunks;
     private final RateEstimator resyncLinkBytes = new RateEstimator(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
+    private long peerUnmirroredBytes;
 
-    public DeltaReceiver(PrimaryContext context, PeerChannel channel, TransferScheduler transfers, ScanQueue scans) {
+    public DeltaReceiver(
+            PrimaryContext context,
+            PeerChannel channel,
+            TransferScheduler transfers,
+            ScanQueue scans,
+            BranchBudget budget) {
         this.context = context;
         this.scans = scans;
         this.channel = channel;
         this.chunks = new ChunkReceiver(context, this, transfers);
+        this.budget = budget;
+        this.copyTarget = new CopyTarget(context, channel, budget, () -> canBranchGrow(context.getProposed()));
+        this.copyChunks = new ChunkReceiver(context, copyTarget, transfers);
+    }
+
+    public void handleReport(PeerReport report) {
+        peerUnmirroredBytes = report.unmirroredBytes();
+        copyTarget.handleOffer(report.branch().offer());
+    }
+
+    public @Nullable CopyProgress describeCopyProgress() {
+        return copyTarget.describeProgress();
+    }
+
+    /** An empty branch starts only if all the peer's changes fit. A stand-down has reserved the space for its own. */
+    public boolean canBranchGrow(GroupState state) {
+        PeerBranch branch = state.getBranch();
+        if (branch.getFork() == null
+                || branch.belongsToBackup()
+                || state.getCustody().current().isStandby()) {
+            return false;
+        }
+        if (state.getCustody().demotion() != null) {
+            return branch.awaitsAdoption() && hasSpace();
+        }
+        boolean isEmpty = branch.findSnapshot() == null && branch.findStaging() == null;
+        return state.usesSplitMirroring() && budget.hasSpareSpace(context.getLog(), isEmpty ? peerUnmirroredBytes : 0);
     }
 
     /** One full member does not count: it refuses chunks only until it has left the in-sync set. */
@@ -37,6 +85,10 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     }
 
     public void handleChunk(String peerNode, DeltaChunk chunk) {
+        if (chunk.delta().isBackupCopy()) {
+            copyChunks.handleChunk(peerNode, chunk);
+            return;
+        }
         if (context.getProposed().getCustody().atFork()) {
             scans.yieldToResync();
             resyncLinkBytes.addBytes(
@@ -47,18 +99,24 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
 
     public void stop() {
         chunks.stop();
+        copyChunks.stop();
     }
 
     public void advance(long nowMillis) {
         chunks.advance(nowMillis);
+        copyChunks.advance(nowMillis);
+        copyTarget.advance();
     }
 
     @Override
     public GroupCommand createCommand(DeltaChunk chunk) {
+        long dataBytes = (long) chunk.payload().blocks().getDataBlockCount() * Blocks.BLOCK_BYTES;
+        if (!context.getProposed().getCustody().current().isStandby()) {
+            return new GroupCommand.StageBranchChunk(chunk.delta(), chunk.endAddress(), dataBytes, chunk.completed());
+        }
         if (chunk.completed() != null) {
             Failpoint.BEFORE_DELTA_COMMIT.notifyHandler(context.getGroupId());
         }
-        long dataBytes = (long) chunk.payload().blocks().getDataBlockCount() * Blocks.BLOCK_BYTES;
         return new GroupCommand.StageChunk(chunk.delta(), chunk.endAddress(), dataBytes, chunk.completed());
     }
 
@@ -69,17 +127,34 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
 
     @Override
     public long getStagedAddress(Delta delta) {
-        return context.getProposed().getChain().getStagedAddress(delta);
+        return Objects.requireNonNull(context.getProposed().findDeltaDestination())
+                .getStagedAddress(delta);
     }
 
-    /** A region that holds custody never takes a delta, so a split is never silently overwritten. */
     @Override
     public boolean isAcceptable(Delta delta) {
-        RegionCustody custody = context.getProposed().getCustody();
-        return custody.current().isStandby()
-                && custody.demotion() == null
-                && delta.epoch() >= custody.current().epoch()
-                && context.getProposed().getChain().canStage(delta)
+        GroupState state = context.getProposed();
+        SnapshotChain destination = state.findDeltaDestination();
+        return destination != null
+                && allowsSender(state, delta)
+                && destination.canStage(delta)
+                && !state.getBranch().supersedes(delta)
                 && context.getLog().requestSpace(1);
+    }
+
+    private boolean allowsSender(GroupState state, Delta delta) {
+        RegionCustody custody = state.getCustody();
+        if (custody.current().isStandby()) {
+            return custody.demotion() == null
+                    && delta.epoch() >= custody.current().epoch();
+        }
+        if (custody.demotion() != null) {
+            // A branch that the seal will adopt grows only under the custody that was checked, or a later one.
+            return canBranchGrow(state) && delta.epoch() >= custody.demotion().peerEpoch();
+        }
+        // A delta of an earlier epoch may be a delayed one from an abandoned history, so it can continue but not begin.
+        Staging staging = state.getBranch().findStaging();
+        boolean isStaged = staging != null && staging.delta().targetId().equals(delta.targetId());
+        return canBranchGrow(state) && (isStaged || delta.epoch() >= custody.getPeerEpoch());
     }
 }

@@ -2,15 +2,14 @@ package dev.custody.group.delta;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.custody.PeerRecord;
+import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.ChangeCounter;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.ChangeSize;
-import dev.custody.mirror.Delta;
 import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.PeerReport;
@@ -18,8 +17,6 @@ import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.WriteThrottle;
-import dev.custody.mirror.link.Precedence;
-import dev.custody.model.GroupSpec;
 import dev.custody.storage.Layers;
 import java.time.Duration;
 import java.util.UUID;
@@ -28,19 +25,9 @@ import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when to take a snapshot and which delta to send. Seeding, catch-up and reverse resync are all this path. */
+/** Decides when to take a snapshot and which delta to send. Seeding, catch-up, branches and resyncs are all this path. */
 public final class DeltaSender {
     public static final Duration COUNT_TIMEOUT = Duration.ofSeconds(4);
-
-    private static final long MAX_SNAPSHOT_INTERVAL_MILLIS = 5_000;
-    private static final int SNAPSHOTS_PER_RPO = 6;
-    /** Each short heal of a flapping link adds a snapshot, which is retained until a delta completes. */
-    private static final int MAX_OVERTAKEN_SNAPSHOT_COUNT = 32;
-
-    /** This much data is sent after a fifth of the interval, so that the throttle learns early of a slow link. */
-    private static final long EARLY_SNAPSHOT_BYTES = 4 << 20;
-
-    private static final int EARLY_SNAPSHOTS_PER_INTERVAL = 5;
 
     /**
      * A cut is noticed only after 3 s. A delta sent meanwhile waits in the sockets, and competes with the resync when the
@@ -48,18 +35,20 @@ public final class DeltaSender {
      */
     private static final long MAX_CONTACT_AGE_MILLIS = 900;
 
-    private static final long SMALL_DELTA_BYTES = 1 << 20;
-
     private static final double MIN_SHRINK_RATIO = 0.8;
 
     private final PrimaryContext context;
-    private final TransferScheduler transfers;
+    private final TransferSlot slot;
+    private final DeltaRules rules;
+    private final BranchBudget budget;
     private final PeerChannel channel;
     private final LongSupplier ageMillis;
     private final SourceDamage damage;
     private final ChangeCounter deltaCounter;
     private final ChangeCounter fullCopyCounter;
-    private @Nullable DeltaTransfer transfer;
+
+    /** Such a transfer counts for no progress, pacing or stall of the mirror. */
+    private boolean isBranchTransfer;
 
     /** The snapshot taken for the next transfer. */
     private @Nullable UUID preparedSnapshotId;
@@ -67,6 +56,7 @@ public final class DeltaSender {
     private long transferStartMillis;
     private long transferStartAgeMillis;
     private long transferBytes;
+    private long resumedBytes;
 
     /** Of the last transfer that completed; 0 if the mirror has been idle or interrupted since. */
     private long previousTransferMillis;
@@ -74,9 +64,15 @@ public final class DeltaSender {
     private long completedBytes;
 
     public DeltaSender(
-            PrimaryContext context, PeerChannel channel, LongSupplier ageMillis, TransferScheduler transfers) {
+            PrimaryContext context,
+            PeerChannel channel,
+            LongSupplier ageMillis,
+            TransferScheduler transfers,
+            BranchBudget budget) {
         this.context = context;
-        this.transfers = transfers;
+        this.slot = new TransferSlot(transfers, channel);
+        this.rules = new DeltaRules(context, ageMillis);
+        this.budget = budget;
         this.channel = channel;
         this.damage = new SourceDamage(context);
         this.ageMillis = ageMillis;
@@ -86,15 +82,28 @@ public final class DeltaSender {
     }
 
     public long getRemainingBytes() {
+        DeltaTransfer transfer = findMirrorTransfer();
         return transfer == null ? 0 : transfer.getRemainingBytes();
+    }
+
+    /** Returns the data of an incomplete delta that the peer's branch holds. */
+    public long countStagedBranchBytes(@Nullable PeerReport report) {
+        DeltaTransfer transfer = slot.findTransfer();
+        if (transfer != null) {
+            return resumedBytes + transferBytes - transfer.getRemainingBytes();
+        }
+        return report != null && context.getCommitted().getChain().findSnapshot(report.stagedTargetId()) != null
+                ? report.stagedBytes()
+                : 0;
     }
 
     /** Returns the data of all this primary's deltas that the standby has confirmed. */
     long getConfirmedBytes() {
-        return transfer == null ? completedBytes : completedBytes + transferBytes - getRemainingBytes();
+        return findMirrorTransfer() == null ? completedBytes : completedBytes + transferBytes - getRemainingBytes();
     }
 
     boolean isWaitingForLinkCredit() {
+        DeltaTransfer transfer = findMirrorTransfer();
         return transfer != null && transfer.getInFlightBytes() == 0 && transfer.getSendableBytes() > 0;
     }
 
@@ -128,7 +137,7 @@ public final class DeltaSender {
      * covers. Bytes alone would mislead after a cut, when a small resumed delta precedes the backlog.
      */
     public boolean isFallingBehind() {
-        if (transfer == null) {
+        if (findMirrorTransfer() == null) {
             return false;
         }
         // A transfer that still waits for its first turn says nothing about the link.
@@ -146,10 +155,12 @@ public final class DeltaSender {
 
     /** Returns whether the current delta has stopped at a block that no running replica can supply. */
     public boolean isBlockedByDamage() {
+        DeltaTransfer transfer = findMirrorTransfer();
         return transfer != null && transfer.isBlockedByDamage();
     }
 
     public WriteThrottle.Sample sampleProgress(long nowMillis, long rpoMillis) {
+        DeltaTransfer transfer = findMirrorTransfer();
         long unsentBytes = transfer == null && previousTransferMillis == 0 ? 0 : estimateUnsentBytes();
         long changedBytes = unsentBytes + (transfer == null ? 0 : transferBytes);
         return new WriteThrottle.Sample(
@@ -161,40 +172,36 @@ public final class DeltaSender {
     }
 
     public void handleFeedback(ChunkFeedback feedback) {
-        if (transfer != null) {
-            if (transfer.bypassesLog()) {
-                context.yieldToBulkTransfer();
-            }
-            transfer.handleFeedback(feedback);
+        DeltaTransfer transfer = findMirrorTransfer();
+        if (transfer != null && transfer.bypassesLog()) {
+            context.yieldToBulkTransfer();
         }
+        if (transfer != null && isPeerAtFork()) {
+            budget.recordResyncChunk();
+        }
+        slot.handleFeedback(feedback);
     }
 
     /** Returns whether the peer is a reachable standby at a retained snapshot, with room for a delta. */
     public boolean canMirror(@Nullable PeerReport report) {
-        GroupState state = context.getCommitted();
-        PeerRecord peer = state.getCustody().peer();
-        return report != null
-                && report.hasSpace()
-                && peer != null
-                && peer.custody().isStandby()
-                && peer.custody().epoch() <= state.getCustody().current().epoch()
-                && findBase() != null
-                && !state.isMirrorSuspended()
-                && !context.getProposed().isMirrorSuspended()
-                && holdsCustody(state)
-                && holdsCustody(context.getProposed())
-                && channel.findReachablePeer() != null;
+        return report != null && rules.canMirror(report) && channel.findReachablePeer() != null;
     }
 
     public void advance(long nowMillis, @Nullable PeerReport report) {
         String peerNode = channel.findReachablePeer();
-        if (report == null || peerNode == null || !canMirror(report)) {
-            closeTransfer();
+        if (!canMirror(report)) {
             forgetPreviousTransfer();
+        }
+        if (report == null || peerNode == null || !(rules.canMirror(report) || rules.canMirrorBranch(report))) {
+            closeTransfer();
+            if (context.getCommitted().getCustody().isSplit()) {
+                // The next transfer may come hours later, and then needs a new snapshot.
+                preparedSnapshotId = null;
+            }
             return;
         }
-
         Retained staged = context.getCommitted().getChain().findSnapshot(report.stagedTargetId());
+        DeltaTransfer transfer = slot.findTransfer();
         if (transfer != null) {
             // The standby refuses a delta older than the one it is staging, which an earlier primary may have begun.
             boolean isOvertaken =
@@ -205,49 +212,69 @@ public final class DeltaSender {
                 closeTransfer();
             }
         }
-        if (transfer == null) {
+        if (slot.findTransfer() == null) {
             startNextTransfer(report, staged, peerNode);
-            return;
         }
-        transfer.setPrecedence(computePrecedence(report));
-        transfer.sampleWaitReason();
-        if (transfer.probeIfStalled(nowMillis)) {
-            channel.verifyContact();
+        transfer = slot.findTransfer();
+        if (transfer != null) {
+            boolean isPaused =
+                    isBranchTransfer && transferBytes >= TransferSlot.SMALL_DELTA_BYTES && budget.isResyncRunning();
+            slot.advance(nowMillis, rules.computePrecedence(report), isPaused);
+            if (!isBranchTransfer) {
+                transfer.sampleWaitReason();
+            }
         }
     }
 
     /** Closes a transfer that is complete, whose custody has changed or whose layers are no longer retained. */
     public void dropOutdatedTransfer() {
         GroupState state = context.getCommitted();
-        if (state.getCustody().isSplit()) {
-            // The resync may come hours later, and then needs a new snapshot.
-            preparedSnapshotId = null;
-        }
+        DeltaTransfer transfer = slot.findTransfer();
         if (transfer == null) {
             return;
         }
         DeltaTransfer.Plan plan = transfer.getPlan();
-        Retained base = findBase();
+        Retained base = rules.findBase();
         if (base != null && base.layerId() == plan.targetLayerId()) {
-            previousTransferMillis = context.getLoop().getMonotonicMillis() - transferStartMillis + 1;
-            completedBytes += transferBytes;
-            transfer.complete();
-            transfer = null;
-        } else if (!holdsCustody(state)
+            if (!isBranchTransfer) {
+                previousTransferMillis = context.getLoop().getMonotonicMillis() - transferStartMillis + 1;
+                completedBytes += transferBytes;
+            }
+            slot.completeTransfer();
+        } else if (!DeltaRules.holdsCustody(state)
                 || plan.delta().epoch() != state.getCustody().current().epoch()
                 || base == null
                 || base.layerId() != plan.baseLayerId()
-                || state.getChain().findSnapshot(plan.target().id()) == null) {
+                || state.getChain().findSnapshot(plan.target().id()) == null
+                || (rules.targetsBranch() && !isBranchTransfer)) {
             closeTransfer();
+        } else if (isBranchTransfer && !rules.targetsBranch()) {
+            continueAfterSeal(transfer);
         }
     }
 
     public void closeTransfer() {
-        if (transfer != null) {
-            completedBytes += transferBytes - getRemainingBytes();
-            transfer.close();
-            transfer = null;
+        completedBytes = getConfirmedBytes();
+        slot.closeTransfer();
+    }
+
+    /** The peer has adopted the staged part of {@code transfer}. One that has sent nothing gives way to a newer snapshot. */
+    private void continueAfterSeal(DeltaTransfer transfer) {
+        if (transfer.hasStartedChunk()) {
+            isBranchTransfer = false;
+            startMeasurement(transfer);
+        } else {
+            closeTransfer();
         }
+    }
+
+    private @Nullable DeltaTransfer findMirrorTransfer() {
+        return isBranchTransfer ? null : slot.findTransfer();
+    }
+
+    private boolean isPeerAtFork() {
+        PeerRecord peer = context.getCommitted().getCustody().peer();
+        return peer != null && peer.atFork();
     }
 
     private void startNextTransfer(PeerReport report, @Nullable Retained staged, String peerNode) {
@@ -256,16 +283,21 @@ public final class DeltaSender {
                 != chain.getNewest().layerId()) {
             return;
         }
-        Retained base = requireNonNull(findBase());
+        Retained base = requireNonNull(rules.findBase());
         // An acknowledgement is not committed yet, and the committed base would repeat the delta that it is for.
         PeerRecord proposedPeer =
                 requireNonNull(context.getProposed().getCustody().peer());
-        if (!proposedPeer.snapshotIds().getLast().equals(base.snapshot().id())) {
+        if (!base.snapshot().id().equals(proposedPeer.findDeltaBaseId())) {
+            return;
+        }
+        // After a takeover here, the pending answer tells where the branch's interrupted delta resumes.
+        if (rules.targetsBranch() && (proposedPeer.custody().isStandby() || channel.hasPendingQueries())) {
             return;
         }
         if (staged != null && !staged.equals(base) && !damage.isAbandoned(staged.layerId())) {
             startTransfer(staged, report.stagedAddress(), report, peerNode);
-        } else if (isSnapshotDue()) {
+        } else if (!chain.getNewest().snapshot().id().equals(preparedSnapshotId)
+                && new SnapshotSchedule(context, rules, damage).isSnapshotDue(base, previousTransferMillis)) {
             preparedSnapshotId = context.generateId();
             context.propose(new GroupCommand.TakeSnapshot(
                     preparedSnapshotId, context.getLoop().getWallClockMillis()));
@@ -283,38 +315,13 @@ public final class DeltaSender {
                                 .estimateChanges(base.layerId(), target.layerId())
                                 .dataBlockCount()
                         * BLOCK_BYTES
-                < SMALL_DELTA_BYTES;
-    }
-
-    private boolean isSnapshotDue() {
-        GroupState state = context.getProposed();
-        SnapshotChain chain = state.getChain();
-        Snapshot newest = chain.getNewest().snapshot();
-        if (!state.getCustody().current().isActive() || newest.id().equals(preparedSnapshotId)) {
-            return false;
-        }
-        if (newest.epoch() != state.getCustody().current().epoch()) {
-            return true;
-        }
-        boolean isChainFull = chain.hasUnacknowledgedSnapshot()
-                && chain.listSnapshotIds().size() >= MAX_OVERTAKEN_SNAPSHOT_COUNT
-                && !damage.isAbandoned(chain.getNewest().layerId());
-        if (chain.getOldestHeadWriteMillis() == SnapshotChain.NEVER || isChainFull) {
-            return false;
-        }
-        // A snapshot whose transfer never began is overtaken, so that blocks rewritten since cross the link once.
-        long intervalMillis = Math.min(MAX_SNAPSHOT_INTERVAL_MILLIS, getSpec().rpoMillis() / SNAPSHOTS_PER_RPO);
-        long waitedMillis = Math.abs(context.getLoop().getWallClockMillis() - chain.getOldestHeadWriteMillis());
-        return chain.hasUnacknowledgedSnapshot()
-                || waitedMillis >= intervalMillis
-                || (waitedMillis * EARLY_SNAPSHOTS_PER_INTERVAL >= intervalMillis
-                        && (previousTransferMillis * EARLY_SNAPSHOTS_PER_INTERVAL >= intervalMillis
-                                || estimateUnsentBytes() >= EARLY_SNAPSHOT_BYTES));
+                < TransferSlot.SMALL_DELTA_BYTES;
     }
 
     /** Returns an upper bound on the data written since the snapshot that is being sent or was sent last. */
     private long estimateUnsentBytes() {
         SnapshotChain chain = context.getCommitted().getChain();
+        DeltaTransfer transfer = slot.findTransfer();
         long sentLayerId = transfer == null
                 ? chain.getOldest().layerId()
                 : transfer.getPlan().targetLayerId();
@@ -330,60 +337,23 @@ public final class DeltaSender {
 
     private void startTransfer(Retained target, long startAddress, PeerReport report, String peerNode) {
         preparedSnapshotId = null;
-        Retained base = requireNonNull(findBase());
+        Retained base = requireNonNull(rules.findBase());
         long epoch = context.getCommitted().getCustody().current().epoch();
-        Delta delta = new Delta(
-                epoch, target.layerId(), base.snapshot().id(), target.snapshot().id());
-        DeltaTransfer.Plan plan = new DeltaTransfer.Plan(
-                context.getGroupId(), delta, base.layerId(), target.layerId(), target.snapshot(), peerNode);
-        transfer = transfers.startTransfer(
-                plan,
+        isBranchTransfer = rules.targetsBranch();
+        DeltaTransfer transfer = slot.startTransfer(
+                DeltaTransfer.Plan.connectSnapshots(context.getGroupId(), epoch, base, target, peerNode),
                 startAddress,
-                computePrecedence(report),
-                context.getLayers().markLostBlocks(damage::isLostInBackup),
+                rules.computePrecedence(report),
+                context.getLayers().markLostBlocks(block -> !isBranchTransfer && damage.isLostInBackup(block)),
                 exception -> damage.reportDamage(target.layerId(), exception));
-        transfer.deductStagedBytes(startAddress == 0 ? 0 : report.stagedBytes());
+        resumedBytes = startAddress == 0 ? 0 : report.stagedBytes();
+        transfer.deductStagedBytes(resumedBytes);
+        startMeasurement(transfer);
+    }
+
+    private void startMeasurement(DeltaTransfer transfer) {
         transferStartMillis = context.getLoop().getMonotonicMillis();
         transferStartAgeMillis = ageMillis.getAsLong();
-        transferBytes = getRemainingBytes();
-    }
-
-    private Precedence computePrecedence(PeerReport report) {
-        if (context.getCommitted().getCustody().current().failoverOperator() != null) {
-            // The group's servers are down until its final snapshot has arrived.
-            return Precedence.createProtected(0);
-        }
-        return isProtected(report)
-                ? Precedence.createProtected(getSpec().rpoMillis() - ageMillis.getAsLong())
-                : Precedence.createUnprotected(
-                        requireNonNullElse(report.resyncPriority(), getSpec().priority()),
-                        report.record().atFork());
-    }
-
-    /** A group that only reports its lag is never in enforcement, so its age decides. */
-    private boolean isProtected(PeerReport report) {
-        if (getSpec().rpoPolicy() != GroupSpec.RpoPolicy.REPORT) {
-            return context.getProposed().holdsObjective();
-        }
-        return ageMillis.getAsLong() <= getSpec().rpoMillis()
-                && !report.record().atFork()
-                && !requireNonNull(findBase()).snapshot().isInitial();
-    }
-
-    /** Returns the standby's snapshot, or null if no delta can start from it. */
-    private @Nullable Retained findBase() {
-        PeerRecord peer = context.getCommitted().getCustody().peer();
-        return peer == null
-                ? null
-                : context.getCommitted().getChain().findBase(peer.snapshotIds().getLast());
-    }
-
-    private GroupSpec getSpec() {
-        return requireNonNull(context.getCommitted().getChain().getLayout(), "a sender has a spec")
-                .spec();
-    }
-
-    private static boolean holdsCustody(GroupState state) {
-        return !state.getCustody().current().isStandby() && state.getCustody().demotion() == null;
+        transferBytes = transfer.getRemainingBytes();
     }
 }

@@ -13,6 +13,7 @@ import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.Snapshot;
+import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.link.Flow;
 import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.mirror.link.Precedence;
@@ -38,7 +39,17 @@ public final class DeltaTransfer implements Flow {
 
     /** What to send: the changes between two retained layers, of which the second holds {@code target}. */
     public record Plan(
-            UUID groupId, Delta delta, long baseLayerId, long targetLayerId, Snapshot target, String peerNode) {}
+            UUID groupId, Delta delta, long baseLayerId, long targetLayerId, Snapshot target, String peerNode) {
+
+        static Plan connectSnapshots(UUID groupId, long epoch, Retained base, Retained target, String peerNode) {
+            var delta = new Delta(
+                    epoch,
+                    target.layerId(),
+                    base.snapshot().id(),
+                    target.snapshot().id());
+            return new Plan(groupId, delta, base.layerId(), target.layerId(), target.snapshot(), peerNode);
+        }
+    }
 
     private final Plan plan;
     private final Layers layers;
@@ -64,6 +75,8 @@ public final class DeltaTransfer implements Flow {
     private long lastProbeMillis;
     private long connectionGeneration;
     private boolean awaitsRepair;
+    private boolean isPaused;
+    private boolean hasStartedChunk;
     private boolean isBlockedByDamage;
 
     DeltaTransfer(
@@ -114,6 +127,10 @@ public final class DeltaTransfer implements Flow {
         return bypassesLog;
     }
 
+    boolean hasStartedChunk() {
+        return hasStartedChunk;
+    }
+
     public boolean isBlockedByDamage() {
         return isBlockedByDamage;
     }
@@ -127,6 +144,14 @@ public final class DeltaTransfer implements Flow {
     /** Takes effect with the shard's next report. */
     public void setPrecedence(Precedence newPrecedence) {
         precedence = newPrecedence;
+    }
+
+    /** A paused transfer starts no chunk, and keeps those in flight. */
+    void setPaused(boolean shouldPause) {
+        if (isPaused != shouldPause) {
+            isPaused = shouldPause;
+            scheduler.handleFlowChange();
+        }
     }
 
     public void handleFeedback(ChunkFeedback feedback) {
@@ -213,7 +238,7 @@ public final class DeltaTransfer implements Flow {
 
     @Override
     public long getSendableBytes() {
-        return awaitsRepair
+        return awaitsRepair || isPaused
                 ? 0
                 : Math.clamp(
                         window.getAvailableBytes(getUnsentBytes()) - source.getReservedBytes(), 0, getUnsentBytes());
@@ -239,6 +264,7 @@ public final class DeltaTransfer implements Flow {
         int chunkBytes = window.prepareChunk(maxBytes, getUnsentBytes());
         int estimatedBytes = (int) Math.min(chunkBytes, getUnsentBytes());
         source.requestChunk(trafficClass, chunkBytes, estimatedBytes);
+        hasStartedChunk = true;
         return estimatedBytes;
     }
 

@@ -3,11 +3,11 @@ package dev.custody.group.peer;
 import dev.custody.custody.CustodyRecord;
 import dev.custody.custody.PeerRecord;
 import dev.custody.custody.RegionCustody;
-import dev.custody.group.delta.BackupCopyReceiver;
-import dev.custody.group.delta.BackupCopySender;
+import dev.custody.group.delta.CopyQueue;
 import dev.custody.group.delta.DeltaReceiver;
 import dev.custody.group.delta.DeltaSender;
 import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
@@ -22,9 +22,8 @@ import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.PeerReport;
-import dev.custody.mirror.SnapshotChain;
+import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
-import dev.custody.storage.Layers;
 import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,30 +40,23 @@ public final class GroupMirror {
     /** Covers a resent query, and is shorter than the API's timeout for a status. */
     private static final long MAX_FIRST_CONTACT_MILLIS = 1_500;
 
-    /** The part of the local report whose change the peer is told of at once. */
-    private record Announcement(
-            CustodyRecord custody,
-            boolean isProtected,
-            boolean hasSpace,
-            @Nullable Integer resyncPriority) {}
-
     private final PrimaryContext context;
     private final PrimaryTicker ticker;
-    private final ServerControl servers;
+    private final LocalReport localReport;
     private final WriteTimes writeTimes;
     private final PeerChannel channel;
     private final DeltaSender sender;
     private final QueryResponder responder;
     private final DeltaReceiver receiver;
-    private final BackupCopySender copySender;
-    private final BackupCopyReceiver copyReceiver;
+    private final CopyQueue copyQueue;
+    private final BranchLifecycle branch;
     private final PeerSilence silence;
     private final ProtectionRules rules;
     private final StandbyCompleteness completeness;
     private final long startMillis;
     private final List<Runnable> firstContactTasks = new ArrayList<>();
     private @Nullable PeerReport peerReport;
-    private @Nullable Announcement announcement;
+    private LocalReport.@Nullable Announcement announcement;
 
     /** No write was acknowledged after this monotonic time. An earlier primary's are bounded by this one's start. */
     private long newestWriteMillis;
@@ -75,10 +67,11 @@ public final class GroupMirror {
             ServerControl servers,
             TransferScheduler transfers,
             ScanQueue scans,
-            PrimaryTicker ticker) {
+            PrimaryTicker ticker,
+            BranchBudget budget) {
         this.context = context;
         this.ticker = ticker;
-        this.servers = servers;
+        this.localReport = new LocalReport(context, this, servers);
         this.writeTimes = writeTimes;
         Network link = transfers.getLink();
         this.channel = new PeerChannel(
@@ -86,13 +79,13 @@ public final class GroupMirror {
                 context.getGroupName(),
                 context.getLoop(),
                 link,
-                this::buildReport,
+                localReport::buildReport,
                 this::getPeerLogIndex);
-        this.sender = new DeltaSender(context, channel, this::measureAgeMillis, transfers);
-        this.responder = new QueryResponder(context, link, sender, this::buildReport);
-        this.receiver = new DeltaReceiver(context, channel, transfers, scans);
-        this.copySender = new BackupCopySender(context, channel, transfers);
-        this.copyReceiver = new BackupCopyReceiver(context, transfers);
+        this.sender = new DeltaSender(context, channel, this::measureAgeMillis, transfers, budget);
+        this.responder = new QueryResponder(context, link, sender, localReport::buildReport);
+        this.receiver = new DeltaReceiver(context, channel, transfers, scans, budget);
+        this.copyQueue = new CopyQueue(context, channel, transfers, budget);
+        this.branch = new BranchLifecycle(context, channel, budget);
         this.startMillis = context.getLoop().getMonotonicMillis();
         this.silence = new PeerSilence(startMillis);
         this.rules = new ProtectionRules(context, this);
@@ -117,19 +110,16 @@ public final class GroupMirror {
                         .ifPresent(ageMillis -> completeness.recordAnswer(answer.report(), ageMillis));
                 channel.handleAnswer(answer);
             }
-            case DeltaChunk chunk when chunk.delta().isBackupCopy() -> copyReceiver.handleChunk(peerNode, chunk);
             case DeltaChunk chunk -> receiver.handleChunk(peerNode, chunk);
             case ChunkFeedback feedback -> {
                 sender.handleFeedback(feedback);
-                copySender.handleFeedback(feedback);
+                copyQueue.handleFeedback(feedback);
             }
-            case MirrorMessage.CopyOffer offer -> copyReceiver.handleOffer(peerNode, offer);
-            case MirrorMessage.CopyAnswer answer -> copySender.handleAnswer(peerNode, answer);
         }
     }
 
-    public BackupCopySender getCopySender() {
-        return copySender;
+    public CopyQueue getCopyQueue() {
+        return copyQueue;
     }
 
     public DeltaSender getSender() {
@@ -173,36 +163,33 @@ public final class GroupMirror {
         while (!firstContactTasks.isEmpty() && !isAwaitingFirstContact(MAX_FIRST_CONTACT_MILLIS)) {
             firstContactTasks.removeFirst().run();
         }
-        Announcement current = new Announcement(
-                context.getCommitted().getCustody().current(),
-                computeProtection() == Protection.PROTECTED,
-                receiver.hasSpace(),
-                findResyncPriority());
+        receiver.advance(nowMillis);
+        LocalReport.Announcement current = localReport.buildAnnouncement();
         if (!current.equals(announcement)) {
             announcement = current;
             channel.exchangeReports();
         }
         channel.advanceTime(nowMillis);
         sender.advance(nowMillis, peerReport);
-        receiver.advance(nowMillis);
-        copySender.advance(nowMillis);
-        copyReceiver.advance(nowMillis);
+        copyQueue.advance(nowMillis, peerReport);
+        branch.advance(peerReport);
     }
 
-    /** Returns whether the peer is reachable, and waits for no answer, space or backup from this side. */
+    /** Returns whether the peer is reachable, and waits for no answer, space, branch or backup from this side. */
     public boolean isSettled() {
         return isPeerReachable()
                 && !channel.hasPendingQueries()
                 && announcement != null
                 && announcement.hasSpace()
+                && context.getProposed().getBranch().getFork() == null
+                && context.getProposed().getCopies().getIncoming() == null
                 && context.getProposed().getCopies().listOutgoing().isEmpty();
     }
 
     public void stop() {
         sender.closeTransfer();
-        copySender.closeTransfer();
+        copyQueue.closeTransfer();
         receiver.stop();
-        copyReceiver.stop();
     }
 
     public void readFreshReport(Duration timeout, Consumer<@Nullable PeerReport> callback) {
@@ -291,6 +278,12 @@ public final class GroupMirror {
         return rules.computeMirrorState(isPeerReachable(), peerReport);
     }
 
+    /** {@code divergedBytes} is the data written here since the fork. */
+    public @Nullable PeerBranchStatus describeBranches(long divergedBytes) {
+        return new BranchDescriber(context, writeTimes)
+                .describeBranches(divergedBytes, sender.countStagedBranchBytes(peerReport), isPeerReachable());
+    }
+
     public GroupReply.@Nullable PeerStatus describePeer() {
         PeerRecord peer = context.getCommitted().getCustody().peer();
         if (peer == null) {
@@ -355,32 +348,7 @@ public final class GroupMirror {
             context.propose(
                     new GroupCommand.ObservePeer(record, context.getLoop().getWallClockMillis()));
         }
-    }
-
-    private PeerReport buildReport() {
-        GroupState state = context.getCommitted();
-        SnapshotChain chain = state.getChain();
-        SnapshotChain.Staging staging = chain.getStaging();
-
-        return new PeerReport(
-                state.toPeerRecord(),
-                computeProtection(),
-                staging == null ? null : staging.delta().targetId(),
-                staging == null ? 0 : staging.endAddress(),
-                staging != null && state.getCustody().atFork()
-                        ? state.getResync().getReceivedBytes()
-                        : 0,
-                findResyncPriority(),
-                receiver.hasSpace(),
-                measureAgeMillis(),
-                sender.estimateDataBytes(chain.getOldest().layerId()),
-                sender.estimateDataBytes(Layers.EMPTY),
-                servers.listServersNotRunning(),
-                context.listKeptBackupIds());
-    }
-
-    private @Nullable Integer findResyncPriority() {
-        GroupState state = context.getCommitted();
-        return state.getCustody().current().isStandby() ? state.getResync().findPriority() : null;
+        branch.handleReport();
+        receiver.handleReport(report);
     }
 }

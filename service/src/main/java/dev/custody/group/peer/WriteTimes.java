@@ -3,7 +3,10 @@ package dev.custody.group.peer;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.runtime.EventLoop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +15,12 @@ import org.jspecify.annotations.Nullable;
  * therefore also notes when it first saw each layer written, and the earlier of the two times counts.
  */
 public final class WriteTimes {
-    private record FirstWrite(long wallClockMillis, long monotonicMillis) {}
+    private record FirstWrite(long wallClockMillis, long monotonicMillis) {
+        FirstWrite mergeWith(FirstWrite other) {
+            return new FirstWrite(
+                    Math.min(wallClockMillis, other.wallClockMillis), Math.min(monotonicMillis, other.monotonicMillis));
+        }
+    }
 
     private final EventLoop loop;
     private final SnapshotChain chain;
@@ -39,25 +47,48 @@ public final class WriteTimes {
     /** Call it after any other entry has been applied. */
     public void recordChain() {
         Map<Long, Long> loggedTimes = chain.listUnmirroredWriteTimes();
-        firstWritesByLayerId.keySet().retainAll(loggedTimes.keySet());
         loggedTimes.forEach((layerId, wallClockMillis) -> firstWritesByLayerId.putIfAbsent(
                 layerId,
                 new FirstWrite(
                         wallClockMillis, Math.min(loop.getMonotonicMillis(), toMonotonicMillis(wallClockMillis)))));
+        for (long layerId : List.copyOf(firstWritesByLayerId.keySet())) {
+            if (!loggedTimes.containsKey(layerId)) {
+                removeLayer(layerId, loggedTimes.keySet());
+            }
+        }
         isHeadWritten = firstWritesByLayerId.containsKey(chain.getHeadLayerId());
         oldestWrite = firstWritesByLayerId.values().stream()
-                .reduce((first, second) -> new FirstWrite(
-                        Math.min(first.wallClockMillis(), second.wallClockMillis()),
-                        Math.min(first.monotonicMillis(), second.monotonicMillis())))
+                .reduce(FirstWrite::mergeWith)
                 .orElse(null);
+    }
+
+    /** The writes of a layer that was dropped without a standby's acknowledgement are now in the next one. */
+    private void removeLayer(long layerId, Set<Long> retainedIds) {
+        FirstWrite write = Objects.requireNonNull(firstWritesByLayerId.remove(layerId));
+        if (layerId > chain.getOldest().layerId()) {
+            retainedIds.stream()
+                    .filter(retainedId -> retainedId > layerId)
+                    .min(Long::compare)
+                    .ifPresent(nextId -> firstWritesByLayerId.merge(nextId, write, FirstWrite::mergeWith));
+        }
+    }
+
+    /** Returns the age of the oldest unmirrored write that the snapshot of {@code layerId} lacks; 0 only without one. */
+    long measureAgeAfter(long layerId) {
+        return firstWritesByLayerId.entrySet().stream()
+                .filter(entry -> entry.getKey() > layerId)
+                .mapToLong(entry -> measureFromWrite(entry.getValue(), loop.getMonotonicMillis()))
+                .max()
+                .orElse(0);
     }
 
     /** Returns the time from the oldest unmirrored write to {@code endMillis}, a monotonic time; 0 only without one. */
     long measureFromOldestWrite(long endMillis) {
-        if (oldestWrite == null) {
-            return 0;
-        }
-        long startMillis = Math.min(oldestWrite.monotonicMillis(), toMonotonicMillis(oldestWrite.wallClockMillis()));
+        return oldestWrite == null ? 0 : measureFromWrite(oldestWrite, endMillis);
+    }
+
+    private long measureFromWrite(FirstWrite write, long endMillis) {
+        long startMillis = Math.min(write.monotonicMillis(), toMonotonicMillis(write.wallClockMillis()));
         // The extra millisecond covers the truncation of both times.
         return Math.max(0, endMillis - startMillis) + 1;
     }

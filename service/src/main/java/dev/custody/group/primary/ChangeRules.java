@@ -147,6 +147,14 @@ public record ChangeRules(PrimaryContext context) {
                 : null;
     }
 
+    public @Nullable Refusal checkBranchBackup() {
+        return context.getProposed().getBranch().findSnapshot() != null
+                ? new StateLimits(context).checkStandDown()
+                : refuse(
+                        RefusalReason.NO_COMPLETE_SNAPSHOT,
+                        "{local} holds no snapshot that {peer} mirrored during a split of {group}. Next: custody backup list {group}");
+    }
+
     public @Nullable Refusal checkBackupCopy(boolean isPeerReachable) {
         if (!isPeerReachable) {
             return refuse(

@@ -106,7 +106,9 @@ public record StateLimits(PrimaryContext context) {
     @Nullable
     Refusal checkOutgoingCopy() {
         return checkCount(
-                context.getProposed().getCopies().listOutgoing().size(),
+                (int) context.getProposed().getCopies().listOutgoing().stream()
+                        .filter(copy -> !copy.isAutomatic())
+                        .count(),
                 MAX_COPY_COUNT,
                 "queued copies",
                 "repeat this command once one has ended");

@@ -43,13 +43,15 @@ public record AuditedChange(
             case GroupCommand.DeleteBackup deletion -> describeResult(deletion.request());
             case GroupCommand.EndOutgoingCopy(RequestTable.Entry request) -> describeResult(request);
             case GroupCommand.ExpireBackup(String backupId, long timeMillis) ->
-                new AuditedChange(
-                        "expire_backup",
-                        timeMillis,
-                        AuditEvent.AUTOMATIC_ACTOR,
-                        "",
-                        "backup %s has expired".formatted(backupId),
-                        AuditEvent.DONE);
+                describeAutomaticChange("expire_backup", timeMillis, "backup %s has expired".formatted(backupId));
+            case GroupCommand.KeepBranch keep ->
+                keep.request() != null
+                        ? describeResult(keep.request())
+                        : describeAutomaticChange(
+                                "keep_branch",
+                                keep.timeMillis(),
+                                "%s no longer retains its branch, which is now backup %s"
+                                        .formatted(keep.peerRegion(), keep.backupId()));
             case GroupCommand.SetHold hold -> describeResult(hold.request());
             case GroupCommand.SetPaused pause -> describeResult(pause.request());
             case GroupCommand.ObservePeer observation ->
@@ -83,6 +85,11 @@ public record AuditedChange(
                     GroupCommand.BeginIncomingCopy _,
                     GroupCommand.StageCopyChunk _,
                     GroupCommand.DiscardIncomingCopy _,
+                    GroupCommand.EndAutomaticCopy _,
+                    GroupCommand.OpenBranch _,
+                    GroupCommand.StageBranchChunk _,
+                    GroupCommand.DiscardBranchStaging _,
+                    GroupCommand.DiscardBranch _,
                     GroupCommand.BeginClone _,
                     GroupCommand.EndClone _,
                     GroupCommand.FillGap _,
@@ -120,6 +127,10 @@ public record AuditedChange(
                 groupName,
                 requireNonNullElse(outcome, AuditEvent.DONE),
                 detail);
+    }
+
+    private static AuditedChange describeAutomaticChange(String action, long timeMillis, String detail) {
+        return new AuditedChange(action, timeMillis, AuditEvent.AUTOMATIC_ACTOR, "", detail, AuditEvent.DONE);
     }
 
     private static AuditedChange describeRequest(

@@ -2,7 +2,9 @@ package dev.custody.group.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.custody.PeerRecord;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
+import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
 import dev.custody.model.LostRange;
@@ -11,6 +13,7 @@ import dev.custody.storage.Layers;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -20,20 +23,65 @@ import org.jspecify.annotations.Nullable;
  * snapshot that both regions retained when it began. It is part of {@link GroupState}.
  */
 public final class BackupCopies {
+    /**
+     * The snapshots from the fork to a stand-down's backup. They are retained because the peer's branch is one of them.
+     *
+     * @param reseeded whether the peer's copies of them may differ
+     */
+    public record SealedHistory(
+            @Stored("snapshots") List<Retained> snapshots,
+            @Stored("reseeded") boolean reseeded) {
+        static final SealedHistory NONE = new SealedHistory(List.of(), false);
+
+        public List<UUID> listSnapshotIds() {
+            return snapshots.stream().map(retained -> retained.snapshot().id()).toList();
+        }
+
+        public @Nullable Retained findSnapshot(@Nullable UUID snapshotId) {
+            int index = snapshotId == null ? -1 : listSnapshotIds().indexOf(snapshotId);
+            return index < 0 ? null : snapshots.get(index);
+        }
+
+        /** Returns the snapshot in the branch of {@code peer}, if a copy can start from it. */
+        public @Nullable Retained findBranchBase(@Nullable PeerRecord peer) {
+            return peer == null || reseeded ? null : findSnapshot(peer.branchSnapshotId());
+        }
+
+        public SealedHistory withoutSnapshot(Retained removed) {
+            return new SealedHistory(
+                    snapshots.stream()
+                            .filter(retained -> !retained.equals(removed))
+                            .toList(),
+                    reseeded);
+        }
+    }
+
     /** {@code copyId} changes with the base, so that the receiver never mixes chunks against two bases. */
     public record Outgoing(
             @Stored("requestId") String requestId,
             @Stored("backupId") String backupId,
             @Stored("copyId") UUID copyId,
             @Stored("baseSnapshotId") UUID baseSnapshotId,
-            @Stored("baseLayerId") long baseLayerId) {}
+            @Stored("baseLayerId") long baseLayerId,
+            @Stored("history") SealedHistory history) {
+
+        public Outgoing {
+            history = Objects.requireNonNullElse(history, SealedHistory.NONE);
+        }
+
+        /** Returns whether a seal queued the copy, so that no request waits for it. */
+        public boolean isAutomatic() {
+            return requestId.equals(formatAutomaticKey(backupId));
+        }
+    }
 
     /** The blocks below {@code endAddress} are in the backup's layer. */
     public record Incoming(
             @Stored("copyId") UUID copyId,
             @Stored("backup") StoredBackup backup,
             @Stored("endAddress") long endAddress,
-            @Stored("timeMillis") long timeMillis) {}
+            @Stored("timeMillis") long timeMillis,
+            @Stored("automatic") boolean automatic) {}
 
     @Stored("outgoingByRequestId")
     private final Map<String, Outgoing> outgoingByRequestId = new LinkedHashMap<>();
@@ -41,7 +89,7 @@ public final class BackupCopies {
     @Stored("incoming")
     private @Nullable Incoming incoming;
 
-    /** Oldest first. Only the first is being sent. */
+    /** Oldest first. */
     public List<Outgoing> listOutgoing() {
         return List.copyOf(outgoingByRequestId.values());
     }
@@ -50,8 +98,33 @@ public final class BackupCopies {
         return incoming;
     }
 
+    public @Nullable Incoming findIncoming(UUID copyId) {
+        return incoming != null && incoming.copyId().equals(copyId) ? incoming : null;
+    }
+
+    public SealedHistory findHistory(String backupId) {
+        Outgoing copy = outgoingByRequestId.get(formatAutomaticKey(backupId));
+        return copy == null ? SealedHistory.NONE : copy.history();
+    }
+
+    public List<UUID> listSealedSnapshotIds() {
+        return outgoingByRequestId.values().stream()
+                .flatMap(copy -> copy.history().listSnapshotIds().stream())
+                .distinct()
+                .toList();
+    }
+
+    void queueAutomaticCopy(String backupId, UUID copyId, Retained base, SealedHistory history) {
+        String key = formatAutomaticKey(backupId);
+        outgoingByRequestId.put(
+                key, new Outgoing(key, backupId, copyId, base.snapshot().id(), base.layerId(), history));
+    }
+
     void collectLayerIds(Set<Long> layerIds) {
-        outgoingByRequestId.values().forEach(copy -> layerIds.add(copy.baseLayerId()));
+        for (Outgoing copy : outgoingByRequestId.values()) {
+            layerIds.add(copy.baseLayerId());
+            copy.history().snapshots().forEach(retained -> layerIds.add(retained.layerId()));
+        }
         if (incoming != null) {
             layerIds.add(incoming.backup().layerId());
             layerIds.add(incoming.backup().forkLayerId());
@@ -63,6 +136,7 @@ public final class BackupCopies {
             GroupCommand.CopyCommand command,
             RequestTable requests,
             BackupTable backups,
+            PeerBranch branch,
             LayerEditor editor) {
         switch (command) {
             case GroupCommand.BeginOutgoingCopy(RequestTable.Entry request, Outgoing copy) -> {
@@ -74,36 +148,50 @@ public final class BackupCopies {
                 requests.putEntry(request);
                 outgoingByRequestId.remove(request.requestId());
             }
-            case GroupCommand.BeginIncomingCopy begin -> beginIncoming(logIndex, begin, editor);
-            case GroupCommand.StageCopyChunk chunk -> stageChunk(chunk, backups, editor);
+            case GroupCommand.EndAutomaticCopy(String backupId) ->
+                outgoingByRequestId.remove(formatAutomaticKey(backupId));
+            case GroupCommand.BeginIncomingCopy begin -> {
+                beginIncoming(logIndex, begin, editor);
+                if (begin.replacesBranch()) {
+                    branch.assignToBackup(begin.label().id());
+                }
+            }
+            case GroupCommand.StageCopyChunk chunk -> stageChunk(chunk, backups, branch, editor);
             case GroupCommand.DiscardIncomingCopy _ -> incoming = null;
         }
     }
 
     /**
-     * The base stands in for the fork, which this region no longer retains. The base of a replaced or deleted state may
+     * The base stands in for a fork that this region no longer retains. The base of a replaced or deleted state may
      * be a snapshot of that state, so the changes of such a copy are all its data.
      */
     private void beginIncoming(long logIndex, GroupCommand.BeginIncomingCopy begin, LayerEditor editor) {
         editor.createLayer(logIndex, begin.baseLayerId());
         Backup label = begin.label().withLostRanges(List.of());
         boolean listsAllData = label.replacedBy() != null || label.cause() == Backup.Cause.DELETE_GROUP;
-        var backup =
-                new StoredBackup(label, begin.layout(), logIndex, listsAllData ? Layers.EMPTY : begin.baseLayerId());
-        incoming = new Incoming(begin.copyId(), backup, 0, begin.timeMillis());
+        long forkLayerId = Objects.requireNonNullElse(begin.forkLayerId(), begin.baseLayerId());
+        var backup = new StoredBackup(label, begin.layout(), logIndex, listsAllData ? Layers.EMPTY : forkLayerId);
+        incoming = new Incoming(begin.copyId(), backup, 0, begin.timeMillis(), begin.automatic());
     }
 
-    private void stageChunk(GroupCommand.StageCopyChunk chunk, BackupTable backups, LayerEditor editor) {
+    private void stageChunk(
+            GroupCommand.StageCopyChunk chunk, BackupTable backups, PeerBranch branch, LayerEditor editor) {
         Incoming current = requireNonNull(incoming, "a chunk is staged after its copy has begun");
         editor.writeBlocks(current.backup().layerId());
         StoredBackup backup = current.backup();
         if (chunk.lostRanges() != null) {
             backup = backup.withLostRanges(LostRange.mergeRanges(backup.label().lostRanges(), chunk.lostRanges()));
         }
-        incoming = new Incoming(current.copyId(), backup, chunk.endAddress(), chunk.timeMillis());
+        incoming = new Incoming(current.copyId(), backup, chunk.endAddress(), chunk.timeMillis(), current.automatic());
         if (chunk.endAddress() == Blocks.END_ADDRESS) {
-            backups.addBackup(backup);
+            backups.addBackup(chunk.held() == null ? backup : backup.withHold(chunk.held()));
+            branch.closeIfReplacedBy(backup.label().id());
             incoming = null;
         }
+    }
+
+    /** No request ID has a space. */
+    private static String formatAutomaticKey(String backupId) {
+        return "automatic " + backupId;
     }
 }

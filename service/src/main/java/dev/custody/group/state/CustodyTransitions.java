@@ -17,6 +17,7 @@ import dev.custody.model.Names;
 import dev.custody.runtime.Failpoint;
 import dev.custody.storage.Layers;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ record CustodyTransitions(
         SnapshotChain chain,
         RequestTable requests,
         BackupTable backups,
+        PeerBranch branch,
         LayerEditor editor) {
     /** {@code backup} is what the takeover recovers from if there is no snapshot. */
     RegionCustody applyTakeover(RequestTable.Entry request, UUID takeoverId, @Nullable StoredBackup backup) {
@@ -52,6 +54,9 @@ record CustodyTransitions(
             resync.recordChunk(chain.getStagedAddress(chunk.delta()) == 0, chunk.dataBytes());
         }
         chain.stageChunk(logIndex, chunk.delta(), chunk.endAddress(), chunk.completed(), editor);
+        if (chunk.completed() != null) {
+            branch.forgetLatestDelta();
+        }
         return chunk.completed() == null
                 ? custody
                 : custody.follow(chunk.delta().epoch(), false);
@@ -64,8 +69,20 @@ record CustodyTransitions(
             chain.acknowledge(peer.snapshotIds().getLast());
         } else if (!custody.current().isStandby() && observed.current().isStandby()) {
             chain.resetTo(chain.getNewest());
+        } else if (peer.branchSnapshotId() != null && custody.demotion() == null) {
+            chain.acknowledgeBranch(peer.branchSnapshotId(), peer.snapshotIds());
         }
-        return observed;
+        return endResyncAtFinalSnapshot(observed);
+    }
+
+    /** A survivor that has released sends no further delta if the adopted branch already holds its final snapshot. */
+    private RegionCustody endResyncAtFinalSnapshot(RegionCustody standby) {
+        return standby.atFork()
+                        && standby.getPeerEpoch() >= standby.current().epoch()
+                        && standby.holdsFinalSnapshot(
+                                chain.getNewest().snapshot().id())
+                ? standby.follow(standby.getPeerEpoch(), false)
+                : standby;
     }
 
     RegionCustody applyCreation(Layout layout, long epoch, UUID takeoverId, long timeMillis) {
@@ -119,17 +136,36 @@ record CustodyTransitions(
         return custody.restart(request.result().epoch(), restore.takeoverId(), request.requestId());
     }
 
-    RegionCustody applySeal(GroupCommand.Seal seal) {
+    RegionCustody applyBeginStandDown(GroupCommand.BeginStandDown begin, ResyncState resync) {
+        requests.putEntry(begin.request());
+        resync.beginResync(begin.demotion().requestId(), custody.atFork(), begin.expectedBytes());
+        branch.setAwaitsAdoption(begin.adoptsBranch());
+        return custody.beginDemotion(begin.demotion());
+    }
+
+    RegionCustody applySeal(GroupCommand.Seal seal, ResyncState resync, BackupCopies copies) {
         Demotion demotion = requireNonNull(custody.demotion(), "seal without a point of no return");
         Retained fork = requireNonNull(chain.findBase(demotion.forkSnapshotId()), "fork snapshot is not retained");
         requests.putEntry(seal.request());
         keepHeadAsBackup(demotion.backupId(), Backup.Cause.STAND_DOWN, fork, seal.request(), seal.region());
+        List<Retained> snapshots = chain.listSnapshots();
+        var history = new BackupCopies.SealedHistory(
+                List.copyOf(snapshots.subList(Math.max(0, snapshots.indexOf(fork)), snapshots.size())),
+                demotion.reseed());
         if (fork.layerId() == Layers.EMPTY) {
             chain.eraseAll(logIndex, editor);
+        } else if (branch.awaitsAdoption()) {
+            resync.recordAdoption(branch);
+            branch.moveTo(chain);
         } else {
             chain.resetTo(fork);
         }
-        return custody.follow(demotion.peerEpoch(), true);
+        if (seal.copyId() != null) {
+            Retained base = Objects.requireNonNullElse(
+                    history.findBranchBase(custody.peer()), demotion.reseed() ? chain.getNewest() : fork);
+            copies.queueAutomaticCopy(demotion.backupId(), seal.copyId(), base, history);
+        }
+        return endResyncAtFinalSnapshot(custody.follow(demotion.peerEpoch(), true));
     }
 
     private void keepHeadAsBackup(

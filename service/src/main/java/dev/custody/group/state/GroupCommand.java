@@ -29,6 +29,9 @@ public sealed interface GroupCommand {
     /** Applied by {@link BackupCopies}. */
     sealed interface CopyCommand extends GroupCommand {}
 
+    /** Applied by {@link PeerBranch}. */
+    sealed interface BranchCommand extends GroupCommand {}
+
     /** The entry's blocks are whole, even if the client's write was not aligned. */
     @Stored("WriteBlocks")
     record WriteBlocks(
@@ -130,21 +133,33 @@ public sealed interface GroupCommand {
     @Stored("EndOutgoingCopy")
     record EndOutgoingCopy(@Stored("request") RequestTable.Entry request) implements CopyCommand {}
 
-    /** Replaces any other incoming copy. */
+    @Stored("EndAutomaticCopy")
+    record EndAutomaticCopy(@Stored("backupId") String backupId) implements CopyCommand {}
+
+    /**
+     * Replaces any other incoming copy.
+     *
+     * @param forkLayerId null unless this region holds the backup's fork
+     * @param replacesBranch whether the backup descends from the peer branch
+     */
     @Stored("BeginIncomingCopy")
     record BeginIncomingCopy(
             @Stored("copyId") UUID copyId,
             @Stored("baseLayerId") long baseLayerId,
             @Stored("label") Backup label,
             @Stored("layout") Layout layout,
-            @Stored("timeMillis") long timeMillis)
+            @Stored("timeMillis") long timeMillis,
+            @Stored("forkLayerId") @Nullable Long forkLayerId,
+            @Stored("replacesBranch") boolean replacesBranch,
+            @Stored("automatic") boolean automatic)
             implements CopyCommand {}
 
     @Stored("StageCopyChunk")
     record StageCopyChunk(
             @Stored("endAddress") long endAddress,
             @Stored("timeMillis") long timeMillis,
-            @Stored("lostRanges") @Nullable List<LostRange> lostRanges)
+            @Stored("lostRanges") @Nullable List<LostRange> lostRanges,
+            @Stored("held") @Nullable Boolean held)
             implements CopyCommand {}
 
     @Stored("DiscardIncomingCopy")
@@ -187,14 +202,22 @@ public sealed interface GroupCommand {
     record BeginStandDown(
             @Stored("request") RequestTable.Entry request,
             @Stored("demotion") Demotion demotion,
-            @Stored("expectedBytes") long expectedBytes)
+            @Stored("expectedBytes") long expectedBytes,
+            @Stored("adoptsBranch") boolean adoptsBranch)
             implements GroupCommand {}
 
-    /** Fences writes, labels everything after the fork as the backup, and makes the region standby at the fork. */
+    /**
+     * Fences writes, labels everything after the fork as the backup, and makes the region standby: at the peer's branch
+     * if the point of no return chose that, and otherwise at the fork.
+     *
+     * @param copyId if not null, the backup is queued for the peer region
+     */
     @Stored("Seal")
     record Seal(
             @Stored("request") RequestTable.Entry request,
-            @Stored("region") String region) implements GroupCommand {}
+            @Stored("region") String region,
+            @Stored("copyId") @Nullable UUID copyId)
+            implements GroupCommand {}
 
     /** Records a refused or aborted attempt, so that a delayed copy of it cannot act later. */
     @Stored("CloseAttempt")
@@ -235,6 +258,34 @@ public sealed interface GroupCommand {
             @Stored("dataBytes") long dataBytes,
             @Stored("completed") @Nullable Snapshot completed)
             implements GroupCommand {}
+
+    @Stored("OpenBranch")
+    record OpenBranch(@Stored("forkSnapshotId") UUID forkSnapshotId) implements BranchCommand {}
+
+    /** Like {@link StageChunk}, in the peer branch. */
+    @Stored("StageBranchChunk")
+    record StageBranchChunk(
+            @Stored("delta") Delta delta,
+            @Stored("endAddress") long endAddress,
+            @Stored("dataBytes") long dataBytes,
+            @Stored("completed") @Nullable Snapshot completed)
+            implements BranchCommand {}
+
+    @Stored("DiscardBranchStaging")
+    record DiscardBranchStaging(
+            @Stored("forgetsLatestDelta") boolean forgetsLatestDelta) implements BranchCommand {}
+
+    @Stored("DiscardBranch")
+    record DiscardBranch() implements BranchCommand {}
+
+    /** Labels the branch's snapshot as a backup. Without an operator's {@code request}, it also closes the branch. */
+    @Stored("KeepBranch")
+    record KeepBranch(
+            @Stored("request") RequestTable.@Nullable Entry request,
+            @Stored("backupId") String backupId,
+            @Stored("peerRegion") String peerRegion,
+            @Stored("timeMillis") long timeMillis)
+            implements BranchCommand {}
 
     /** The audit trail durably holds the group's changes up to {@code logIndex}. */
     @Stored("ConfirmAudit")

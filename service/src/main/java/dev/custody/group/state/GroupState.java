@@ -92,6 +92,9 @@ public final class GroupState {
     @Stored("copies")
     private final BackupCopies copies = new BackupCopies();
 
+    @Stored("branch")
+    private final PeerBranch branch = new PeerBranch();
+
     @Stored("pinnedSnapshots")
     private final Map<UUID, Retained> pinnedSnapshots = new LinkedHashMap<>();
 
@@ -180,6 +183,25 @@ public final class GroupState {
         return chain;
     }
 
+    public PeerBranch getBranch() {
+        return branch;
+    }
+
+    public boolean usesSplitMirroring() {
+        Layout layout = chain.getLayout();
+        return layout != null && layout.spec().splitMirroring();
+    }
+
+    /** Returns where this region stages deltas. One that holds custody never takes them on its disks. */
+    public @Nullable SnapshotChain findDeltaDestination() {
+        return custody.current().isStandby() ? chain : branch.getHistory();
+    }
+
+    /** Returns the snapshot on which the peer would stage a delta, or null if none can start from it. */
+    public @Nullable Retained findDeltaBase() {
+        return new SharedHistory(custody, chain).findDeltaBase();
+    }
+
     public ResyncState getResync() {
         return resync;
     }
@@ -236,25 +258,13 @@ public final class GroupState {
         if (demotion != null && demotion.reseed()) {
             return new PeerRecord(logIndex, custody.current(), List.of(Snapshot.INITIAL.id()), true);
         }
-        return new PeerRecord(logIndex, custody.current(), chain.listSnapshotIds(), custody.atFork());
+        return new PeerRecord(
+                logIndex, custody.current(), chain.listSnapshotIds(), custody.atFork(), branch.findNewestId());
     }
 
-    /**
-     * Returns the fork by the last peer record or, if that may be too old to show it, the oldest candidate. Returns null
-     * if the region holds custody and the peer is known to retain none of its snapshots.
-     */
+    /** See {@link SharedHistory#findLikelyFork}. */
     public @Nullable Retained findLikelyFork() {
-        PeerRecord peer = custody.peer();
-        Retained oldest = chain.getOldest();
-        if (peer == null || custody.current().isStandby()) {
-            return oldest;
-        }
-        // A sender's record from the epoch of the oldest snapshot may predate that snapshot.
-        boolean mayBeOutdated = !peer.custody().isStandby()
-                && !peer.atFork()
-                && peer.custody().epoch() <= oldest.snapshot().epoch();
-        Retained fork = chain.findSnapshot(peer.findFork(chain.listSnapshotIds()));
-        return fork == null && mayBeOutdated ? oldest : fork;
+        return new SharedHistory(custody, chain).findLikelyFork();
     }
 
     public Set<Long> listRetainedLayerIds() {
@@ -262,6 +272,7 @@ public final class GroupState {
         chain.collectLayerIds(layerIds);
         backups.collectLayerIds(layerIds);
         copies.collectLayerIds(layerIds);
+        branch.collectLayerIds(layerIds);
         pinnedSnapshots.values().forEach(pinned -> layerIds.add(pinned.layerId()));
         layerIds.remove(Layers.EMPTY);
         return layerIds;
@@ -328,7 +339,9 @@ public final class GroupState {
                 // The restored content is not within the objective until it has been mirrored.
                 enforcing = false;
             }
-            case GroupCommand.CopyCommand copyCommand -> copies.apply(index, copyCommand, requests, backups, editor);
+            case GroupCommand.CopyCommand copyCommand ->
+                copies.apply(index, copyCommand, requests, backups, branch, editor);
+            case GroupCommand.BranchCommand branchCommand -> branch.apply(index, branchCommand, this, editor);
             case GroupCommand.SetPaused(RequestTable.Entry request, boolean isPaused) -> {
                 requests.putEntry(request);
                 paused = isPaused;
@@ -346,13 +359,10 @@ public final class GroupState {
                 // A handover needs the final snapshot.
                 paused = false;
             }
-            case GroupCommand.BeginStandDown(RequestTable.Entry request, Demotion demotion, long expectedBytes) -> {
-                requests.putEntry(request);
-                resync.beginResync(demotion.requestId(), custody.atFork(), expectedBytes);
-                custody = custody.beginDemotion(demotion);
-            }
+            case GroupCommand.BeginStandDown begin ->
+                custody = beginTransition(editor).applyBeginStandDown(begin, resync);
             case GroupCommand.Seal seal -> {
-                custody = beginTransition(editor).applySeal(seal);
+                custody = beginTransition(editor).applySeal(seal, resync, copies);
                 paused = false;
             }
             case GroupCommand.CloseAttempt(RequestTable.Entry request) -> requests.putEntry(request);
@@ -378,6 +388,6 @@ public final class GroupState {
     }
 
     private CustodyTransitions beginTransition(LayerEditor editor) {
-        return new CustodyTransitions(logIndex, custody, chain, requests, backups, editor);
+        return new CustodyTransitions(logIndex, custody, chain, requests, backups, branch, editor);
     }
 }

@@ -26,6 +26,14 @@ public final class ResyncState {
     @Stored("priority")
     private GroupCommand.@Nullable SetResyncPriority priority;
 
+    @Stored("adoptedSnapshot")
+    private boolean adoptedSnapshot;
+
+    /** Returns whether the latest seal started from a snapshot of the peer's branch, and not from the fork. */
+    public boolean hasAdoptedSnapshot() {
+        return adoptedSnapshot;
+    }
+
     public @Nullable String findRequestId() {
         return requestId;
     }
@@ -67,6 +75,12 @@ public final class ResyncState {
         requestId = newRequestId;
         expectedBytes = newExpectedBytes;
         receivedBytes = 0;
+        adoptedSnapshot = false;
+    }
+
+    void recordAdoption(PeerBranch branch) {
+        adoptedSnapshot = branch.findSnapshot() != null;
+        receivedBytes = branch.getStagedBytes();
     }
 
     void setPriority(GroupCommand.SetResyncPriority newPriority) {

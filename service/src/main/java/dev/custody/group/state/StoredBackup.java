@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.RegionCustody;
 import dev.custody.mirror.Layout;
+import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
+import dev.custody.model.AuditEvent;
 import dev.custody.model.Backup;
 import dev.custody.model.LostRange;
 import dev.custody.model.Stored;
@@ -77,6 +79,30 @@ public record StoredBackup(
                 requireNonNull(deletion.region()),
                 null);
         return captureHead(chain, custody, chain.getOldest(), order).withForkLayer(Layers.EMPTY);
+    }
+
+    static StoredBackup captureBranch(
+            SnapshotChain.Retained fork, SnapshotChain.Retained newest, GroupCommand.KeepBranch keep) {
+        Snapshot snapshot = newest.snapshot();
+        Layout layout = requireNonNull(snapshot.layout(), "a mirrored snapshot has a spec");
+        RequestTable.Entry request = keep.request();
+        var label = new Backup(
+                keep.backupId(),
+                layout.spec().name(),
+                keep.peerRegion(),
+                snapshot.epoch(),
+                List.of(snapshot.epoch()),
+                fork.snapshot().id(),
+                fork.snapshot().timeMillis(),
+                snapshot.timeMillis(),
+                request == null ? "" : request.requestId(),
+                request == null ? AuditEvent.AUTOMATIC_ACTOR : request.operator(),
+                layout.spec(),
+                0,
+                null,
+                Backup.Cause.PEER_BRANCH,
+                false);
+        return new StoredBackup(label, layout, newest.layerId(), fork.layerId());
     }
 
     public StoredBackup withSizes(long divergedBytes, @Nullable Long differingBytes) {

@@ -101,6 +101,11 @@ public final class DiskShardStore implements ShardStore {
     }
 
     @Override
+    public long getReservedBytes() {
+        return context.getReservedBytes();
+    }
+
+    @Override
     public long getAvailableBytes() {
         return services.checkpointer().getAvailableBytes();
     }

@@ -55,7 +55,7 @@ public record StorageContext(
         return content.clear();
     }
 
-    long getReservedBytes() {
+    public long getReservedBytes() {
         return options.computeReservedBytes(volume.getCapacityBytes());
     }
 

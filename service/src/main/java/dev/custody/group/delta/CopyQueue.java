@@ -1,0 +1,287 @@
+package dev.custody.group.delta;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.group.primary.AttemptRun;
+import dev.custody.group.primary.BranchBudget;
+import dev.custody.group.primary.ChangeRules;
+import dev.custody.group.primary.CommandResults;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.state.BackupCopies;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.ChangeSize;
+import dev.custody.mirror.CopyOffer;
+import dev.custody.mirror.CopyProgress;
+import dev.custody.mirror.Delta;
+import dev.custody.mirror.MirrorMessage.ChunkFeedback;
+import dev.custody.mirror.PeerChannel;
+import dev.custody.mirror.PeerReport;
+import dev.custody.mirror.Snapshot;
+import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.mirror.link.Precedence;
+import dev.custody.model.CommandResult;
+import dev.custody.model.LostRange;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import dev.custody.storage.CorruptDataException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Offers a group's queued backups to the peer, one at a time, and plans the delta that each answer calls for. Offers and
+ * answers travel in the custody reports, so a new primary in either region continues from its log.
+ */
+public final class CopyQueue {
+    private final PrimaryContext context;
+    private final PeerChannel channel;
+    private final BranchBudget budget;
+    private final TransferSlot slot;
+
+    /** An automatic copy waits for as long as the peer has no room, and an operator's copy then overtakes it. */
+    private boolean isAutomaticCopyRefused;
+
+    public CopyQueue(PrimaryContext context, PeerChannel channel, TransferScheduler transfers, BranchBudget budget) {
+        this.context = context;
+        this.channel = channel;
+        this.budget = budget;
+        this.slot = new TransferSlot(transfers, channel);
+    }
+
+    public void copyBackup(AttemptRun run, String backupId) {
+        if (!run.refuseIfPresent(new ChangeRules(context).checkBackupCopy(channel.findReachablePeer() != null), null)) {
+            long epoch = context.getProposed().getCustody().current().epoch();
+            String message = "copying backup %s to %s"
+                    .formatted(backupId, context.getRegions().peerRegion());
+            BackupCopies.SealedHistory history =
+                    context.getProposed().getCopies().findHistory(backupId);
+            run.finish(
+                    run.attempt().dryRun()
+                            ? CommandResults.createDone(message, epoch)
+                            : CommandResults.createRunning(message, epoch),
+                    entry -> new GroupCommand.BeginOutgoingCopy(
+                            entry, createCopy(entry.requestId(), backupId, history)));
+        }
+    }
+
+    /** Ends the copies of a backup that is about to be deleted. */
+    public void cancelCopies(String backupId) {
+        for (BackupCopies.Outgoing copy : context.getProposed().getCopies().listOutgoing()) {
+            if (copy.backupId().equals(backupId)) {
+                finishCopy(
+                        copy,
+                        Outcome.FAILED,
+                        null,
+                        "backup %s was deleted before its copy was complete".formatted(backupId));
+            }
+        }
+    }
+
+    public @Nullable CopyOffer buildOffer() {
+        BackupCopies.Outgoing copy = findCurrentCopy();
+        if (copy == null) {
+            return null;
+        }
+        StoredBackup backup = getBackup(copy);
+        return new CopyOffer(
+                copy.copyId(),
+                copy.baseSnapshotId(),
+                backup.label(),
+                backup.layout(),
+                copy.history().listSnapshotIds(),
+                copy.history().reseeded(),
+                copy.isAutomatic(),
+                ChangeSize.estimateChanges(context.getLayers(), copy.baseLayerId(), backup.layerId())
+                        .dataBytes());
+    }
+
+    public void advance(long nowMillis, @Nullable PeerReport report) {
+        BackupCopies.Outgoing copy = findCurrentCopy();
+        CopyProgress progress = report == null ? null : report.branch().progress();
+        String peerNode = channel.findReachablePeer();
+        // An uncommitted entry that changes the copy may release its layers.
+        if (copy == null
+                || report == null
+                || progress == null
+                || peerNode == null
+                || !progress.copyId().equals(copy.copyId())
+                || !isUnchanged(copy)) {
+            slot.closeTransfer();
+            return;
+        }
+        switch (progress.state()) {
+            case STAGING -> sendBackup(copy, progress.stagedAddress(), peerNode);
+            case AWAITING_BRANCH -> sendBranchDelta(copy, report, peerNode);
+            case COMPLETE -> completeCopy(copy, progress.lostRanges());
+            case UNUSABLE_BASE -> changeBase(copy);
+            case NO_SPACE, LIMIT_EXCEEDED -> handleRefusal(copy, progress.state());
+            case AWAITING_COMPARISON -> slot.closeTransfer();
+        }
+        slot.advance(nowMillis, computePrecedence(copy), budget.isResyncRunning() && findRequestedCopy() == null);
+    }
+
+    public void handleFeedback(ChunkFeedback feedback) {
+        slot.handleFeedback(feedback);
+    }
+
+    public void closeTransfer() {
+        slot.closeTransfer();
+    }
+
+    private void sendBackup(BackupCopies.Outgoing copy, long startAddress, String peerNode) {
+        isAutomaticCopyRefused &= !copy.isAutomatic();
+        var plan = new DeltaTransfer.Plan(
+                context.getGroupId(),
+                Delta.identifyBackupCopy(copy.baseSnapshotId(), copy.copyId()),
+                copy.baseLayerId(),
+                getBackup(copy).layerId(),
+                new Snapshot(copy.copyId(), copy.baseSnapshotId(), 0, 0, null),
+                peerNode);
+        if (!isSending(plan)) {
+            slot.startTransfer(
+                    plan, startAddress, computePrecedence(copy), context.getLayersForStoredCopy(), this::reportDamage);
+        }
+    }
+
+    /** The delta has the epoch of the sealed history, so a peer that has become standby never commits it. */
+    private void sendBranchDelta(BackupCopies.Outgoing copy, PeerReport report, String peerNode) {
+        Retained base = copy.history().findSnapshot(report.record().branchSnapshotId());
+        Retained target = copy.history().findSnapshot(report.stagedTargetId());
+        if (base == null || target == null) {
+            slot.closeTransfer();
+            return;
+        }
+        var plan = DeltaTransfer.Plan.connectSnapshots(
+                context.getGroupId(), getBackup(copy).label().epoch(), base, target, peerNode);
+        if (!isSending(plan)) {
+            slot.startTransfer(
+                            plan,
+                            report.stagedAddress(),
+                            computePrecedence(copy),
+                            context.getLayers(),
+                            this::reportDamage)
+                    .deductStagedBytes(report.stagedBytes());
+        } else if (requireNonNull(slot.findTransfer()).isBlockedByDamage()) {
+            // Only the backup's own delta records lost blocks in the label.
+            replaceCopy(
+                    createCopy(copy.requestId(), copy.backupId(), copy.history().withoutSnapshot(target)));
+        }
+    }
+
+    private boolean isSending(DeltaTransfer.Plan plan) {
+        DeltaTransfer transfer = slot.findTransfer();
+        return transfer != null && transfer.getPlan().equals(plan);
+    }
+
+    private boolean reportDamage(CorruptDataException damage) {
+        context.reportCorruption(damage);
+        return context.isRepairExpected();
+    }
+
+    private Precedence computePrecedence(BackupCopies.Outgoing copy) {
+        return Precedence.createBackground(getBackup(copy).layout().spec().priority());
+    }
+
+    private void changeBase(BackupCopies.Outgoing copy) {
+        slot.closeTransfer();
+        if (!chooseBase(copy.history()).snapshot().id().equals(copy.baseSnapshotId())) {
+            replaceCopy(createCopy(copy.requestId(), copy.backupId(), copy.history()));
+        }
+    }
+
+    private void replaceCopy(BackupCopies.Outgoing replacement) {
+        slot.closeTransfer();
+        context.propose(new GroupCommand.RebaseOutgoingCopy(replacement));
+    }
+
+    private void handleRefusal(BackupCopies.Outgoing copy, CopyProgress.State state) {
+        String peerRegion = context.getRegions().peerRegion();
+        if (copy.isAutomatic()) {
+            isAutomaticCopyRefused = true;
+            slot.closeTransfer();
+        } else if (state == CopyProgress.State.NO_SPACE) {
+            finishCopy(
+                    copy,
+                    Outcome.FAILED,
+                    null,
+                    "%s has no space for backup %s. Next: free space there, and repeat the command with a new request ID"
+                            .formatted(peerRegion, copy.backupId()));
+        } else {
+            finishCopy(
+                    copy,
+                    Outcome.REFUSED,
+                    RefusalReason.LIMIT_EXCEEDED,
+                    "%s has reached a limit on backups or their specs, and cannot store backup %s. Next: delete backups there, and repeat this command"
+                            .formatted(peerRegion, copy.backupId()));
+        }
+    }
+
+    private void completeCopy(BackupCopies.Outgoing copy, List<LostRange> lostRanges) {
+        slot.completeTransfer();
+        String message = "backup %s is stored in %s too"
+                .formatted(copy.backupId(), context.getRegions().peerRegion());
+        if (lostRanges.isEmpty()) {
+            finishCopy(copy, Outcome.DONE, null, message);
+        } else {
+            finishCopy(
+                    copy,
+                    Outcome.FAILED,
+                    RefusalReason.BLOCKS_LOST,
+                    "%s, except for the lost %s. Next: custody backup verify %s"
+                            .formatted(message, LostRange.abbreviateRanges(lostRanges), copy.backupId()));
+        }
+    }
+
+    private void finishCopy(
+            BackupCopies.Outgoing copy, Outcome outcome, @Nullable RefusalReason reason, String message) {
+        slot.closeTransfer();
+        if (copy.isAutomatic()) {
+            context.propose(new GroupCommand.EndAutomaticCopy(copy.backupId()));
+            return;
+        }
+        GroupState state = context.getProposed();
+        var result = new CommandResult(
+                outcome, reason, message, state.getCustody().current().epoch(), null, null);
+        context.propose(new GroupCommand.EndOutgoingCopy(
+                requireNonNull(state.getRequests().findEntry(copy.requestId()))
+                        .withResult(result, context.getLoop().getWallClockMillis())));
+    }
+
+    private BackupCopies.Outgoing createCopy(String requestId, String backupId, BackupCopies.SealedHistory history) {
+        Retained base = chooseBase(history);
+        return new BackupCopies.Outgoing(
+                requestId, backupId, context.generateId(), base.snapshot().id(), base.layerId(), history);
+    }
+
+    private Retained chooseBase(BackupCopies.SealedHistory history) {
+        GroupState state = context.getProposed();
+        Retained branch = history.findBranchBase(state.getCustody().peer());
+        return branch != null
+                ? branch
+                : Objects.requireNonNullElse(
+                        state.findLikelyFork(), state.getChain().getOldest());
+    }
+
+    private BackupCopies.@Nullable Outgoing findCurrentCopy() {
+        List<BackupCopies.Outgoing> copies = context.getCommitted().getCopies().listOutgoing();
+        BackupCopies.Outgoing requested = isAutomaticCopyRefused ? findRequestedCopy() : null;
+        return requested != null || copies.isEmpty() ? requested : copies.getFirst();
+    }
+
+    private BackupCopies.@Nullable Outgoing findRequestedCopy() {
+        return context.getCommitted().getCopies().listOutgoing().stream()
+                .filter(copy -> !copy.isAutomatic())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean isUnchanged(BackupCopies.Outgoing copy) {
+        return context.getProposed().getCopies().listOutgoing().contains(copy);
+    }
+
+    private StoredBackup getBackup(BackupCopies.Outgoing copy) {
+        return requireNonNull(context.getCommitted().findBackup(copy.backupId()));
+    }
+}

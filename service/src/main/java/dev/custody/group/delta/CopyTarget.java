@@ -1,0 +1,192 @@
+package dev.custody.group.delta;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.group.primary.BackupLosses;
+import dev.custody.group.primary.BranchBudget;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.StateLimits;
+import dev.custody.group.state.BackupCopies;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.PeerBranch;
+import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.CopyOffer;
+import dev.custody.mirror.CopyProgress;
+import dev.custody.mirror.CopyProgress.State;
+import dev.custody.mirror.Delta;
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.mirror.PeerChannel;
+import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.mirror.SnapshotChain.Staging;
+import dev.custody.model.LostRange;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The target of the delta that copies a backup of the peer. It becomes a backup here when its last chunk commits. */
+final class CopyTarget implements ChunkReceiver.Target {
+    /** A sender that continues after a longer cut starts again. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofDays(1);
+
+    private final PrimaryContext context;
+    private final PeerChannel channel;
+    private final BranchBudget budget;
+    private final BooleanSupplier canBranchGrow;
+    private @Nullable CopyOffer offer;
+    private @Nullable State refusal;
+
+    CopyTarget(PrimaryContext context, PeerChannel channel, BranchBudget budget, BooleanSupplier canBranchGrow) {
+        this.context = context;
+        this.channel = channel;
+        this.budget = budget;
+        this.canBranchGrow = canBranchGrow;
+    }
+
+    void handleOffer(@Nullable CopyOffer newOffer) {
+        offer = newOffer;
+        refusal = newOffer == null ? null : acceptOffer(newOffer);
+        if (newOffer == null && context.getProposed().getCopies().getIncoming() != null) {
+            context.propose(new GroupCommand.DiscardIncomingCopy());
+        }
+    }
+
+    /** Returns null without an offer, and until its acceptance has committed. */
+    @Nullable
+    CopyProgress describeProgress() {
+        if (offer == null) {
+            return null;
+        }
+        StoredBackup stored = context.getCommitted().findBackup(offer.label().id());
+        if (stored != null) {
+            return new CopyProgress(
+                    offer.copyId(), State.COMPLETE, 0, stored.label().lostRanges());
+        }
+        if (refusal != null) {
+            return new CopyProgress(offer.copyId(), refusal, 0, List.of());
+        }
+        BackupCopies.Incoming incoming = context.getCommitted().getCopies().findIncoming(offer.copyId());
+        return incoming == null
+                ? null
+                : new CopyProgress(offer.copyId(), State.STAGING, incoming.endAddress(), List.of());
+    }
+
+    void advance() {
+        boolean isReachable = channel.findReachablePeer() != null;
+        BackupCopies.Incoming incoming = context.getProposed().getCopies().getIncoming();
+        if (incoming != null) {
+            long idleMillis = context.getLoop().getWallClockMillis() - incoming.timeMillis();
+            if ((!isReachable && idleMillis > IDLE_TIMEOUT.toMillis())
+                    || (incoming.automatic() && budget.isSpaceShort(context.getLog()))) {
+                context.propose(new GroupCommand.DiscardIncomingCopy());
+            }
+        }
+        // The limits are checked once for each report, because that encodes the group's state.
+        if (offer != null && isReachable && refusal != State.LIMIT_EXCEEDED) {
+            refusal = acceptOffer(offer);
+        }
+    }
+
+    @Override
+    public boolean isAcceptable(Delta delta) {
+        BackupCopies.Incoming incoming = context.getProposed().getCopies().findIncoming(delta.targetId());
+        return incoming != null
+                && (incoming.automatic()
+                        ? budget.hasSpareSpace(context.getLog(), 0)
+                        : context.getLog().requestSpace(1));
+    }
+
+    @Override
+    public long getStagedAddress(Delta delta) {
+        return getIncoming(delta).endAddress();
+    }
+
+    /** The last chunk carries the original's hold, which may have changed since the copy began. */
+    @Override
+    public GroupCommand createCommand(DeltaChunk chunk) {
+        Layout layout = getIncoming(chunk.delta()).backup().layout();
+        List<LostRange> lostRanges =
+                BackupLosses.listLostRanges(layout, chunk.payload().blocks());
+        CopyOffer finalOffer = chunk.completed() == null ? null : offer;
+        Boolean held =
+                (finalOffer != null && finalOffer.copyId().equals(chunk.delta().targetId()))
+                        ? finalOffer.label().held()
+                        : null;
+        return new GroupCommand.StageCopyChunk(
+                chunk.endAddress(),
+                context.getLoop().getWallClockMillis(),
+                lostRanges.isEmpty() ? null : lostRanges,
+                held);
+    }
+
+    @Override
+    public void sendState(String peerNode, Delta delta) {
+        channel.sendAnswer(peerNode, 0);
+    }
+
+    /** Begins the copy if it is neither complete nor under way. Returns null unless something prevents it. */
+    private @Nullable State acceptOffer(CopyOffer current) {
+        GroupState state = context.getProposed();
+        if (state.findBackup(current.label().id()) != null) {
+            return null;
+        }
+        boolean hasBegun = state.getCopies().findIncoming(current.copyId()) != null;
+        Staging staging = state.getBranch().findStaging();
+        if (!hasBegun
+                && continuesBranch(current)
+                && staging != null
+                && current.historyIds().contains(staging.delta().targetId())
+                && canBranchGrow.getAsBoolean()) {
+            return State.AWAITING_BRANCH;
+        }
+        boolean hasSpace = current.automatic()
+                ? budget.hasSpareSpace(context.getLog(), hasBegun ? 0 : current.dataBytes())
+                : context.getLog().getAvailableBytes() > 0;
+        if (!hasSpace) {
+            return State.NO_SPACE;
+        }
+        return hasBegun ? null : beginCopy(current);
+    }
+
+    private @Nullable State beginCopy(CopyOffer current) {
+        GroupState state = context.getProposed();
+        PeerBranch branch = state.getBranch();
+        boolean continuesBranch = continuesBranch(current);
+        Retained base = continuesBranch ? branch.findNewest() : state.getChain().findSnapshot(current.baseSnapshotId());
+        if (base == null || !base.snapshot().id().equals(current.baseSnapshotId())) {
+            return State.UNUSABLE_BASE;
+        }
+        Retained fork = continuesBranch && branch.startsAt(current.label().forkSnapshot()) ? branch.getFork() : null;
+        if (fork == null && current.label().differingBytes() == null) {
+            return State.AWAITING_COMPARISON;
+        }
+        if (new StateLimits(context).checkIncomingCopy(current.layout().spec()) != null) {
+            return State.LIMIT_EXCEEDED;
+        }
+        context.propose(new GroupCommand.BeginIncomingCopy(
+                current.copyId(),
+                base.layerId(),
+                current.label(),
+                current.layout(),
+                context.getLoop().getWallClockMillis(),
+                fork == null ? null : fork.layerId(),
+                replacesBranch(current),
+                current.automatic()));
+        return null;
+    }
+
+    private boolean continuesBranch(CopyOffer current) {
+        return replacesBranch(current) && !current.reseeded();
+    }
+
+    private boolean replacesBranch(CopyOffer current) {
+        PeerBranch branch = context.getProposed().getBranch();
+        return branch.isListedIn(current.historyIds()) && !branch.awaitsAdoption();
+    }
+
+    private BackupCopies.Incoming getIncoming(Delta delta) {
+        return requireNonNull(context.getProposed().getCopies().findIncoming(delta.targetId()));
+    }
+}

@@ -1,0 +1,92 @@
+package dev.custody.group.peer;
+
+import dev.custody.custody.CustodyRecord;
+import dev.custody.group.delta.DeltaReceiver;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.ServerControl;
+import dev.custody.group.state.GroupState;
+import dev.custody.mirror.BranchReport;
+import dev.custody.mirror.CopyOffer;
+import dev.custody.mirror.CopyProgress;
+import dev.custody.mirror.PeerReport;
+import dev.custody.mirror.SnapshotChain;
+import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.mirror.SnapshotChain.Staging;
+import dev.custody.model.Backup;
+import dev.custody.model.Protection;
+import dev.custody.storage.Layers;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a group's committed state to the peer region. */
+record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl servers) {
+
+    /** The part of the report whose change the peer is told of at once. */
+    record Announcement(
+            CustodyRecord custody,
+            boolean isProtected,
+            boolean hasSpace,
+            @Nullable Integer resyncPriority,
+            boolean canBranchGrow,
+            boolean hasBranchSnapshot,
+            @Nullable UUID offeredCopyId,
+            @Nullable Backup offeredLabel,
+            CopyProgress.@Nullable State incomingCopyState) {}
+
+    Announcement buildAnnouncement() {
+        GroupState state = context.getCommitted();
+        CopyOffer offer = mirror.getCopyQueue().buildOffer();
+        CopyProgress progress = mirror.getReceiver().describeCopyProgress();
+        return new Announcement(
+                state.getCustody().current(),
+                mirror.computeProtection() == Protection.PROTECTED,
+                mirror.getReceiver().hasSpace(),
+                findResyncPriority(),
+                mirror.getReceiver().canBranchGrow(state),
+                state.getBranch().findSnapshot() != null,
+                offer == null ? null : offer.copyId(),
+                offer == null ? null : offer.label(),
+                progress == null ? null : progress.state());
+    }
+
+    PeerReport buildReport() {
+        GroupState state = context.getCommitted();
+        DeltaReceiver receiver = mirror.getReceiver();
+        SnapshotChain destination = state.findDeltaDestination();
+        Staging staging = destination == null ? null : destination.getStaging();
+        Retained branchBase = state.getCustody().isSplit() ? state.findDeltaBase() : null;
+        Retained mirrored =
+                Objects.requireNonNullElse(branchBase, state.getChain().getOldest());
+        return new PeerReport(
+                state.toPeerRecord(),
+                mirror.computeProtection(),
+                staging == null ? null : staging.delta().targetId(),
+                staging == null ? 0 : staging.endAddress(),
+                staging == null ? 0 : countStagedBytes(state),
+                findResyncPriority(),
+                receiver.hasSpace(),
+                mirror.measureAgeMillis(),
+                mirror.getSender().estimateDataBytes(mirrored.layerId()),
+                mirror.getSender().estimateDataBytes(Layers.EMPTY),
+                servers.listServersNotRunning(),
+                context.listKeptBackupIds(),
+                new BranchReport(
+                        receiver.canBranchGrow(state),
+                        state.getCopies().listSealedSnapshotIds(),
+                        mirror.getCopyQueue().buildOffer(),
+                        receiver.describeCopyProgress()));
+    }
+
+    private static long countStagedBytes(GroupState state) {
+        if (!state.getCustody().current().isStandby()) {
+            return state.getBranch().getStagedBytes();
+        }
+        return state.getCustody().atFork() ? state.getResync().getReceivedBytes() : 0;
+    }
+
+    private @Nullable Integer findResyncPriority() {
+        GroupState state = context.getCommitted();
+        return state.getCustody().current().isStandby() ? state.getResync().findPriority() : null;
+    }
+}

@@ -1,0 +1,9 @@
+package dev.custody.group.primary;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The part of {@link BranchBudget} that a node's shards share. Their loops have one monotonic clock. Thread-safe. */
+public final class NodeBranchLoad {
+    final AtomicLong discardableBytes = new AtomicLong();
+    final AtomicLong lastResyncChunkMillis = new AtomicLong(Long.MIN_VALUE);
+}

@@ -1,0 +1,24 @@
+package dev.custody.mirror;
+
+import dev.custody.model.Backup;
+import dev.custody.model.Wire;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Asks the peer to store a backup, which then crosses as a delta from a snapshot that both regions hold.
+ *
+ * @param historyIds the sealed snapshots that precede the backup, one of which may be the peer's branch
+ * @param reseeded whether a reseed sealed them; the regions' copies may then differ, so none can be the base
+ * @param automatic whether no operator waits for the copy, so that it may use spare space only
+ * @param dataBytes an upper bound on the delta's data
+ */
+public record CopyOffer(
+        @Wire(1) UUID copyId,
+        @Wire(2) UUID baseSnapshotId,
+        @Wire(3) Backup label,
+        @Wire(4) Layout layout,
+        @Wire(5) List<UUID> historyIds,
+        @Wire(6) boolean reseeded,
+        @Wire(7) boolean automatic,
+        @Wire(8) long dataBytes) {}

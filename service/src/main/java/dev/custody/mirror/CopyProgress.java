@@ -1,0 +1,34 @@
+package dev.custody.mirror;
+
+import dev.custody.model.LostRange;
+import dev.custody.model.Wire;
+import java.util.List;
+import java.util.UUID;
+
+/** The receiver's answer to a {@link CopyOffer}. {@code lostRanges} are those of a complete copy. */
+public record CopyProgress(
+        @Wire(1) UUID copyId,
+        @Wire(2) State state,
+        @Wire(3) long stagedAddress,
+        @Wire(4) List<LostRange> lostRanges) {
+
+    public enum State {
+        @Wire(1)
+        STAGING,
+        @Wire(2)
+        COMPLETE,
+        /** The receiver lacks the base, or its branch is a newer one. */
+        @Wire(3)
+        UNUSABLE_BASE,
+        @Wire(4)
+        NO_SPACE,
+        @Wire(5)
+        LIMIT_EXCEEDED,
+        /** A delta of the backup's history is partly staged in the branch, and the sender must complete it first. */
+        @Wire(6)
+        AWAITING_BRANCH,
+        /** The label lacks its {@code differingBytes}, which the receiver cannot compute without the fork. */
+        @Wire(7)
+        AWAITING_COMPARISON
+    }
+}
