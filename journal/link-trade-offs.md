@@ -58,7 +58,8 @@ ran alternately, and every run was verified. The reads are the bytes of the node
 Each design saves what is equal, and nothing otherwise. The first trial of the fork design, "Try skipping blocks that equal the
 delta's base", had no equal blocks, so it showed only the cost and was rejected too early.
 
-**The fork design is the switch `skip_unchanged_blocks`.** It needs no protocol, and serves every delta. It is off because it adds
+**The fork design became the switch `skip_unchanged_blocks`**, until [compression against the base](compression-against-base.md) replaced it.
+It needed no protocol, and served every delta. It was off because it added
 42% to the survivor's reads, scattered ones, on the disks that its servers use, for no gain with data that is new.
 
 **The loser design was reverted.** It helps only where two regions independently wrote the same bytes at the same address. Every

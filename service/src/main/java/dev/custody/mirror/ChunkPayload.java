@@ -80,10 +80,10 @@ public record ChunkPayload(
         try (var context = new ZstdCompressCtx()) {
             context.setLevel(ZSTD_LEVEL);
             if (base.getExtentCount() > 0) {
-                loadBase(context, base, blocks.getBytes().length);
+                loadBase(context, base, blocks.getByteCount());
             }
             var payload = new ChunkPayload(BlockBatch.EMPTY, context.compress(blocks.getBytes()), base.listExtents());
-            return payload.getByteCount() <= blocks.getBytes().length * MAX_COMPRESSED_FRACTION
+            return payload.getByteCount() <= blocks.getByteCount() * MAX_COMPRESSED_FRACTION
                     ? payload
                     : createUncompressed(blocks);
         }
@@ -94,7 +94,7 @@ public record ChunkPayload(
     }
 
     public int getByteCount() {
-        return zstdFrame == null ? blocks.getBytes().length : zstdFrame.length + baseExtents.size() * EXTENT_WIRE_BYTES;
+        return zstdFrame == null ? blocks.getByteCount() : zstdFrame.length + baseExtents.size() * EXTENT_WIRE_BYTES;
     }
 
     /**

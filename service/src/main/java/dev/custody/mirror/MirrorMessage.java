@@ -133,6 +133,13 @@ public sealed interface MirrorMessage extends Message {
             @Wire(3) long round,
             @Wire(4) long endAddress) implements ChunkFeedback {}
 
+    /** A chunk could not be decoded, and its repetition must not refer to the base. The acknowledgement of a gap follows. */
+    @Wire(60)
+    record PlainChunkRequest(
+            @Wire(1) UUID groupId,
+            @Wire(2) UUID targetId,
+            @Wire(3) long round) implements ChunkFeedback {}
+
     /**
      * The blocks below {@code stagedAddress} are committed.
      *

@@ -186,7 +186,7 @@ final class DataPlane implements GroupClient, AttachmentLister {
                 loop,
                 linkNetwork,
                 linkCoordinator.attachShard(shardIndex, loop, regionNetwork),
-                TransferOptions.DEFAULT.withSkippingOfUnchangedBlocks(configuration.skipUnchangedBlocks()));
+                TransferOptions.DEFAULT);
         Shard shard = new Shard(context, store, transfers, branchLoad);
         shard.start();
         instruments.probeLoop(loop);

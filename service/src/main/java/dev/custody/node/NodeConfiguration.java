@@ -3,6 +3,7 @@ package dev.custody.node;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.custody.config.YamlFiles;
 import dev.custody.control.ensemble.ZooKeeperMember;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param repairDelay how long a node may be absent before this node, as the controller, replaces its replicas
  * @param scrubInterval the pause before each pass that verifies all stored blocks
  * @param linkRate the most that the whole region sends to its peer, such as {@code 10gbit}
- * @param skipUnchangedBlocks whether this node's deltas leave out the blocks that were rewritten with equal content
  */
+@JsonIgnoreProperties("skip_unchanged_blocks") // A key of 0.1.0. Compression against the base has its effect.
 public record NodeConfiguration(
         String name,
         String region,
@@ -50,8 +51,7 @@ public record NodeConfiguration(
         Map<String, Driver> drivers,
         String repairDelay,
         String scrubInterval,
-        String linkRate,
-        boolean skipUnchangedBlocks) {
+        String linkRate) {
     public static final String DEFAULT_REPAIR_DELAY = "5m";
     public static final String DEFAULT_SCRUB_INTERVAL = "6h";
     public static final String DEFAULT_LINK_RATE = "10gbit";
@@ -109,8 +109,7 @@ public record NodeConfiguration(
             @JsonProperty("drivers") @Nullable Map<String, Driver> drivers,
             @JsonProperty("repair_delay") @Nullable String repairDelay,
             @JsonProperty("scrub_interval") @Nullable String scrubInterval,
-            @JsonProperty("link_rate") @Nullable String linkRate,
-            @JsonProperty("skip_unchanged_blocks") @Nullable Boolean skipUnchangedBlocks) {
+            @JsonProperty("link_rate") @Nullable String linkRate) {
         String effectiveBindHost = requireNonNullElse(bindHost, DEFAULT_BIND_HOST);
         String effectiveAdvertisedHost = requireNonNullElse(advertisedHost, effectiveBindHost);
         return new NodeConfiguration(
@@ -132,8 +131,7 @@ public record NodeConfiguration(
                 requireNonNullElse(drivers, Map.of()),
                 requireNonNullElse(repairDelay, DEFAULT_REPAIR_DELAY),
                 requireNonNullElse(scrubInterval, DEFAULT_SCRUB_INTERVAL),
-                requireNonNullElse(linkRate, DEFAULT_LINK_RATE),
-                requireNonNullElse(skipUnchangedBlocks, false));
+                requireNonNullElse(linkRate, DEFAULT_LINK_RATE));
     }
 
     String formatAdvertisedAddress(int port) {
@@ -160,7 +158,6 @@ public record NodeConfiguration(
                 drivers,
                 repairDelay,
                 scrubInterval,
-                linkRate,
-                skipUnchangedBlocks);
+                linkRate);
     }
 }

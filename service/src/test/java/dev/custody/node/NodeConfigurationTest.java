@@ -45,6 +45,14 @@ class NodeConfigurationTest {
         assertThat(NodeConfiguration.load(directory.resolve("copy.yaml"))).isEqualTo(configuration);
     }
 
+    @Test
+    void ignoresKeyOfPreviousRelease() throws IOException {
+        NodeConfiguration expected = NodeConfiguration.load(writeFile(MINIMAL_FILE));
+
+        assertThat(NodeConfiguration.load(writeFile(MINIMAL_FILE + "skip_unchanged_blocks: true\n")))
+                .isEqualTo(expected);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             region: north        | region: ../x                         | :2: region: region name "../x" is invalid

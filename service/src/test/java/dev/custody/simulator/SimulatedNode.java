@@ -40,6 +40,7 @@ final class SimulatedNode {
     private InMemoryVolume savedVolume;
     private NodeProcess process;
     private long fullUntilMillis = Long.MIN_VALUE;
+    private boolean assumesSaturatedLink;
     private long maxStateBytes = StorageOptions.SMALL.maxStateBytes();
 
     SimulatedNode(String name, SimulatedRegion region, Scheduler scheduler) {
@@ -74,7 +75,8 @@ final class SimulatedNode {
         ShardContext context = region.connectNode(id, loop);
         FlowScheduler flows =
                 new LinkCoordinator(loop, () -> LINK_BYTES_PER_SECOND).attachShard(0, loop, context.regionNetwork());
-        TransferOptions options = TransferOptions.SMALL.withSkippingOfUnchangedBlocks(id.bootId() % 4 == 0);
+        TransferOptions options =
+                TransferOptions.SMALL.withSaturatedLinkAssumed(assumesSaturatedLink || id.bootId() % 2 == 0);
         var transfers = new TransferScheduler(loop, context.linkNetwork(), flows, options);
         ShardStore store = DiskShardStore.open(loop, volume, StorageOptions.SMALL.withMaxStateBytes(maxStateBytes));
         Shard shard = new Shard(context, store, transfers, new NodeBranchLoad());
@@ -112,6 +114,11 @@ final class SimulatedNode {
     /** Takes effect at the next start. */
     void setMaxStateBytes(long byteCount) {
         maxStateBytes = byteCount;
+    }
+
+    /** Takes effect at the next start. Otherwise half of the processes assume it. */
+    void assumeSaturatedLink() {
+        assumesSaturatedLink = true;
     }
 
     void saveDisk() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.simulation.InMemoryVolume;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Damages a block in the files of simulated nodes. */
 final class StoredBlocks {
@@ -13,11 +14,20 @@ final class StoredBlocks {
 
     /** Flips one bit of each copy of {@code block}, which must have reached a packed run on every node. */
     static void flipBlock(List<SimulatedNode> nodes, byte[] block) {
+        flipBlock(nodes, block, fileName -> fileName.endsWith(".run"));
+    }
+
+    /** Also flips the copies in bulk and base files. */
+    static void flipBlockOutsideLog(List<SimulatedNode> nodes, byte[] block) {
+        flipBlock(nodes, block, fileName -> !fileName.endsWith(".log"));
+    }
+
+    private static void flipBlock(List<SimulatedNode> nodes, byte[] block, Predicate<String> isSearched) {
         for (SimulatedNode node : nodes) {
             InMemoryVolume volume = node.getVolume();
             int flipCount = 0;
             for (String fileName : volume.listFiles()) {
-                int position = fileName.endsWith(".run") ? findBlock(volume, fileName, block) : -1;
+                int position = isSearched.test(fileName) ? findBlock(volume, fileName, block) : -1;
                 if (position >= 0) {
                     volume.flipBit(fileName, position);
                     flipCount++;

@@ -11,6 +11,7 @@ import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.Layout;
+import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
@@ -113,6 +114,7 @@ final class MessageFuzzTest {
         return MessageSamples.captureMessages(
                 NodeMessages.TYPES,
                 List.of(
+                        new MirrorMessage.PlainChunkRequest(id, id, 1),
                         new GroupMessage.Call(
                                 id,
                                 1,

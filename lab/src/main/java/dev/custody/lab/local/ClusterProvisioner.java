@@ -146,8 +146,7 @@ final class ClusterProvisioner {
                 createDrivers(),
                 NodeConfiguration.DEFAULT_REPAIR_DELAY,
                 NodeConfiguration.DEFAULT_SCRUB_INTERVAL,
-                NodeLinkRates.formatRate(options.nodeLinkBitsPerSecond()),
-                /* skipUnchangedBlocks= */ false);
+                NodeLinkRates.formatRate(options.nodeLinkBitsPerSecond()));
         YamlFiles.write(layout.getConfigurationFile(name), configuration);
         return new LocalNode(
                 name,

@@ -7,11 +7,13 @@ import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
 import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.mirror.MirrorMessage.PlainChunkRequest;
 import dev.custody.model.BlockBatch;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.Failpoint;
 import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
+import dev.custody.storage.Layers;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +23,14 @@ final class ChunkReceiver {
     /** A sender gives up a transfer before this time without a commit, and later starts it again. */
     private static final long COMMIT_TIMEOUT_MILLIS = 10_000;
 
-    /** What the chunks are staged into. All its answers follow the proposed state. */
+    /** What the chunks are staged into. Its answers follow the proposed state, unless noted. */
     interface Target {
         boolean isAcceptable(Delta delta);
 
         long getStagedAddress(Delta delta);
+
+        /** Returns the layer of the delta's base in the committed state, or {@link Layers#EMPTY}. */
+        long findBaseLayerId(Delta delta);
 
         GroupCommand createCommand(DeltaChunk chunk);
 
@@ -62,6 +67,8 @@ final class ChunkReceiver {
     void handleChunk(String peerNode, DeltaChunk chunk) {
         sequencer.decompressChunk(
                 chunk,
+                context.getLayers(),
+                target.findBaseLayerId(chunk.delta()),
                 decompressed -> context.runWhenAdmitted(() -> {
                     waitingArrivals.add(new Arrival(peerNode, decompressed));
                     stageChunks();
@@ -106,6 +113,9 @@ final class ChunkReceiver {
         sendFeedback(arrival, new ChunkReceipt(chunk.groupId(), delta.targetId(), chunk.round(), chunk.endAddress()));
         lastOffer = new Arrival(arrival.peerNode(), chunk.withoutPayload());
         long stagedAddress = target.getStagedAddress(delta);
+        if (chunk.payload().isCompressed() && chunk.endAddress() > stagedAddress) {
+            sendFeedback(arrival, new PlainChunkRequest(chunk.groupId(), delta.targetId(), chunk.round()));
+        }
         boolean gap = !sequencer.offerChunk(chunk, stagedAddress);
         if (gap || chunk.endAddress() <= stagedAddress) {
             acknowledgeAfterCommit(lastOffer, stagedAddress, gap);
@@ -132,7 +142,7 @@ final class ChunkReceiver {
             lastOffer = null;
             context.getLog().runAfterCommit(() -> target.sendState(offer.peerNode(), delta));
         }
-        chargeUntilCommit(blocks.getBytes().length);
+        chargeUntilCommit(blocks.getByteCount());
         return true;
     }
 

@@ -1,8 +1,10 @@
 package dev.custody.group.delta;
 
+import dev.custody.mirror.ChunkPayload;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.BlockBatch;
 import dev.custody.runtime.EventLoop;
+import dev.custody.storage.Layers;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -30,23 +32,34 @@ public final class ChunkSequencer {
         this.loop = loop;
     }
 
-    /** Passes on chunks uncompressed, in the order of these calls. A malformed one is dropped, like a lost one. */
-    public void decompressChunk(DeltaChunk chunk, Consumer<DeltaChunk> callback) {
+    /**
+     * Passes on chunks uncompressed, in the order of these calls. A chunk stays compressed if it is malformed, or if its
+     * base is missing, damaged or different here.
+     *
+     * @param baseLayerId the retained layer of the delta's base, or {@link Layers#EMPTY}
+     */
+    public void decompressChunk(DeltaChunk chunk, Layers layers, long baseLayerId, Consumer<DeltaChunk> callback) {
         Consumer<Runnable> slot = arrivals.reserveSlot();
-        if (!chunk.payload().isCompressed()) {
-            slot.accept(() -> callback.accept(chunk));
-            return;
+        Consumer<DeltaChunk> deliver = result -> slot.accept(() -> callback.accept(result));
+        ChunkPayload payload = chunk.payload();
+        Consumer<BlockBatch> decompress = base -> loop.runInBackground(
+                () -> payload.decompressBlocks(base),
+                result -> deliver.accept(result == null ? chunk : chunk.withPayload(result)));
+        if (!payload.isCompressed()) {
+            deliver.accept(chunk);
+        } else if (payload.baseExtents().isEmpty()) {
+            decompress.accept(BlockBatch.EMPTY);
+        } else if (baseLayerId == Layers.EMPTY) {
+            deliver.accept(chunk);
+        } else {
+            layers.readExtents(baseLayerId, payload.baseExtents(), decompress, _ -> deliver.accept(chunk));
         }
-        loop.runInBackground(
-                () -> chunk.payload().decompressBlocks(BlockBatch.EMPTY),
-                payload -> slot.accept(() -> {
-                    if (payload != null) {
-                        callback.accept(chunk.withPayload(payload));
-                    }
-                }));
     }
 
-    /** Holds an uncompressed chunk for {@link #pollChunk}. Returns false if the sender must rewind instead. */
+    /**
+     * Holds a chunk for {@link #pollChunk}. Returns false if the sender must rewind instead. A chunk that is still compressed
+     * counts as lost.
+     */
     public boolean offerChunk(DeltaChunk chunk, long stagedAddress) {
         lastArrivalMillis = loop.getMonotonicMillis();
         if (!chunksByStartAddress.isEmpty()
@@ -59,7 +72,8 @@ public final class ChunkSequencer {
         if (brokenRound != null && brokenRound == chunk.round()) {
             return false;
         }
-        if (chunk.startAddress() != stagedAddress && !mayPrecedeMissingChunks(chunk, stagedAddress)) {
+        if (chunk.payload().isCompressed()
+                || (chunk.startAddress() != stagedAddress && !mayPrecedeMissingChunks(chunk, stagedAddress))) {
             brokenRound = chunk.round();
             dropChunks();
             return false;

@@ -43,28 +43,38 @@ final class ChunkSource {
     private final ChangeReader reader;
     private final Consumer<Chunk> onChunk;
     private final CompletionOrder order = new CompletionOrder();
-    private final ChunkCompressor.Backoff backoff = new ChunkCompressor.Backoff();
+    private final ChunkEncoder encoder;
+    private final long plainEndAddress;
     private final Queue<Reservation> reservations = new ArrayDeque<>();
     private long reservedBytes;
+    private long readEndAddress;
     private long nextAddress;
 
-    /** The source closes itself before it delivers damage or the last chunk. */
+    /**
+     * The source closes itself before it delivers damage or the last chunk.
+     *
+     * @param plainEndAddress no chunk that starts below it refers to the base
+     */
     ChunkSource(
             TransferScheduler shard,
             DeltaTransfer.Plan plan,
             Layers layers,
             long startAddress,
+            long plainEndAddress,
             Consumer<Chunk> onChunk,
             Consumer<CorruptDataException> onDamage) {
         this.shard = shard;
         this.onChunk = onChunk;
         this.nextAddress = startAddress;
+        this.readEndAddress = startAddress;
+        this.plainEndAddress = plainEndAddress;
+        this.encoder = new ChunkEncoder(shard.getLoop(), shard.getCompressor(), layers, plan.baseLayerId());
         this.reader = new ChangeReader(
                 layers,
                 plan.baseLayerId(),
                 plan.targetLayerId(),
                 startAddress,
-                slice -> encodeSlice(slice, layers, plan.baseLayerId()),
+                this::encodeSlice,
                 damage -> order.reserveSlot().accept(() -> {
                     close();
                     onDamage.accept(damage);
@@ -92,26 +102,28 @@ final class ChunkSource {
     /** Drops the chunks that are not delivered yet, and refunds them. */
     void close() {
         reader.close();
+        encoder.close();
         order.cancelAll();
         while (!reservations.isEmpty()) {
             settleReservation(0);
         }
     }
 
-    private void encodeSlice(BlockSlice slice, Layers layers, long baseLayerId) {
+    private void encodeSlice(BlockSlice slice) {
         Consumer<Runnable> slot = order.reserveSlot();
-        Consumer<BlockBatch> compress = blocks -> shard.getCompressor()
-                .encodeBlocks(blocks, backoff, payload -> slot.accept(() -> deliverChunk(slice, payload)));
-        if (shard.skipsUnchangedBlocks()) {
-            UnchangedBlockFilter.filterBlocks(layers, baseLayerId, slice.blocks(), compress);
+        Consumer<ChunkPayload> onPayload = payload -> slot.accept(() -> deliverChunk(slice, payload));
+        boolean isPlain = readEndAddress < plainEndAddress;
+        readEndAddress = slice.endAddress();
+        if (isPlain) {
+            encoder.encodePlain(slice.blocks(), onPayload);
         } else {
-            compress.accept(slice.blocks());
+            encoder.encodeBlocks(slice.blocks(), onPayload);
         }
     }
 
     private void deliverChunk(BlockSlice slice, ChunkPayload payload) {
         BlockBatch blocks = slice.blocks();
-        int byteCount = blocks.getBytes().length;
+        int byteCount = blocks.getByteCount();
         int chargedBytes =
                 CHUNK_OVERHEAD_BYTES + Math.max(payload.getByteCount(), byteCount / MAX_CHARGED_COMPRESSION_RATIO);
         var chunk = new Chunk(

@@ -21,6 +21,7 @@ import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.SnapshotChain.Staging;
 import dev.custody.model.LostRange;
+import dev.custody.storage.Layers;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -96,6 +97,13 @@ final class CopyTarget implements ChunkReceiver.Target {
                 && (incoming.automatic()
                         ? budget.hasSpareSpace(context.getLog(), 0)
                         : context.getLog().requestSpace(1));
+    }
+
+    /** The copy's layer has the content of its base above the staged address. */
+    @Override
+    public long findBaseLayerId(Delta delta) {
+        BackupCopies.Incoming incoming = context.getCommitted().getCopies().findIncoming(delta.targetId());
+        return incoming == null ? Layers.EMPTY : incoming.backup().layerId();
     }
 
     @Override

@@ -18,6 +18,7 @@ import dev.custody.mirror.SnapshotChain.Staging;
 import dev.custody.model.Blocks;
 import dev.custody.runtime.Failpoint;
 import dev.custody.runtime.flow.RateEstimator;
+import dev.custody.storage.Layers;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +124,13 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     @Override
     public void sendState(String peerNode, Delta delta) {
         channel.sendAnswer(peerNode, 0);
+    }
+
+    @Override
+    public long findBaseLayerId(Delta delta) {
+        SnapshotChain destination = context.getCommitted().findDeltaDestination();
+        SnapshotChain.Retained base = destination == null ? null : destination.findSnapshot(delta.baseId());
+        return base == null ? Layers.EMPTY : base.layerId();
     }
 
     @Override

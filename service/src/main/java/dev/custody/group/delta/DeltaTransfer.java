@@ -12,6 +12,7 @@ import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
 import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.mirror.MirrorMessage.PlainChunkRequest;
 import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.link.Flow;
@@ -70,6 +71,10 @@ public final class DeltaTransfer implements Flow {
     private List<String> entryNodes = List.of();
     private long round;
     private long roundStartAddress;
+
+    /** After a chunk that the standby could not decode, all those sent so far are repeated without the base. */
+    private long plainEndAddress;
+
     private long remainingBlockCount;
     private long unsentBytes;
     private long lastProbeMillis;
@@ -159,6 +164,7 @@ public final class DeltaTransfer implements Flow {
             switch (feedback) {
                 case ChunkReceipt receipt -> window.recordReceipt(receipt.endAddress());
                 case ChunkAcknowledgement acknowledgement -> handleAcknowledgement(acknowledgement);
+                case PlainChunkRequest _ -> plainEndAddress = Math.max(plainEndAddress, source.getNextAddress());
             }
         }
     }
@@ -301,7 +307,7 @@ public final class DeltaTransfer implements Flow {
     }
 
     private ChunkSource openSource(long startAddress) {
-        return new ChunkSource(shard, plan, layers, startAddress, this::sendChunk, this::handleDamage);
+        return new ChunkSource(shard, plan, layers, startAddress, plainEndAddress, this::sendChunk, this::handleDamage);
     }
 
     private void sendChunk(ChunkSource.Chunk chunk) {

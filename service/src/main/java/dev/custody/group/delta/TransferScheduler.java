@@ -34,7 +34,10 @@ public final class TransferScheduler {
         this.link = link;
         this.flowScheduler = flowScheduler;
         this.options = options;
-        this.compressor = new ChunkCompressor(loop, flowScheduler);
+        this.compressor = new ChunkCompressor(
+                loop,
+                () -> options.assumesSaturatedLink()
+                        || flowScheduler.getLinkStatus().saturated());
         this.stagingBudget = new StagingBudget(options.maxUncommittedBytes());
     }
 
@@ -77,10 +80,6 @@ public final class TransferScheduler {
 
     FlowScheduler getFlowScheduler() {
         return flowScheduler;
-    }
-
-    boolean skipsUnchangedBlocks() {
-        return options.skipsUnchangedBlocks();
     }
 
     int getMaxChunkBlockCount() {

@@ -8,6 +8,7 @@ import dev.custody.runtime.EventLoop;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -21,12 +22,22 @@ final class ChangedBlocks implements Layers {
     private final EventLoop loop;
     private final byte[] content;
     private final int blockCount;
+    private byte[] baseContent = new byte[0];
+    private long baseReadBlockCount;
     private long damagedAddress = -1;
 
     ChangedBlocks(EventLoop loop, byte[] content) {
         this.loop = loop;
         this.content = content;
         this.blockCount = content.length / BLOCK_BYTES;
+    }
+
+    void setBaseContent(byte[] newBaseContent) {
+        baseContent = newBaseContent;
+    }
+
+    long getBaseReadBlockCount() {
+        return baseReadBlockCount;
     }
 
     void setDamagedAddress(long address) {
@@ -86,24 +97,25 @@ final class ChangedBlocks implements Layers {
             int blockCount,
             Consumer<byte[]> onContent,
             Consumer<CorruptDataException> onDamage) {
-        loop.execute(() -> {
-            if (startAddress <= damagedAddress && damagedAddress < startAddress + blockCount) {
-                onDamage.accept(new CorruptDataException("address=" + damagedAddress));
-            } else {
-                int offset = (int) startAddress * BLOCK_BYTES;
-                onContent.accept(Arrays.copyOfRange(content, offset, offset + blockCount * BLOCK_BYTES));
-            }
-        });
+        throw new UnsupportedOperationException();
     }
 
-    /** The base has no data. */
     @Override
     public void readExtents(
             long layerId,
             List<Extent> extents,
             Consumer<BlockBatch> onBlocks,
             Consumer<CorruptDataException> onDamage) {
-        loop.execute(() -> onBlocks.accept(BlockBatch.EMPTY));
+        baseReadBlockCount += Extent.countBlocks(extents);
+        List<Extent> dataExtents = extents.stream()
+                .filter(extent -> extent.endAddress() * BLOCK_BYTES <= baseContent.length)
+                .toList();
+        var data = new ByteArrayOutputStream();
+        for (Extent extent : dataExtents) {
+            data.write(
+                    baseContent, (int) extent.startAddress() * BLOCK_BYTES, (int) extent.countBlocks() * BLOCK_BYTES);
+        }
+        loop.runInBackground(() -> BlockBatch.create(dataExtents, data.toByteArray()), onBlocks);
     }
 
     @Override

@@ -55,7 +55,7 @@ class DeltaTransferTest {
         fabric.setDropFilter(
                 message -> message instanceof DeltaChunk chunk && sentChunks.add(chunk) && isLost.test(chunk));
         receiverLink.registerHandler(
-                DeltaChunk.class, (_, chunk) -> sequencer.decompressChunk(chunk, this::stageChunk));
+                DeltaChunk.class, (_, chunk) -> sequencer.decompressChunk(chunk, layers, 0, this::stageChunk));
     }
 
     @Test

@@ -5,33 +5,30 @@ import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.lab.harness.TestCluster;
-import dev.custody.lab.local.LocalCluster;
-import dev.custody.lab.local.LocalNode;
+import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-class UnchangedBlocksIT {
+class BaseCompressionIT {
     private static final int DATA_BYTES = 16 << 20;
 
-    /** Changes one block in about ten, at varying offsets. */
-    private static final int CHANGE_STRIDE_BYTES = 41_001;
+    /** Changes every block, at varying offsets. */
+    private static final int CHANGE_STRIDE_BYTES = 4_001;
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster();
 
     @Test
-    void sendsOnlyBlocksWhoseContentChanged() throws IOException {
-        restartWithSkipping();
+    void sendsOnlyChangedBytesOverSlowLink() throws IOException {
         cluster.createGroup("orders", NORTH, "1GiB", "data");
         byte[] data = new byte[DATA_BYTES];
         new Random(1).nextBytes(data);
         assertThat(mirrorData(data)).isGreaterThan(DATA_BYTES);
 
+        cluster.getLocalCluster().updateLinkSettings(new LinkSettings(40, 8_000_000));
         for (int offset = 0; offset < DATA_BYTES; offset += CHANGE_STRIDE_BYTES) {
             data[offset]++;
         }
@@ -52,17 +49,5 @@ class UnchangedBlocksIT {
         }
         cluster.runCustody("group", "wait", "orders", "--for=mirrored").assertSuccess();
         return cluster.connectLink().getStatus().northToSouthBytes() - initialBytes;
-    }
-
-    private void restartWithSkipping() throws IOException {
-        LocalCluster localCluster = cluster.getLocalCluster();
-        localCluster.stopAllProcesses();
-        for (LocalNode node : localCluster.listNodes(NORTH)) {
-            Path file = localCluster.getLayout().getConfigurationFile(node.name());
-            Files.writeString(
-                    file,
-                    Files.readString(file).replace("skip_unchanged_blocks: false", "skip_unchanged_blocks: true"));
-        }
-        localCluster.startAllProcesses();
     }
 }
