@@ -37,6 +37,7 @@ public final class InMemoryVolume implements Volume {
     private final List<String> createdNames = new ArrayList<>();
     private final Map<String, Long> writtenByteCountsByName = new HashMap<>();
     private long capacityBytes = 1L << 40;
+    private long maxFreeBytes = Long.MAX_VALUE;
     private long remainingChangeCount = Long.MAX_VALUE;
     private Runnable writeListener = () -> {};
     private long readByteCount;
@@ -85,6 +86,11 @@ public final class InMemoryVolume implements Volume {
     /** Sets the size from which the free space is computed. Writes beyond it still succeed. */
     public void setCapacityBytes(long byteCount) {
         capacityBytes = byteCount;
+    }
+
+    /** Simulates another program that occupies all the free space above {@code byteCount}. */
+    public void setMaxFreeBytes(long byteCount) {
+        maxFreeBytes = byteCount;
     }
 
     /** Runs {@code listener} before each write. */
@@ -212,7 +218,7 @@ public final class InMemoryVolume implements Volume {
 
     @Override
     public long getFreeBytes() {
-        return Math.max(0, capacityBytes - getAllocatedBytes());
+        return Math.clamp(capacityBytes - getAllocatedBytes(), 0, maxFreeBytes);
     }
 
     @Override

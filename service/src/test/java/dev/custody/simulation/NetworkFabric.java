@@ -48,6 +48,8 @@ public final class NetworkFabric {
     private double duplicationProbability;
     private double reorderingProbability;
     private Predicate<Message> dropFilter = _ -> false;
+    private Predicate<Message> lateDuplicateFilter = _ -> false;
+    private Duration lateDuplicateDelay = Duration.ZERO;
     private WireCodec codec;
     private long sentMessageCount;
 
@@ -81,6 +83,12 @@ public final class NetworkFabric {
     /** Drops the messages that match {@code filter}, which sees every message sent. */
     public void setDropFilter(Predicate<Message> filter) {
         dropFilter = filter;
+    }
+
+    /** Sends each message that matches {@code filter} a second time after {@code delay}, so whole exchanges are replayed. */
+    public void setLateDuplicates(Predicate<Message> filter, Duration delay) {
+        lateDuplicateFilter = filter;
+        lateDuplicateDelay = delay;
     }
 
     /** Encodes and decodes every message with {@code messageCodec}, which also enables the byte counter. */
@@ -201,6 +209,9 @@ public final class NetworkFabric {
                 return;
             }
             transmit(nodeName, wrapper.apply(copy));
+            if (lateDuplicateFilter.test(copy)) {
+                loop.schedule(lateDuplicateDelay, () -> transmit(nodeName, wrapper.apply(copy)));
+            }
             if (drawFault(duplicationProbability)) {
                 transmit(nodeName, wrapper.apply(copy));
             }

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * that escapes one propagates to the caller of the {@link Scheduler}.
  */
 public final class SimulatedEventLoop implements EventLoop {
-    private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
+    public static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
     private static final Duration MIN_BACKGROUND_DELAY = Duration.ofNanos(50_000);
 
     private final Scheduler scheduler;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.group.rpc.GroupReply.Detail;
 import dev.custody.model.Backup;
 import dev.custody.model.LostRange;
+import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +36,11 @@ final class BackupCatalog {
         return detail.backups().stream()
                 .filter(backup -> backup.region().equals(regionName))
                 .toList();
+    }
+
+    /** Returns the label's seal time on the scheduler's clock. */
+    static long getSealMillis(Backup label) {
+        return label.sealTimeMillis() - SimulatedEventLoop.WALL_CLOCK_ORIGIN_MILLIS;
     }
 
     Content getContent(String backupId) {

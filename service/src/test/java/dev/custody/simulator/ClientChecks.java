@@ -15,4 +15,7 @@ interface ClientChecks {
 
     /** {@code status} claims that the standby holds {@code version}. */
     void recordMirrored(Status status, Version version, String evidence);
+
+    /** {@code status} claims that the other side of a split holds {@code version}. */
+    default void recordBranchClaim(Status status, Version version) {}
 }

@@ -67,11 +67,7 @@ final class ContentOracle {
     }
 
     private boolean wasReplaced(long afterEpoch, long lastEpoch) {
-        return regions.stream()
-                .anyMatch(region -> region.detail().history().stream()
-                        .anyMatch(event -> event.epoch() > afterEpoch
-                                && event.epoch() <= lastEpoch
-                                && region.replacesContent(event)));
+        return regions.stream().anyMatch(region -> region.wasReplaced(afterEpoch, lastEpoch));
     }
 
     /** Excludes the writes of clones and drills, which share the tree of versions. */

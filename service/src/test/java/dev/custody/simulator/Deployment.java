@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.Backup;
 import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
@@ -17,6 +18,7 @@ import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -134,6 +136,41 @@ final class Deployment {
             }
             assertThat(round).as("rounds until %s is mirrored", groupName).isLessThan(MAX_RESOLUTION_ROUNDS);
             scheduler.runFor(Duration.ofMillis(500));
+        }
+    }
+
+    /** Each stand-down's backup must reach the other region, byte for byte, unless an operator has deleted either copy. */
+    void awaitSecondCopies(String groupName) {
+        List<String> deletedIds = sites.stream()
+                .flatMap(site -> site.operator().listJobs().stream())
+                .filter(job -> RegionRecord.getAction(job) == JobAction.DELETE_BACKUP && RegionRecord.hasActed(job))
+                .map(job -> RegionRecord.getTarget(job).backupId())
+                .toList();
+        for (Site site : sites) {
+            BackupCatalog.listOriginals(
+                            site.awaitDetail(groupName), site.region().getName())
+                    .stream()
+                    .filter(backup -> backup.cause() == Backup.Cause.STAND_DOWN && !deletedIds.contains(backup.id()))
+                    .forEach(backup -> awaitSecondCopy(site, backup));
+        }
+    }
+
+    private void awaitSecondCopy(Site origin, Backup backup) {
+        Site peer = getPeer(origin);
+        for (int round = 0;
+                peer.awaitDetail(backup.group()).backups().stream()
+                        .noneMatch(copy -> copy.id().equals(backup.id()));
+                round++) {
+            assertThat(round)
+                    .as("rounds until %s has a second copy", backup.id())
+                    .isLessThan(MAX_RESOLUTION_ROUNDS);
+            scheduler.runFor(Duration.ofMillis(500));
+        }
+        if (!backup.spec().describesDeletedGroup()) {
+            assertThat(Arrays.mismatch(
+                            peer.readImage(backup.group(), backup.id()), origin.readImage(backup.group(), backup.id())))
+                    .as("first offset at which the copies of %s differ", backup.id())
+                    .isEqualTo(-1);
         }
     }
 

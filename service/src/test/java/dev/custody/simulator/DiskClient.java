@@ -203,10 +203,24 @@ final class DiskClient {
         process.client()
                 .call(Names.deriveGroupId(groupName), new GroupRequest.GetStatus(), Duration.ofSeconds(5))
                 .thenAccept(status -> scheduler.schedule(Duration.ZERO, () -> {
+                    if (status.epoch() == epoch && status.peerBranch() != null) {
+                        recordBranchClaim(status, version, requestMillis);
+                    }
                     if (status.epoch() == epoch && status.ageSeconds() != null) {
                         recordClaims(status, version, requestMillis, replyMillis);
                     }
                 }));
+    }
+
+    private void recordBranchClaim(Status status, Version version, long requestMillis) {
+        assertThat(status.splitBrainRisk() && status.protection() == Protection.PROTECTED)
+                .as("a peer branch counts as protection in %s", status)
+                .isFalse();
+        Double ageSeconds = status.peerBranch().ageSeconds();
+        if (ageSeconds != null) {
+            checks.recordBranchClaim(
+                    status, version.findAcknowledgedBefore(requestMillis - Math.round(ageSeconds * 1000)));
+        }
     }
 
     private void recordClaims(Status status, Version version, long requestMillis, long replyMillis) {

@@ -205,6 +205,7 @@ final class OperationsSimulation implements SeededRun {
         Version survivor = active.awaitVerifiedDisks(groupName);
         GroupSpec survivingSpec = active.awaitDetail(groupName).spec();
         deployment.awaitZeroLag(active, groupName);
+        deployment.awaitSecondCopies(groupName);
         deployment.cutLink();
         Site standby = deployment.getPeer(active);
         // The administrator's last change may still be delayed, and act in whichever region is active.
@@ -242,6 +243,8 @@ final class OperationsSimulation implements SeededRun {
         }
         new RequestOracle(regions.getFirst(), regions.getLast(), backups).checkRequests();
         new RequestOracle(regions.getLast(), regions.getFirst(), backups).checkRequests();
+        new BranchOracle(regions.getFirst(), regions.getLast(), backups).checkBranches();
+        new BranchOracle(regions.getLast(), regions.getFirst(), backups).checkBranches();
         var oracle = new ContentOracle(regions, backups, versions.getInitialVersion(), origin);
         oracle.checkImages();
         return oracle;
@@ -257,6 +260,7 @@ final class OperationsSimulation implements SeededRun {
                 detail,
                 recorder.listSessions(site.clients().get(groupName)),
                 recorder.listClaims(),
+                recorder.listBranchClaims(),
                 site.operator().listJobs());
     }
 

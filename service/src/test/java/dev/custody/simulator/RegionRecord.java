@@ -18,7 +18,13 @@ import java.util.List;
  *
  * @param jobs all the region's, because a clone is created by a job of its origin
  */
-record RegionRecord(String regionName, Detail detail, List<Session> sessions, List<Claim> claims, List<Job> jobs) {
+record RegionRecord(
+        String regionName,
+        Detail detail,
+        List<Session> sessions,
+        List<Claim> claims,
+        List<Claim> branchClaims,
+        List<Job> jobs) {
     String getGroupName() {
         return detail.status().name();
     }
@@ -92,6 +98,11 @@ record RegionRecord(String regionName, Detail detail, List<Session> sessions, Li
     /** Returns whether {@code event} replaced the disks' content, at a new epoch. */
     boolean replacesContent(HistoryEvent event) {
         return List.of("create", "restore_in_place").contains(event.action()) || isCloneCreation(event);
+    }
+
+    boolean wasReplaced(long afterEpoch, long lastEpoch) {
+        return detail.history().stream()
+                .anyMatch(event -> event.epoch() > afterEpoch && event.epoch() <= lastEpoch && replacesContent(event));
     }
 
     boolean issuesEpoch(HistoryEvent event) {

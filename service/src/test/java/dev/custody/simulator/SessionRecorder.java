@@ -23,6 +23,7 @@ final class SessionRecorder implements ClientChecks {
     private final Scheduler scheduler;
     private final List<Session> sessions = new ArrayList<>();
     private final List<Claim> claims = new ArrayList<>();
+    private final List<Claim> branchClaims = new ArrayList<>();
 
     SessionRecorder(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -47,6 +48,22 @@ final class SessionRecorder implements ClientChecks {
                 && !status.deleted()) {
             claims.add(new Claim(status.epoch(), scheduler.getTimeMillis(), version, evidence));
         }
+    }
+
+    @Override
+    public void recordBranchClaim(Status status, Version version) {
+        Session session = sessions.getLast();
+        if (status.epoch() == session.epoch() && !session.found().includes(version) && !status.deleted()) {
+            branchClaims.add(new Claim(
+                    status.epoch(),
+                    scheduler.getTimeMillis(),
+                    version,
+                    status.peerBranch().toString()));
+        }
+    }
+
+    List<Claim> listBranchClaims() {
+        return branchClaims;
     }
 
     List<Session> listSessions(DiskClient client) {

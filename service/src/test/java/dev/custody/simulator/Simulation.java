@@ -240,6 +240,7 @@ final class Simulation implements SeededRun {
         standbys.keySet().stream()
                 .sorted()
                 .forEach(groupName -> deployment.awaitZeroLag(deployment.getPeer(standbys.get(groupName)), groupName));
+        GROUP_NAMES.forEach(deployment::awaitSecondCopies);
         deployment.cutLink();
         for (GroupOracle group : groups) {
             String groupName = group.getGroupName();

@@ -42,6 +42,11 @@ class SimulationTest {
     }
 
     @Test
+    void keepsPromisesWhilePeerBranchesFlow() {
+        runSeeds(BranchSimulation::new, Math.ceilDiv(SEED_COUNT, 3));
+    }
+
+    @Test
     void keepsOneWriterPerDiskThroughServerMoves() {
         runSeeds(ServerMoveSimulation::new, Math.ceilDiv(SEED_COUNT, 3));
     }

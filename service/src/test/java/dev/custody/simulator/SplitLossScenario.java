@@ -1,0 +1,118 @@
+package dev.custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.model.Backup;
+import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The end of a seeded run: one side of a split is lost for good, after the heal. Its branch in the other region must
+ * become a backup with every write older than its stated age, and be restorable there.
+ */
+final class SplitLossScenario {
+    private final Deployment deployment;
+    private final RandomGenerator random;
+    private final String groupName;
+    private final BackupCatalog backups;
+    private final Site lost;
+    private final Site remaining;
+
+    SplitLossScenario(Deployment deployment, String groupName, BackupCatalog backups) {
+        this.deployment = deployment;
+        this.random = deployment.scheduler.getRandom();
+        this.groupName = groupName;
+        this.backups = backups;
+        this.lost = deployment.sites.get(random.nextInt(2));
+        this.remaining = deployment.getPeer(lost);
+    }
+
+    /** Both regions must be active. */
+    void run() {
+        Version initial = lost.awaitVerifiedDisks(groupName);
+        DiskClient client = lost.clients().get(groupName);
+        deployment.sites.forEach(site -> site.clients().get(groupName).resumeWriting());
+        deployment.scheduler.runUntil(
+                "a write is acknowledged", () -> !client.getAcknowledged().equals(initial), Site.RECOVERY_TIMEOUT);
+        deployment.runUpTo(5_000);
+        long epoch = lost.awaitStatus(groupName).epoch();
+        long mirroredMillis = awaitBranchSince(deployment.scheduler.getTimeMillis());
+        deployment.runUpTo(random.nextBoolean() ? 1 : 3_000);
+        loseRegion();
+
+        Backup label = keepBranch();
+        assertThat(List.of(label.cause(), label.region(), label.epoch()))
+                .isEqualTo(List.of(Backup.Cause.PEER_BRANCH, lost.region().getName(), epoch));
+        Version kept = backups.getContent(label.id()).version();
+        Version expected = client.getAcknowledged()
+                .findAcknowledgedBefore(Math.max(mirroredMillis, BackupCatalog.getSealMillis(label)));
+        assertThat(kept.includes(expected))
+                .as("the lost region's branch holds %s, expected at least %s", kept, expected)
+                .isTrue();
+
+        runJob(JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(label.id()));
+        assertThat(remaining.awaitVerifiedDisks(groupName))
+                .as("restored branch")
+                .isEqualTo(kept);
+    }
+
+    /** Returns a time after {@code startMillis} before which the branch is reported to hold every write. */
+    private long awaitBranchSince(long startMillis) {
+        while (true) {
+            long requestMillis = deployment.scheduler.getTimeMillis();
+            Status status = lost.awaitStatus(groupName);
+            Double ageSeconds =
+                    status.peerBranch() == null ? null : status.peerBranch().ageSeconds();
+            if (ageSeconds != null && requestMillis - Math.round(ageSeconds * 1000) > startMillis) {
+                return requestMillis - Math.round(ageSeconds * 1000);
+            }
+            assertThat(requestMillis - startMillis)
+                    .as("wait for the branch while at %s", status)
+                    .isLessThan(Site.RECOVERY_TIMEOUT.toMillis());
+            deployment.runUpTo(500);
+        }
+    }
+
+    /** Neither a crash nor a shortage of space may then discard the branch. */
+    private void loseRegion() {
+        deployment.record("lose %s for good".formatted(lost.region().getName()));
+        lost.region().listNodes().forEach(SimulatedNode::crash);
+        remaining.clients().get(groupName).stopWriting();
+        deployment.scheduler.runFor(Duration.ofSeconds(1));
+        if (random.nextBoolean()) {
+            remaining.region().listNodes().forEach(SimulatedNode::fillVolume);
+            deployment.runUpTo(15_000);
+            remaining.region().listNodes().forEach(SimulatedNode::freeVolume);
+        }
+        if (random.nextBoolean()) {
+            remaining.faults().injectCrash();
+        }
+        remaining.awaitFullReplication();
+    }
+
+    private Backup keepBranch() {
+        String backupId = runJob(JobAction.KEEP_BRANCH, JobTarget.NONE).backupId();
+        Backup label = remaining.awaitDetail(groupName).backups().stream()
+                .filter(backup -> backup.id().equals(backupId))
+                .findFirst()
+                .orElseThrow();
+        assertThat(backups.tryRead(remaining, label))
+                .as("%s is readable", backupId)
+                .isTrue();
+        return label;
+    }
+
+    private CommandResult runJob(JobAction action, JobTarget target) {
+        CommandResult result = remaining.runJob(groupName, action, action == JobAction.RESTORE_IN_PLACE, target);
+        assertThat(result.outcome())
+                .as("%s without the peer: %s", action, result)
+                .isEqualTo(Outcome.DONE);
+        return result;
+    }
+}
