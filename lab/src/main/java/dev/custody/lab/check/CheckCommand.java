@@ -30,6 +30,9 @@ final class CheckCommand {
     /** Slower than the writers, so that takeovers and faults often find a delta half transferred. The rate grows with the disks. */
     private static final LinkSettings LINK = new LinkSettings(40, 32_000_000);
 
+    /** Peer branches use only the link time that mirroring leaves. */
+    private static final int BRANCH_LINK_RATE_FACTOR = 3;
+
     @Command(name = "run", description = "Start a local cluster, and record a history under seeded faults.")
     int runWithFaults(
             @Mixin WorkloadOptions workload,
@@ -61,8 +64,10 @@ final class CheckCommand {
             NodeIsolation.checkNamespace();
         }
         HistoryFile history = workload.createHistory(true);
-        var link = new LinkSettings(
-                LINK.rttMillis(), LINK.rateBitsPerSecond() * (workload.diskBytes / Workload.MIN_DISK_BYTES));
+        long rateFactor = workload.diskBytes
+                / Workload.MIN_DISK_BYTES
+                * (workload.usesBranchOperations ? BRANCH_LINK_RATE_FACTOR : 1);
+        var link = new LinkSettings(LINK.rttMillis(), LINK.rateBitsPerSecond() * rateFactor);
         var options = new ClusterOptions(nodeCount, link, Map.of()).withTls(tls);
         try (history;
                 ScopedCluster scope = ScopedCluster.start(null, options)) {

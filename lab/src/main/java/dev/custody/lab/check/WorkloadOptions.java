@@ -39,6 +39,12 @@ final class WorkloadOptions {
     boolean usesAllOperations;
 
     @Option(
+            names = "--branches",
+            description =
+                    "Also keep peer branches as backups, and take over right after stand-downs, to read what they adopted.")
+    boolean usesBranchOperations;
+
+    @Option(
             names = "--strict-rpo",
             description = "Give the groups rpo_policy: strict, and test the RPO during cuts too.")
     boolean usesStrictRpo;
@@ -47,7 +53,13 @@ final class WorkloadOptions {
         return new Recorder(
                 client,
                 history,
-                new Workload(seed, groupCount, Math.toIntExact(diskBytes), usesAllOperations, usesStrictRpo));
+                new Workload(
+                        seed,
+                        groupCount,
+                        Math.toIntExact(diskBytes),
+                        usesAllOperations,
+                        usesBranchOperations,
+                        usesStrictRpo));
     }
 
     HistoryFile createHistory(boolean faultsRecorded) throws IOException {

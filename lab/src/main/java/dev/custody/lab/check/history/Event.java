@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.CustodyLog.class),
     @JsonSubTypes.Type(Event.BackupImage.class),
     @JsonSubTypes.Type(Event.StoredBackups.class),
+    @JsonSubTypes.Type(Event.AwaitedCopies.class),
     @JsonSubTypes.Type(Event.CloneStep.class),
     @JsonSubTypes.Type(Event.Resize.class),
     @JsonSubTypes.Type(Event.Reconnection.class),
@@ -119,6 +120,9 @@ public sealed interface Event {
 
     /** The IDs of the backups that {@code region} listed at the end of the run. */
     record StoredBackups(String group, String region, List<String> backupIds) implements GroupEvent {}
+
+    /** The audit waited for the peer of {@code region} to list the backup of each stand-down, and it still lacked these. */
+    record AwaitedCopies(String group, String region, List<String> missingBackupIds) implements GroupEvent {}
 
     /** The restored group or drill that {@code requestId} created acknowledged {@code writes}, in order, and then held {@code image}. */
     record CloneStep(String group, String requestId, List<CellRun> writes, List<CellRun> image) implements GroupEvent {}

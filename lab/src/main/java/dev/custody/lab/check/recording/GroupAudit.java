@@ -4,16 +4,21 @@ import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupHistory;
 import dev.custody.api.model.GroupView;
 import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.Deadline;
 import dev.custody.lab.check.history.Event;
 import dev.custody.lab.check.history.Event.CustodyLog;
 import dev.custody.lab.check.history.Event.FinalImage;
+import dev.custody.lab.local.Polling;
+import dev.custody.model.Backup;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.Protection;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.Collectors;
 
 /** Audits one group: resolves any split, and records both regions' disks, backups and custody changes. */
 final class GroupAudit {
@@ -36,6 +41,9 @@ final class GroupAudit {
         RecordingContext.retryStep(() -> changeState(activeRegion, JobAction.RELEASE, CustodyState.RELEASED));
         RecordingContext.retryStep(() -> changeState(standbyRegion, JobAction.TAKEOVER, CustodyState.ACTIVE));
         recordFinalImage(RecordingContext.retryStep(() -> reprotectGroup(true)));
+        for (String region : context.client.listRegionNames()) {
+            awaitSecondCopies(region);
+        }
         for (String region : context.client.listRegionNames()) {
             recordBackupsAndLog(region);
         }
@@ -97,6 +105,21 @@ final class GroupAudit {
                 return new FinalImage(group, region, epoch, disks.readImage());
             }
         }));
+    }
+
+    private void awaitSecondCopies(String region) throws IOException {
+        List<String> missingIds = context.readDetail(group, region).backups().stream()
+                .filter(backup -> backup.cause() == Backup.Cause.STAND_DOWN && !jobs.hasDeleted(backup.id()))
+                .map(BackupView::id)
+                .collect(Collectors.toCollection(ArrayList::new));
+        Deadline deadline = new Deadline(RecordingContext.STALL_TIMEOUT);
+        while (!missingIds.isEmpty() && !deadline.hasExpired()) {
+            Polling.sleepFor(RecordingContext.RETRY_INTERVAL);
+            context.readDetail(group, context.getPeerRegion(region))
+                    .backups()
+                    .forEach(copy -> missingIds.remove(copy.id()));
+        }
+        context.history.appendEvent(new Event.AwaitedCopies(group, region, missingIds));
     }
 
     private void recordBackupsAndLog(String region) throws IOException {

@@ -92,6 +92,13 @@ final class GroupJobs {
         return lastResults.containsKey(request);
     }
 
+    boolean hasDeleted(String backupId) {
+        return lastResults.entrySet().stream()
+                .anyMatch(entry -> entry.getKey().action() == JobAction.DELETE_BACKUP
+                        && backupId.equals(entry.getKey().target().backupId())
+                        && entry.getValue().outcome() == Outcome.DONE);
+    }
+
     /** Runs the next attempt of each of {@code concurrentRequests}, sending every one twice at the same time. */
     void runAttempts(List<Request> concurrentRequests) throws IOException {
         long startMicros = context.history.getNowMicros();

@@ -48,7 +48,9 @@ final class GroupOperator {
             }
             String newerRegion = isNewer(first, second) ? regions.getFirst() : regions.getLast();
             boolean isSplit = first.state() != CustodyState.STANDBY && second.state() != CustodyState.STANDBY;
-            if (operations != null && random.nextInt(4) < (isSplit ? 2 : 3)) {
+            if (isSplit && context.workload.usesBranchOperations() && random.nextInt(3) > 0) {
+                new BranchOperator(context, group, jobs, random).operateSplitGroup(newerRegion);
+            } else if (operations != null && random.nextInt(4) < (isSplit ? 2 : 3)) {
                 operations.runOperation(newerRegion, isSplit);
             } else if (isSplit) {
                 operateSplitGroup(newerRegion, context.getPeerRegion(newerRegion));

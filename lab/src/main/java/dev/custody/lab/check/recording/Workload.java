@@ -5,7 +5,13 @@ package dev.custody.lab.check.recording;
  *
  * @param diskBytes the checked part of each disk. It is followed by one block that only takes fence writes
  */
-public record Workload(long seed, int groupCount, int diskBytes, boolean usesAllOperations, boolean usesStrictRpo) {
+public record Workload(
+        long seed,
+        int groupCount,
+        int diskBytes,
+        boolean usesAllOperations,
+        boolean usesBranchOperations,
+        boolean usesStrictRpo) {
     /** The default {@code diskBytes}. Any other is a multiple of it. */
     public static final int MIN_DISK_BYTES = 2 << 20;
 

@@ -1,9 +1,11 @@
 package dev.custody.lab.check.verification;
 
+import dev.custody.lab.check.history.Event.AwaitedCopies;
 import dev.custody.lab.check.history.Event.BackupImage;
 import dev.custody.lab.check.history.Event.JobAnswer;
 import dev.custody.lab.check.history.Event.RemainingCopies;
 import dev.custody.lab.check.history.Event.StoredBackups;
+import dev.custody.model.Backup;
 import dev.custody.model.JobAction;
 import java.util.HashSet;
 import java.util.Set;
@@ -25,6 +27,13 @@ final class BackupCheck {
                             run));
         }
         record.listEvents(StoredBackups.class).forEach(stored -> checkList(record, stored));
+        record.listEvents(AwaitedCopies.class).stream()
+                .filter(copies -> !copies.missingBackupIds().isEmpty())
+                .forEach(copies -> record.reportViolation(
+                        Promise.SECOND_COPY,
+                        "backups=%s of region=%s have no second copy",
+                        copies.missingBackupIds(),
+                        copies.region()));
         record.listEvents(RemainingCopies.class).stream()
                 .filter(copies -> copies.regions().isEmpty())
                 .forEach(copies -> record.reportViolation(
@@ -36,7 +45,8 @@ final class BackupCheck {
     /** A group's requests for backups do not overlap in a region, so the order of their answers is that of their effects. */
     private static void checkList(GroupRecord record, StoredBackups stored) {
         Set<@Nullable String> expectedIds = new HashSet<>();
-        Set<@Nullable String> secondCopyIds = new HashSet<>();
+        // Second copies, and the branches of backups that were deleted before their copy was complete.
+        Set<@Nullable String> optionalIds = new HashSet<>();
         Set<@Nullable String> heldIds = new HashSet<>();
         for (JobAnswer answer : record.listCompletedRequests()) {
             String backupId = answer.targetBackupId();
@@ -44,9 +54,9 @@ final class BackupCheck {
                 if (answer.action() == JobAction.COPY_BACKUP) {
                     expectedIds.add(backupId);
                 } else if (GroupRecord.isStandDown(answer)) {
-                    secondCopyIds.add(answer.result().backupId());
+                    optionalIds.add(answer.result().backupId());
                 }
-            } else if (GroupRecord.createsBackup(answer)) {
+            } else if (GroupRecord.createsBackup(answer) || answer.action() == JobAction.KEEP_BRANCH) {
                 expectedIds.add(answer.result().backupId());
             } else if (answer.action() == JobAction.HOLD_BACKUP) {
                 heldIds.add(backupId);
@@ -59,8 +69,15 @@ final class BackupCheck {
                 }
             }
         }
-        secondCopyIds.retainAll(stored.backupIds());
-        expectedIds.addAll(secondCopyIds);
+        record.listEvents(BackupImage.class).stream()
+                .map(BackupImage::label)
+                .filter(label -> label.cause() == Backup.Cause.PEER_BRANCH
+                        && label.requestId().isEmpty()
+                        && !record.listCompletedRequests(JobAction.DELETE_BACKUP)
+                                .isEmpty())
+                .forEach(label -> optionalIds.add(label.id()));
+        optionalIds.retainAll(stored.backupIds());
+        expectedIds.addAll(optionalIds);
         if (!expectedIds.equals(new HashSet<>(stored.backupIds()))) {
             record.reportViolation(
                     Promise.KEPT_BACKUP,

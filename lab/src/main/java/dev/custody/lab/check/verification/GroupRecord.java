@@ -10,6 +10,7 @@ import dev.custody.lab.check.history.Event.Read;
 import dev.custody.lab.check.history.Event.Round;
 import dev.custody.lab.check.history.Event.Session;
 import dev.custody.model.AuditEvent;
+import dev.custody.model.Backup;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import java.util.ArrayList;
@@ -70,7 +71,7 @@ final class GroupRecord {
     List<BackupImage> listOriginalBackups() {
         Map<String, BackupImage> backupsById = new LinkedHashMap<>();
         listEvents(BackupImage.class).stream()
-                .filter(backup -> backup.label().isOriginal())
+                .filter(backup -> backup.label().isOriginal() && backup.label().cause() != Backup.Cause.PEER_BRANCH)
                 .forEach(backup -> backupsById.putIfAbsent(backup.label().id(), backup));
         return List.copyOf(backupsById.values());
     }

@@ -44,6 +44,11 @@ public final class HistoryChecker {
                     case EXACT_RESTORE ->
                         !doneActions.contains(JobAction.RESTORE_IN_PLACE)
                                 && !doneActions.contains(JobAction.RESTORE_AS_GROUP);
+                    case HONEST_BRANCH_AGE -> !doneActions.contains(JobAction.KEEP_BRANCH);
+                    case SECOND_COPY ->
+                        selectEvents(events, Event.AwaitedCopies.class)
+                                .findAny()
+                                .isEmpty();
                     case ISOLATED_CLONE ->
                         selectEvents(events, Event.CloneStep.class).findAny().isEmpty();
                     case CLEAN_RESIZE ->
@@ -83,6 +88,7 @@ public final class HistoryChecker {
         new CustodyCheck(record, faults).checkCustody();
         RequestCheck.checkRequests(record);
         BackupCheck.checkBackups(record);
+        new BranchCheck(record, lineage, start).checkBranches();
         new OperationCheck(record, lineage, lagCheck).checkOperations();
         LateWriteCheck.checkReconnections(record, start.faultsRecorded());
         if (start.faultsRecorded()) {

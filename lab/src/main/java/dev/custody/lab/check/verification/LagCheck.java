@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  */
 final class LagCheck {
     /** For rounding to milliseconds, and for the clock offset between the nodes of a region. */
-    private static final long TOLERANCE_MICROS = 50_000;
+    static final long TOLERANCE_MICROS = 50_000;
 
     private record Claim(long mirroredMicros, Supplier<String> evidence) {}
 
