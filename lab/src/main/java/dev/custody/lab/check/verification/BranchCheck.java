@@ -10,11 +10,13 @@ import dev.custody.lab.check.history.Event.StatusSample;
 import dev.custody.lab.check.history.Write;
 import dev.custody.model.Backup;
 import dev.custody.model.JobAction;
+import dev.custody.model.PeerBranchStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the peer branches that a stand-down adopted, and those that were kept as backups. */
 record BranchCheck(GroupRecord record, Lineage lineage, Start start) {
@@ -77,7 +79,7 @@ record BranchCheck(GroupRecord record, Lineage lineage, Start start) {
                                 log,
                                 computeMirroredMicros(sample),
                                 "peer_branch_age_seconds=%s at time=%s"
-                                        .formatted(sample.status().peerBranchAgeSeconds(), sample.time())));
+                                        .formatted(findAgeSeconds(sample), sample.time())));
                 // Only a local cluster, whose faults are recorded, shares the recorder's wall clock.
                 if (start.faultsRecorded()) {
                     long sealMicros = TimeUnit.MILLISECONDS.toMicros(label.sealTimeMillis() - start.wallClockMillis());
@@ -107,14 +109,18 @@ record BranchCheck(GroupRecord record, Lineage lineage, Start start) {
         return record.listEvents(StatusSample.class).stream()
                 .filter(sample -> sample.region().equals(label.region())
                         && sample.status().epoch() == log.session.epoch()
-                        && sample.status().peerBranchAgeSeconds() != null
+                        && findAgeSeconds(sample) != null
                         && sample.time().endMicros() < requestMicros)
                 .max(Comparator.comparingLong(BranchCheck::computeMirroredMicros));
     }
 
+    private static @Nullable Double findAgeSeconds(StatusSample sample) {
+        PeerBranchStatus branch = sample.status().peerBranch();
+        return branch == null ? null : branch.ageSeconds();
+    }
+
     private static long computeMirroredMicros(StatusSample sample) {
-        return sample.time().startMicros()
-                - Math.round(requireNonNull(sample.status().peerBranchAgeSeconds()) * 1e6);
+        return sample.time().startMicros() - Math.round(requireNonNull(findAgeSeconds(sample)) * 1e6);
     }
 
     private void checkWritesHeld(

@@ -25,6 +25,7 @@ import dev.custody.model.Backup;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
+import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.WriteRestriction;
@@ -52,6 +53,7 @@ final class HistoryBuilder {
     private int lastWriteId;
     private int lastSessionId;
     private boolean isFlagged;
+    private PeerBranchStatus peerBranch;
 
     void replaceStart(boolean faultsRecorded, boolean strictRpo) {
         events.set(0, new Start(1, 0, faultsRecorded, RPO_MILLIS, AUTO_TAKEOVER_MILLIS, strictRpo));
@@ -60,6 +62,11 @@ final class HistoryBuilder {
     /** Sets {@code split_brain_risk} in every later status. */
     void setFlag() {
         isFlagged = true;
+    }
+
+    /** Sets {@code peer_branch_age_seconds} in every later status. */
+    void setBranchAge(Double ageSeconds) {
+        peerBranch = new PeerBranchStatus(ageSeconds, 0, 0, 0, null);
     }
 
     void addEvent(Event event) {
@@ -137,7 +144,7 @@ final class HistoryBuilder {
                 List.of(),
                 null,
                 null,
-                null);
+                peerBranch);
         addEvent(new StatusSample(GROUP, region, advanceTime(), status));
     }
 
@@ -183,7 +190,23 @@ final class HistoryBuilder {
     }
 
     void readBackup(String region, String labelRegion, long labelEpoch, String requestId, int... backupCells) {
-        var label = new BackupView(
+        addEvent(new BackupImage(
+                GROUP,
+                region,
+                createLabel(labelRegion, labelEpoch, requestId, Backup.Cause.STAND_DOWN, 0),
+                toRuns(backupCells)));
+    }
+
+    void keepBranchInNorth(long labelEpoch, long sealTimeMillis, int... backupCells) {
+        BackupView label = createLabel(SOUTH, labelEpoch, "keep", Backup.Cause.PEER_BRANCH, sealTimeMillis);
+        var result = new JobView.Result(GROUP, Outcome.DONE, null, label.id(), null, "");
+        addEvent(new JobAnswer(GROUP, NORTH, JobAction.KEEP_BRANCH, "keep", null, advanceTime(), result));
+        addEvent(new BackupImage(GROUP, NORTH, label, toRuns(backupCells)));
+    }
+
+    private static BackupView createLabel(
+            String labelRegion, long labelEpoch, String requestId, Backup.Cause cause, long sealTimeMillis) {
+        return new BackupView(
                 "backup-" + requestId,
                 GROUP,
                 labelRegion,
@@ -191,19 +214,18 @@ final class HistoryBuilder {
                 List.of(),
                 null,
                 0,
-                0,
+                sealTimeMillis,
                 0,
                 null,
                 requestId,
                 "",
                 null,
-                Backup.Cause.STAND_DOWN,
+                cause,
                 false,
-                labelRegion,
+                cause == Backup.Cause.PEER_BRANCH ? NORTH : labelRegion,
                 null,
                 null,
                 List.of());
-        addEvent(new BackupImage(GROUP, region, label, toRuns(backupCells)));
     }
 
     void failConnection(String region, String gateway) {
