@@ -65,7 +65,7 @@ typedef Record { byte state; byte epoch; byte snapshots; byte branch }
 typedef Delta { byte epoch; byte base; byte target; byte targetContent }
 
 /* A stand-down from its check to its seal. peerEpoch is 0 while there is none. */
-typedef Demotion { byte peerEpoch; byte fork; byte adoptable; bit isCommitted }
+typedef Demotion { byte peerEpoch; byte fork; byte listedSnapshots; bit isCommitted; bit adoptsBranch }
 
 typedef Region {
     byte state;
@@ -78,7 +78,7 @@ typedef Region {
 
     byte branchFork;
     byte branch;               /* the newest complete snapshot of the peer branch; branchFork while that is empty */
-    byte highestBranch;        /* of all branches so far */
+    byte highestBranch;        /* outlives the branch, until the disks leave the fork */
     byte stagedBase;
     byte stagedTarget;
 
@@ -125,7 +125,8 @@ hidden byte snapshotId, result;
 inline clearDemotion() {
     LOCAL.demotion.peerEpoch = 0;
     LOCAL.demotion.fork = 0;
-    LOCAL.demotion.adoptable = 0;
+    LOCAL.demotion.listedSnapshots = 0;
+    LOCAL.demotion.adoptsBranch = 0;
     LOCAL.demotion.isCommitted = 0
 }
 
@@ -136,7 +137,7 @@ inline closeBranch() {
     LOCAL.branch = 0;
     LOCAL.branchFork = 0;
     if :: LOCAL.state != STANDBY -> clearStaging() :: else fi;
-    if :: LOCAL.demotion.isCommitted -> LOCAL.demotion.adoptable = 0 :: else fi
+    LOCAL.demotion.adoptsBranch = 0
 }
 
 inline takeSnapshot() {
@@ -204,13 +205,7 @@ inline completeBranchDelta() {
     clearStaging();
     LOCAL.branch = delta.target;
     LOCAL.highestBranch = delta.target;
-    if :: !RULE(BRANCH_LEAVES_DISKS) -> LOCAL.disks = result :: else fi;
-    if
-    :: LOCAL.demotion.isCommitted && HAS(LOCAL.demotion.adoptable, delta.base) &&
-            (delta.epoch >= LOCAL.demotion.peerEpoch || !RULE(ADOPT_ONLY_CHECKED_EPOCH)) ->
-        LOCAL.demotion.adoptable = LOCAL.demotion.adoptable | BIT(delta.target)
-    :: else
-    fi
+    if :: !RULE(BRANCH_LEAVES_DISKS) -> LOCAL.disks = result :: else fi
 }
 
 /* The receiver's state selects the target of `delta`. With isPartial, its last chunk does not arrive. */
@@ -226,10 +221,12 @@ inline receiveDelta(isPartial) {
             (delta.target >= LOCAL.highestBranch || !RULE(STANDBY_REFUSES_OLDER_DELTA)) ->
         if
         :: isPartial -> LOCAL.stagedBase = delta.base; LOCAL.stagedTarget = delta.target
-        :: else -> checkDeltaResult(delta.base); clearStaging(); becomeStandby(delta.epoch, delta.target)
+        :: else -> checkDeltaResult(delta.base); clearStaging(); LOCAL.highestBranch = 0; becomeStandby(delta.epoch, delta.target)
         fi
     :: delta.target != 0 && HOLDS_CUSTODY(LOCAL) && LOCAL.branch != 0 &&
             (delta.base == LOCAL.branch || !RULE(MATCH_BRANCH_BASE)) &&
+            (!LOCAL.demotion.isCommitted || (LOCAL.demotion.adoptsBranch &&
+                (delta.epoch >= LOCAL.demotion.peerEpoch || !RULE(ADOPT_ONLY_CHECKED_EPOCH)))) &&
             (delta.target >= LOCAL.highestBranch || !RULE(BRANCH_REFUSES_OLDER_DELTA)) ->
         if
         :: isPartial -> LOCAL.stagedBase = delta.base; LOCAL.stagedTarget = delta.target
@@ -241,13 +238,10 @@ inline receiveDelta(isPartial) {
 
 inline commitDemotion() {
     LOCAL.demotion.isCommitted = 1;
-    if
-    :: LOCAL.branchFork != LOCAL.demotion.fork -> LOCAL.demotion.adoptable = 0
-    :: LOCAL.branchFork == LOCAL.demotion.fork && !RULE(ADOPT_ONLY_LATER_DESCENDANT) &&
-            parents[LOCAL.branch] == NEWEST(LOCAL.demotion.adoptable) ->
-        LOCAL.demotion.adoptable = LOCAL.demotion.adoptable | BIT(LOCAL.branch)
-    :: else
-    fi
+    LOCAL.demotion.adoptsBranch = LOCAL.branchFork == LOCAL.demotion.fork &&
+        (HAS(LOCAL.demotion.listedSnapshots, LOCAL.branch) || !RULE(ADOPT_ONLY_LISTED) ||
+            (parents[LOCAL.branch] == NEWEST(LOCAL.demotion.listedSnapshots) && !RULE(ADOPT_ONLY_LATER_DESCENDANT)));
+    LOCAL.demotion.listedSnapshots = 0
 }
 
 inline sealDivergence() {
@@ -261,7 +255,8 @@ inline sealDivergence() {
     :: else
     fi;
     if
-    :: LOCAL.branch != 0 && (HAS(LOCAL.demotion.adoptable, LOCAL.branch) || !RULE(ADOPT_ONLY_LISTED)) ->
+    :: LOCAL.demotion.adoptsBranch ->
+        if :: LOCAL.branch != LOCAL.branchFork -> LOCAL.highestBranch = 0 :: else fi;
         becomeStandby(LOCAL.demotion.peerEpoch, LOCAL.branch);
         closeBranch()
     :: else ->
@@ -304,7 +299,7 @@ inline checkInvariants() {
 #define COPY_BASE (HAS(PEER.sealedSnapshots, PEER.peer.branch) -> PEER.peer.branch : NEWEST(PEER.snapshots & PEER.peer.snapshots))
 
 #define IS_BRANCH_RETAINED HAS(PEER.snapshots | PEER.sealedSnapshots, LOCAL.branch)
-#define MAY_END_BRANCH (LOCAL.branch != 0 && (LOCAL.branch == LOCAL.branchFork || !LOCAL.demotion.isCommitted))
+#define MAY_END_BRANCH (LOCAL.branch != 0 && !LOCAL.demotion.adoptsBranch)
 
 proctype runRegion(bit side) {
 end:
@@ -331,7 +326,7 @@ end:
     STEP(HOLDS_CUSTODY(LOCAL) && LOCAL.demotion.peerEpoch == 0 && PEER.state == ACTIVE &&
             (PEER.epoch > LOCAL.epoch || !RULE(YIELD_TO_HIGHER_EPOCH)),
         LOCAL.demotion.peerEpoch = PEER.epoch;
-        LOCAL.demotion.adoptable = PEER.snapshots;
+        LOCAL.demotion.listedSnapshots = PEER.snapshots;
         LOCAL.demotion.fork = NEWEST(LOCAL.snapshots & (PEER.snapshots | (RULE(BRANCH_IS_NO_FORK) -> 0 : BIT(PEER.branch))));
         observeCurrentRecord())
     STEP(LOCAL.demotion.peerEpoch != 0 && !LOCAL.demotion.isCommitted, commitDemotion())
