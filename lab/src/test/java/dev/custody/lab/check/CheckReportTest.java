@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckReportTest {
     @ParameterizedTest
-    @CsvSource({"true, ''", "false, ' GUARDED_AUTO_TAKEOVER HONEST_BRANCH_AGE BOUNDED_LAG TRANSPARENT_FAILOVER'"})
+    @CsvSource({"true, ' HONEST_BRANCH_AGE'", "false, ' GUARDED_AUTO_TAKEOVER HONEST_BRANCH_AGE BOUNDED_LAG TRANSPARENT_FAILOVER'"})
     void reportsUntestedPromisesAsSkipped(boolean faultsRecorded, String expectedPromises) {
         CheckReport report =
                 CheckReport.checkHistory(List.of(new Event.Start(1, 0, faultsRecorded, 6000, null, false)));
@@ -21,7 +21,7 @@ class CheckReportTest {
                 .toList();
 
         assertEquals(
-                "NO_LATE_WRITE EXACT_RESTORE GUARDED_RESTORE ISOLATED_CLONE SECOND_COPY CLEAN_RESIZE LOSSLESS_FAILOVER HONEST_BRANCH_AGE"
+                "NO_LATE_WRITE EXACT_RESTORE GUARDED_RESTORE ISOLATED_CLONE SECOND_COPY CLEAN_RESIZE LOSSLESS_FAILOVER"
                         + expectedPromises,
                 String.join(" ", skippedPromises));
     }
