@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * The end of a seeded run: one side of a split is lost for good, after the heal. Its branch in the other region must
- * become a backup with every write older than its stated age, and be restorable there.
+ * The end of a seeded run: one side of a split is lost for good, or restored from old media, after the heal. Its branch in
+ * the other region must become a backup with every write older than its stated age, and be restorable there.
  */
 final class SplitLossScenario {
     private final Deployment deployment;
@@ -35,8 +35,10 @@ final class SplitLossScenario {
 
     /** Both regions must be active. */
     void run() {
-        Version initial = lost.awaitVerifiedDisks(groupName);
-        DiskClient client = lost.clients().get(groupName);
+        deployment.sites.forEach(Site::awaitFullReplication);
+Version initial = lost.awaitVerifiedDisks(groupName);
+        lost.region().listNodes().forEach(SimulatedNode::saveDisk);
+DiskClient client = lost.clients().get(groupName);
         deployment.sites.forEach(site -> site.clients().get(groupName).resumeWriting());
         deployment.scheduler.runUntil(
                 "a write is acknowledged", () -> !client.getAcknowledged().equals(initial), Site.RECOVERY_TIMEOUT);
@@ -46,8 +48,9 @@ final class SplitLossScenario {
         deployment.runUpTo(random.nextBoolean() ? 1 : 3_000);
         loseRegion();
 
-        Backup label = keepBranch();
-        assertThat(List.of(label.cause(), label.region(), label.epoch()))
+        Backup label = random.nextInt(3) > 0 ? keepBranch() : restoreFromOldMedia();
+        assertThat(backups.tryRead(remaining, label)).as("%s is readable", label.id()).isTrue();
+assertThat(List.of(label.cause(), label.region(), label.epoch()))
                 .isEqualTo(List.of(Backup.Cause.PEER_BRANCH, lost.region().getName(), epoch));
         Version kept = backups.getContent(label.id()).version();
         Version expected = client.getAcknowledged()
@@ -98,20 +101,43 @@ final class SplitLossScenario {
 
     private Backup keepBranch() {
         String backupId = runJob(JobAction.KEEP_BRANCH, JobTarget.NONE).backupId();
-        Backup label = remaining.awaitDetail(groupName).backups().stream()
+        return remaining.awaitDetail(groupName).backups().stream()
                 .filter(backup -> backup.id().equals(backupId))
                 .findFirst()
                 .orElseThrow();
-        assertThat(backups.tryRead(remaining, label))
-                .as("%s is readable", backupId)
-                .isTrue();
-        return label;
+        
     }
 
-    private CommandResult runJob(JobAction action, JobTarget target) {
+/** The restored side survives, so the stand-down finds a branch that its source has forgotten. */
+private Backup restoreFromOldMedia() {
+List<String> earlierIds = remaining.awaitDetail(groupName).backups().stream().map(Backup::id).toList();
+lost.clients().get(groupName).stopWriting();
+deployment.cutLink();
+lost.region().listNodes().forEach(SimulatedNode::rollBackDisk);
+lost.region().listNodes().forEach(SimulatedNode::start);
+lost.awaitFullReplication();
+while (lost.awaitStatus(groupName).epoch() < remaining.awaitStatus(groupName).epoch()) {
+lost.runJob(groupName, JobAction.TAKEOVER, false, JobTarget.NONE);
+}
+Version survivor = lost.awaitVerifiedDisks(groupName);
+deployment.healLink();
+deployment.runUpTo(random.nextBoolean() ? 1 : 3_000);
+runJob(JobAction.RESYNC, JobTarget.NONE);
+remaining.forceTakeover(groupName);
+assertThat(survivor.includes(remaining.awaitVerifiedDisks(groupName))).as("the adopted state is one of the survivor's %s", survivor).isTrue();
+
+deployment.scheduler.runFor(Duration.ofSeconds(5));
+deployment.cutLink();
+List<Backup> keptBranches = remaining.awaitDetail(groupName).backups().stream()
+.filter(backup -> backup.cause() == Backup.Cause.PEER_BRANCH && !earlierIds.contains(backup.id())).toList();
+assertThat(keptBranches).as("backups of the forgotten branch").hasSize(1);
+return keptBranches.getFirst();
+}
+
+private CommandResult runJob(JobAction action, JobTarget target) {
         CommandResult result = remaining.runJob(groupName, action, action == JobAction.RESTORE_IN_PLACE, target);
         assertThat(result.outcome())
-                .as("%s without the peer: %s", action, result)
+                .as("%s: %s", action, result)
                 .isEqualTo(Outcome.DONE);
         return result;
     }
