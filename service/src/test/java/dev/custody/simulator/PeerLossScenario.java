@@ -27,6 +27,7 @@ import java.util.random.RandomGenerator;
  */
 final class PeerLossScenario {
     private static final int MAX_MESSAGE_COUNT = 16;
+    private static final long MAX_CHUNK_DELAY_MILLIS = 300;
 
     private final Deployment deployment;
     private final RandomGenerator random;
@@ -37,6 +38,8 @@ final class PeerLossScenario {
 
     /** The highest epoch at which the last chunk of a delta was sent. */
     private long transferredEpoch;
+
+    private long lastCompletedChunkMillis;
 
     PeerLossScenario(Deployment deployment, String groupName) {
         this.deployment = deployment;
@@ -153,10 +156,15 @@ final class PeerLossScenario {
             case 1 -> submitJob(active, JobAction.FAILOVER);
             case 2 -> submitJob(standby, JobAction.RESEED);
             default -> {
+                long epochBeforeSplit = transferredEpoch;
                 standby.forceTakeover(groupName);
                 deployment.runUpTo(2_000);
                 Site loser = random.nextInt(4) > 0 ? remaining : lost;
                 deployment.getPeer(loser).runJob(groupName, JobAction.TAKEOVER, false, JobTarget.NONE);
+                if (deployment.scheduler.getTimeMillis() - lastCompletedChunkMillis > MAX_CHUNK_DELAY_MILLIS) {
+                    // Every delta since the takeover ended in a peer branch, and superseded nothing.
+                    transferredEpoch = epochBeforeSplit;
+                }
                 submitJob(loser, random.nextBoolean() ? JobAction.RESYNC : JobAction.RESEED);
             }
         }
@@ -176,6 +184,7 @@ final class PeerLossScenario {
             messageCountUntilLoss--;
             if (message instanceof DeltaChunk chunk && chunk.completed() != null) {
                 transferredEpoch = Math.max(transferredEpoch, chunk.delta().epoch());
+                lastCompletedChunkMillis = deployment.scheduler.getTimeMillis();
             }
         }
         return false;

@@ -36,9 +36,9 @@ final class SplitLossScenario {
     /** Both regions must be active. */
     void run() {
         deployment.sites.forEach(Site::awaitFullReplication);
-Version initial = lost.awaitVerifiedDisks(groupName);
+        Version initial = lost.awaitVerifiedDisks(groupName);
         lost.region().listNodes().forEach(SimulatedNode::saveDisk);
-DiskClient client = lost.clients().get(groupName);
+        DiskClient client = lost.clients().get(groupName);
         deployment.sites.forEach(site -> site.clients().get(groupName).resumeWriting());
         deployment.scheduler.runUntil(
                 "a write is acknowledged", () -> !client.getAcknowledged().equals(initial), Site.RECOVERY_TIMEOUT);
@@ -49,8 +49,10 @@ DiskClient client = lost.clients().get(groupName);
         loseRegion();
 
         Backup label = random.nextInt(3) > 0 ? keepBranch() : restoreFromOldMedia();
-        assertThat(backups.tryRead(remaining, label)).as("%s is readable", label.id()).isTrue();
-assertThat(List.of(label.cause(), label.region(), label.epoch()))
+        assertThat(backups.tryRead(remaining, label))
+                .as("%s is readable", label.id())
+                .isTrue();
+        assertThat(List.of(label.cause(), label.region(), label.epoch()))
                 .isEqualTo(List.of(Backup.Cause.PEER_BRANCH, lost.region().getName(), epoch));
         Version kept = backups.getContent(label.id()).version();
         Version expected = client.getAcknowledged()
@@ -105,40 +107,43 @@ assertThat(List.of(label.cause(), label.region(), label.epoch()))
                 .filter(backup -> backup.id().equals(backupId))
                 .findFirst()
                 .orElseThrow();
-        
     }
 
-/** The restored side survives, so the stand-down finds a branch that its source has forgotten. */
-private Backup restoreFromOldMedia() {
-List<String> earlierIds = remaining.awaitDetail(groupName).backups().stream().map(Backup::id).toList();
-lost.clients().get(groupName).stopWriting();
-deployment.cutLink();
-lost.region().listNodes().forEach(SimulatedNode::rollBackDisk);
-lost.region().listNodes().forEach(SimulatedNode::start);
-lost.awaitFullReplication();
-while (lost.awaitStatus(groupName).epoch() < remaining.awaitStatus(groupName).epoch()) {
-lost.runJob(groupName, JobAction.TAKEOVER, false, JobTarget.NONE);
-}
-Version survivor = lost.awaitVerifiedDisks(groupName);
-deployment.healLink();
-deployment.runUpTo(random.nextBoolean() ? 1 : 3_000);
-runJob(JobAction.RESYNC, JobTarget.NONE);
-remaining.forceTakeover(groupName);
-assertThat(survivor.includes(remaining.awaitVerifiedDisks(groupName))).as("the adopted state is one of the survivor's %s", survivor).isTrue();
+    /** The restored side survives, so the stand-down finds a branch that its source has forgotten. */
+    private Backup restoreFromOldMedia() {
+        List<String> earlierIds = remaining.awaitDetail(groupName).backups().stream()
+                .map(Backup::id)
+                .toList();
+        lost.clients().get(groupName).stopWriting();
+        deployment.cutLink();
+        lost.region().listNodes().forEach(SimulatedNode::rollBackDisk);
+        lost.region().listNodes().forEach(SimulatedNode::start);
+        lost.awaitFullReplication();
+        while (lost.awaitStatus(groupName).epoch()
+                < remaining.awaitStatus(groupName).epoch()) {
+            lost.runJob(groupName, JobAction.TAKEOVER, false, JobTarget.NONE);
+        }
+        Version survivor = lost.awaitVerifiedDisks(groupName);
+        deployment.healLink();
+        deployment.runUpTo(random.nextBoolean() ? 1 : 3_000);
+        runJob(JobAction.RESYNC, JobTarget.NONE);
+        remaining.forceTakeover(groupName);
+        assertThat(survivor.includes(remaining.awaitVerifiedDisks(groupName)))
+                .as("the adopted state is one of the survivor's %s", survivor)
+                .isTrue();
 
-deployment.scheduler.runFor(Duration.ofSeconds(5));
-deployment.cutLink();
-List<Backup> keptBranches = remaining.awaitDetail(groupName).backups().stream()
-.filter(backup -> backup.cause() == Backup.Cause.PEER_BRANCH && !earlierIds.contains(backup.id())).toList();
-assertThat(keptBranches).as("backups of the forgotten branch").hasSize(1);
-return keptBranches.getFirst();
-}
+        deployment.scheduler.runFor(Duration.ofSeconds(5));
+        deployment.cutLink();
+        List<Backup> keptBranches = remaining.awaitDetail(groupName).backups().stream()
+                .filter(backup -> backup.cause() == Backup.Cause.PEER_BRANCH && !earlierIds.contains(backup.id()))
+                .toList();
+        assertThat(keptBranches).as("backups of the forgotten branch").hasSize(1);
+        return keptBranches.getFirst();
+    }
 
-private CommandResult runJob(JobAction action, JobTarget target) {
+    private CommandResult runJob(JobAction action, JobTarget target) {
         CommandResult result = remaining.runJob(groupName, action, action == JobAction.RESTORE_IN_PLACE, target);
-        assertThat(result.outcome())
-                .as("%s: %s", action, result)
-                .isEqualTo(Outcome.DONE);
+        assertThat(result.outcome()).as("%s: %s", action, result).isEqualTo(Outcome.DONE);
         return result;
     }
 }

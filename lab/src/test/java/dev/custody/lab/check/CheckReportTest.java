@@ -9,7 +9,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckReportTest {
     @ParameterizedTest
-    @CsvSource({"true, ' HONEST_BRANCH_AGE'", "false, ' GUARDED_AUTO_TAKEOVER HONEST_BRANCH_AGE BOUNDED_LAG TRANSPARENT_FAILOVER'"})
+    @CsvSource({
+        "true, ' HONEST_BRANCH_AGE'",
+        "false, ' GUARDED_AUTO_TAKEOVER HONEST_BRANCH_AGE BOUNDED_LAG TRANSPARENT_FAILOVER'"
+    })
     void reportsUntestedPromisesAsSkipped(boolean faultsRecorded, String expectedPromises) {
         CheckReport report =
                 CheckReport.checkHistory(List.of(new Event.Start(1, 0, faultsRecorded, 6000, null, false)));
