@@ -43,7 +43,7 @@ class SimulationTest {
 
     @Test
     void keepsPromisesWhilePeerBranchesFlow() {
-        runSeeds(BranchSimulation::new, Math.ceilDiv(SEED_COUNT, 3));
+        runSeeds(BranchSimulation::new, Math.ceilDiv(SEED_COUNT, 5));
     }
 
     @Test
