@@ -1,5 +1,6 @@
 package dev.custody.mirror;
 
+import dev.custody.model.BlockBatch;
 import dev.custody.model.Wire;
 import dev.custody.replication.PayloadSharing;
 import dev.custody.transport.Message;
@@ -96,6 +97,11 @@ public sealed interface MirrorMessage extends Message {
         @Override
         public boolean hasValidChecksums() {
             return payload.blocks().hasValidChecksums();
+        }
+
+        @Override
+        public @Nullable BlockBatch getDetachedBlocks() {
+            return bypassesLog ? payload.blocks() : null;
         }
 
         public DeltaChunk withoutPayload() {

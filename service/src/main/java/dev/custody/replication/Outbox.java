@@ -49,7 +49,7 @@ final class Outbox {
     static int countBytes(LogEntry entry) {
         return ENTRY_OVERHEAD_BYTES
                 + entry.command().length
-                + (entry.blocks() == null ? 0 : entry.blocks().getBytes().length);
+                + (entry.blocks() == null ? 0 : entry.blocks().getByteCount());
     }
 
     void send(NodeId destination, ReplicaMessage message) {

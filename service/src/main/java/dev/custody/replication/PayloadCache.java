@@ -32,7 +32,7 @@ final class PayloadCache {
     void addPayload(UUID groupId, UUID payloadId, BlockBatch blocks) {
         var payload = new CachedPayload(blocks, tickCounter.getAsLong());
         if (payloads.putIfAbsent(new Key(groupId, payloadId), payload) == null) {
-            byteCount += blocks.getBytes().length;
+            byteCount += blocks.getByteCount();
             evictPayloads();
         }
     }
@@ -43,7 +43,7 @@ final class PayloadCache {
         if (payload == null) {
             return null;
         }
-        byteCount -= payload.blocks().getBytes().length;
+        byteCount -= payload.blocks().getByteCount();
         return payload.blocks();
     }
 
@@ -54,7 +54,7 @@ final class PayloadCache {
                         || tickCounter.getAsLong()
                                         - payloads.firstEntry().getValue().arrivalTick()
                                 > EXPIRY_TICKS)) {
-            byteCount -= payloads.pollFirstEntry().getValue().blocks().getBytes().length;
+            byteCount -= payloads.pollFirstEntry().getValue().blocks().getByteCount();
         }
     }
 }

@@ -50,9 +50,9 @@ final class PayloadRouter {
             if (delivery == Delivery.FORWARDED
                     && sharing != null
                     && sharing.nodes().contains(nodeName)) {
-                follower.getPayloads().addPayload(index, blocks.getBytes().length, sharing.payloadId());
+                follower.getPayloads().addPayload(index, blocks.getByteCount(), sharing.payloadId());
             } else if (delivery != Delivery.INLINE) {
-                follower.getPayloads().addPayload(index, blocks.getBytes().length, null);
+                follower.getPayloads().addPayload(index, blocks.getByteCount(), null);
                 if (delivery == Delivery.FORWARDED) {
                     chain.add(nodeName);
                 } else {

@@ -97,6 +97,11 @@ public sealed interface ReplicationMessage extends Message {
             return blocks.hasValidChecksums();
         }
 
+        @Override
+        public BlockBatch getDetachedBlocks() {
+            return blocks;
+        }
+
         /** Returns the message for the first of {@code remainingNodes}. */
         BulkPayload createNextHop(int nextStripeIndex) {
             List<String> laterNodes = List.copyOf(remainingNodes.subList(1, remainingNodes.size()));
@@ -124,6 +129,11 @@ public sealed interface ReplicationMessage extends Message {
         @Override
         public boolean hasValidChecksums() {
             return blocks.hasValidChecksums();
+        }
+
+        @Override
+        public BlockBatch getDetachedBlocks() {
+            return blocks;
         }
     }
 

@@ -1,5 +1,8 @@
 package dev.custody.transport;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import dev.custody.model.BlockBatch;
 import dev.custody.transport.wire.ProtobufCodec;
 import dev.custody.transport.wire.UnknownVariantException;
 import io.netty.buffer.ByteBuf;
@@ -18,7 +21,16 @@ final class MessageCodec {
 
     /** Returns an unfinished frame that the caller must send or release. It refers to the large arrays of {@code message}. */
     ByteBuf encodeFrame(Message message) {
-        return codec.encodeValue(message, Frames.MAX_BODY_BYTES, Frames::allocateFrame);
+        BlockBatch blocks = message.getDetachedBlocks();
+        int dataBytes = blocks == null ? 0 : blocks.getDataBlockCount() * BLOCK_BYTES;
+        if (blocks == null || dataBytes == 0 || dataBytes > Frames.MAX_DETACHED_BYTES) {
+            return codec.encodeValue(message, Frames.MAX_BODY_BYTES, Frames::allocateFrame);
+        }
+        ByteBuf frame = codec.encodeWithoutBlockData(
+                message,
+                Frames.MAX_BODY_BYTES - Integer.BYTES,
+                bodyBytes -> Frames.allocateFrameWithData(bodyBytes, dataBytes));
+        return Frames.appendDetachedData(frame, blocks.retainData());
     }
 
     byte[] encodeBody(Message message) {
@@ -28,7 +40,9 @@ final class MessageCodec {
     /** Throws {@link DecoderException} if {@code body} is malformed. */
     Message decodeBody(ByteBuf body) throws UnknownVariantException {
         try {
-            Message message = codec.decodeValue(body);
+            Message message = body instanceof FrameWithData frame
+                    ? codec.decodeWithBlockData(body, frame.getDetachedData())
+                    : codec.decodeValue(body);
             if (!message.hasValidChecksums()) {
                 throw new IOException("a block does not match its checksum");
             }

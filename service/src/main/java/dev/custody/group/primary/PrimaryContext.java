@@ -174,7 +174,7 @@ public final class PrimaryContext {
 
     private void recordProposal(GroupCommand command, @Nullable BlockBatch blocks) {
         proposed.apply(log.getLastIndex(), command, DiscardingEditor.INSTANCE);
-        logLimits.recordLoggedBytes(blocks == null ? 0 : blocks.getBytes().length);
+        logLimits.recordLoggedBytes(blocks == null ? 0 : blocks.getByteCount());
     }
 
     /** Runs {@code output} once the proposed state that it is based on is committed and known to be current. */

@@ -1,6 +1,7 @@
 package dev.custody.group.rpc;
 
 import dev.custody.mirror.MirrorMessage;
+import dev.custody.model.BlockBatch;
 import dev.custody.model.Wire;
 import dev.custody.transport.Message;
 import java.util.List;
@@ -60,6 +61,11 @@ public sealed interface GroupMessage extends Message {
         @Override
         public boolean hasValidChecksums() {
             return chunk.hasValidChecksums();
+        }
+
+        @Override
+        public @Nullable BlockBatch getDetachedBlocks() {
+            return chunk.getDetachedBlocks();
         }
     }
 
