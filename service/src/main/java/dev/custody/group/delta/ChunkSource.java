@@ -134,6 +134,8 @@ final class ChunkSource {
             close();
         }
         onChunk.accept(chunk);
+        // The chunk's frame has its own reference.
+        blocks.releaseData();
     }
 
     private void settleReservation(int chargedBytes) {

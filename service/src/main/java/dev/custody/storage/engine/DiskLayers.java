@@ -189,7 +189,10 @@ final class DiskLayers implements Layers {
         readChangesInBackground(
                 new Query(layer.parentLayerId(), layer.layerId(), startAddress, endAddress, maxCount, maxCount),
                 _ -> {},
-                slice -> onVerified.accept(slice.endAddress()),
+                slice -> {
+                    slice.blocks().releaseData();
+                    onVerified.accept(slice.endAddress());
+                },
                 damage -> {
                     DamagedBlocks blocks = damage.getDamagedBlocks();
                     onVerified.accept(blocks == null ? endAddress : blocks.endAddress());

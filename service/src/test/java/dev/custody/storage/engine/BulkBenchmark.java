@@ -109,10 +109,16 @@ public final class BulkBenchmark {
         double byteCount = (double) chunkCount * data.length;
         System.out.printf(
                 Locale.ROOT,
-                "{\"gb_per_second\":%.2f,\"amplification\":%.3f,\"cpu_seconds_per_gb\":%.2f}%n",
+                "{\"gb_per_second\":%.2f,\"amplification\":%.3f,\"cpu_seconds_per_gb\":%.2f,\"live_heap_mib\":%.1f}%n",
                 byteCount / (double) (System.nanoTime() - startNanos),
                 (double) (StorageBenchmark.readIoCounter("wchar") - startWrittenBytes) / byteCount,
-                (double) (StorageBenchmark.measureCpuNanos() - startCpuNanos) / byteCount);
+                (double) (StorageBenchmark.measureCpuNanos() - startCpuNanos) / byteCount,
+                measureLiveHeapBytes() / (double) (1 << 20));
+    }
+
+    private static long measureLiveHeapBytes() {
+        System.gc();
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 
     /** Returns sorted nanoseconds. */
