@@ -12,7 +12,11 @@ public record JobWaiter(
         Deadline deadline,
         Consumer<String> warningListener,
         Consumer<JobView> progressListener) {
-    private static final Duration PROTECTION_POLL_INTERVAL = Duration.ofMillis(500);
+    private static final long MIN_POLL_INTERVAL_MILLIS = 50;
+    private static final long MAX_POLL_INTERVAL_MILLIS = 500;
+
+    /** Between those limits the interval is this fraction of the time waited, since each poll asks every awaited group. */
+    private static final int POLL_INTERVAL_DIVISOR = 10;
 
     /** Returns once no group is queued or running. */
     public List<JobView> awaitResults(List<JobView> submittedJobs) {
@@ -30,8 +34,12 @@ public record JobWaiter(
     public List<JobView> awaitProtection(List<JobView> submittedJobs) {
         OutageRetrier retrier = new OutageRetrier(deadline, warningListener);
         List<JobView> jobs = awaitResults(submittedJobs);
+        long waitedMillis = 0;
         while (JobView.mergeJobs(jobs).state() == JobState.RUNNING && !deadline.hasExpired()) {
-            deadline.sleepFor(PROTECTION_POLL_INTERVAL);
+            long intervalMillis =
+                    Math.clamp(waitedMillis / POLL_INTERVAL_DIVISOR, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
+            waitedMillis += intervalMillis;
+            deadline.sleepFor(Duration.ofMillis(intervalMillis));
             jobs = jobs.stream()
                     .map(job -> job.state() == JobState.RUNNING
                             ? retrier.retryRequest(
