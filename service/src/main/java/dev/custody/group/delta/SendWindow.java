@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * committed it, but the region's only until its receipt, so that slow commits are not taken for a slow link.
  */
 final class SendWindow {
-    /** What a transfer may have in flight beyond its bandwidth-delay product. It bounds what a crash makes it resend. */
+    /** What a transfer may have uncommitted beyond its window on the link. It bounds what a crash makes it resend. */
     private static final long MAX_QUEUED_BYTES = 56 << 20;
 
     static final long INITIAL_WINDOW_BYTES = 4 << 20;
@@ -42,14 +42,11 @@ final class SendWindow {
     private final ChunkRoutes routes;
     private final Deque<SentChunk> chunks = new ArrayDeque<>();
     private final Map<Long, SentChunk> unreceivedChunksByEndAddress = new HashMap<>();
-    private final RateEstimator acknowledgements = new RateEstimator(RATE_INTERVAL_MILLIS);
     private final RateEstimator receipts = new RateEstimator(RATE_INTERVAL_MILLIS);
     private long unacknowledgedBytes;
     private long unreceivedBytes;
     private long receivedBytes;
     private long progressMillis;
-    private long minLatencyMillis = Long.MAX_VALUE;
-    private long windowBytes = MAX_QUEUED_BYTES;
 
     SendWindow(EventLoop loop, FlowScheduler scheduler, PeerPath path) {
         this.loop = loop;
@@ -81,7 +78,7 @@ final class SendWindow {
         long maxUnreceivedBytes =
                 INITIAL_WINDOW_BYTES + receipts.getBytesPerSecond(loop.getMonotonicMillis()) * intervalMillis / 1000;
         return Math.min(
-                Math.min(windowBytes - unacknowledgedBytes, maxUnreceivedBytes - unreceivedBytes),
+                Math.min(maxUnreceivedBytes + MAX_QUEUED_BYTES - unacknowledgedBytes, maxUnreceivedBytes - unreceivedBytes),
                 path.getAvailableBytes());
     }
 
@@ -135,9 +132,6 @@ final class SendWindow {
             recordReceipt(chunk.endAddress());
             dataBlockCount += chunk.dataBlockCount();
             progressMillis = nowMillis;
-            minLatencyMillis = Math.min(minLatencyMillis, nowMillis - chunk.sendMillis());
-            acknowledgements.addBytes(nowMillis, chunk.byteCount());
-            windowBytes = MAX_QUEUED_BYTES + acknowledgements.getBytesPerSecond(nowMillis) * minLatencyMillis / 1000;
             path.recordLatency(nowMillis - chunk.sendMillis());
             scheduler.handleFlowChange();
         }
