@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * committed it, but the region's only until its receipt, so that slow commits are not taken for a slow link.
  */
 final class SendWindow {
-    /** What a transfer may have uncommitted beyond its window on the link. It bounds what a crash makes it resend. */
+    /** What a transfer may have uncommitted beyond its bandwidth-delay product. It bounds what a crash makes it resend. */
     private static final long MAX_QUEUED_BYTES = 56 << 20;
 
     static final long INITIAL_WINDOW_BYTES = 4 << 20;
@@ -73,12 +73,13 @@ final class SendWindow {
         if (isStalled()) {
             return 0;
         }
-        long intervalMillis = scheduler.getLinkStatus().delayMillis()
-                + (scheduler.isCritical(unsentBytes) ? CRITICAL_NODE_QUEUE_MILLIS : NODE_QUEUE_MILLIS);
-        long maxUnreceivedBytes =
-                INITIAL_WINDOW_BYTES + receipts.getBytesPerSecond(loop.getMonotonicMillis()) * intervalMillis / 1000;
+        long delayMillis = scheduler.getLinkStatus().delayMillis();
+        long queueMillis = scheduler.isCritical(unsentBytes) ? CRITICAL_NODE_QUEUE_MILLIS : NODE_QUEUE_MILLIS;
+        long bytesPerSecond = receipts.getBytesPerSecond(loop.getMonotonicMillis());
+        long maxUnreceivedBytes = INITIAL_WINDOW_BYTES + bytesPerSecond * (delayMillis + queueMillis) / 1000;
+        long maxUnacknowledgedBytes = MAX_QUEUED_BYTES + bytesPerSecond * delayMillis / 1000;
         return Math.min(
-                Math.min(maxUnreceivedBytes + MAX_QUEUED_BYTES - unacknowledgedBytes, maxUnreceivedBytes - unreceivedBytes),
+                Math.min(maxUnacknowledgedBytes - unacknowledgedBytes, maxUnreceivedBytes - unreceivedBytes),
                 path.getAvailableBytes());
     }
 
