@@ -1,5 +1,6 @@
 package dev.custody.mirror;
 
+import dev.custody.runtime.flow.RateEstimator;
 import dev.custody.runtime.flow.TokenBucket;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,16 @@ public final class WriteThrottle {
 
     private static final int LARGE_BACKLOG_TIMES_PER_RPO = 4;
 
-    private static final int MIN_AVERAGING_TIMES_PER_RPO = 20;
+    /** Counted as delivered at the start, when a rate from the first acknowledged chunks would be far too low. */
+    private static final long PRIOR_BYTES = 1 << 20;
+
+    private static final double MIN_DELIVERED_BYTES_PER_MILLISECOND = 32;
+
+    /** Covers the gaps between a group's turns when many groups share the link. A longer interval misses a drop in the rate. */
+    private static final double AVERAGING_TRANSFER_COUNT = 1.5;
+
+    private static final double MIN_AVERAGING_RPO_RATIO = 0.15;
+    private static final int MAX_AVERAGING_RPO_COUNT = 2;
     private static final int SMOOTHING_TIMES_PER_RPO = 60;
 
     /** Each delta is then half of the one before, however large the backlog. */
@@ -56,7 +66,11 @@ public final class WriteThrottle {
             long deliveredBytes,
             long transferMillis) {}
 
-    private @Nullable DeliveryRate deliveryRate;
+    /** Null while the mirror is idle. */
+    private @Nullable RateEstimator deliveries;
+
+    private long deliveryStartMillis;
+    private long deliveredBytes;
     private long sampleMillis;
     private long backlogMillis;
     private boolean isLimiting;
@@ -102,15 +116,14 @@ public final class WriteThrottle {
         isLimiting = false;
         backlogMillis = 0;
         if (sample == null || sample.transferMillis() == 0) {
-            deliveryRate = null;
-        } else if (deliveryRate == null) {
-            deliveryRate = new DeliveryRate(sample.deliveredBytes());
+            deliveries = null;
+        } else if (deliveries == null) {
+            deliveries = new RateEstimator(MAX_AVERAGING_RPO_COUNT * sample.rpoMillis());
+            deliveries.addBytes(nowMillis, PRIOR_BYTES);
+            deliveryStartMillis = nowMillis;
+            deliveredBytes = sample.deliveredBytes();
         } else {
-            // Half a transfer covers the gaps between a group's turns when many groups share the link.
-            double averagingMillis =
-                    Math.max((double) sample.rpoMillis() / MIN_AVERAGING_TIMES_PER_RPO, sample.transferMillis() / 2.0);
-            deliveryRate.addSample(elapsedMillis, sample.deliveredBytes(), averagingMillis);
-            double bytesPerMillisecond = deliveryRate.getBytesPerMillisecond();
+            double bytesPerMillisecond = measureDeliveryRate(deliveries, sample);
             backlogMillis = computeBacklogMillis(sample, bytesPerMillisecond);
             int thresholdTimesPerRpo = wasLimiting ? STOP_BACKLOG_TIMES_PER_RPO : START_BACKLOG_TIMES_PER_RPO;
             isLimiting = minBytesPerSecond != UNLIMITED
@@ -125,6 +138,16 @@ public final class WriteThrottle {
             }
         }
         hasDelayedWrite &= isLimiting;
+    }
+
+    private double measureDeliveryRate(RateEstimator estimator, Sample sample) {
+        estimator.addBytes(sampleMillis, sample.deliveredBytes() - deliveredBytes);
+        deliveredBytes = sample.deliveredBytes();
+        long averagingMillis = (long) Math.max(
+                MIN_AVERAGING_RPO_RATIO * sample.rpoMillis(), AVERAGING_TRANSFER_COUNT * sample.transferMillis());
+        long bytesPerSecond = estimator.computeRecentBytesPerSecond(
+                sampleMillis, Math.min(averagingMillis, sampleMillis - deliveryStartMillis + 1));
+        return Math.max(MIN_DELIVERED_BYTES_PER_MILLISECOND, bytesPerSecond / 1000.0);
     }
 
     /** A backlog that a cut has left shrinks by itself if the writers are slower than the link. */

@@ -39,10 +39,20 @@ public final class RateEstimator {
     /** Returns the part of the sum that was added during the last {@code recentMillis}. */
     public long countRecentBytes(long nowMillis, long recentMillis) {
         removeExpiredSamples(nowMillis);
-        return samples.stream()
-                .filter(sample -> sample.timeMillis() > nowMillis - recentMillis)
-                .mapToLong(Sample::byteCount)
-                .sum();
+        long byteCount = 0;
+        for (Sample sample : samples.reversed()) {
+            if (sample.timeMillis() <= nowMillis - recentMillis) {
+                break;
+            }
+            byteCount += sample.byteCount();
+        }
+        return byteCount;
+    }
+
+    /** Returns the mean over the last {@code recentMillis}, or over the whole interval if that is shorter. */
+    public long computeRecentBytesPerSecond(long nowMillis, long recentMillis) {
+        long spanMillis = Math.clamp(recentMillis, 1, intervalMillis);
+        return countRecentBytes(nowMillis, spanMillis) * 1000 / spanMillis;
     }
 
     /** Returns the bytes of consecutive periods, newest first, up to the oldest that has any. */
