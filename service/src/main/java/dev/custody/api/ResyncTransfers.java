@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import dev.custody.api.model.JobProgress;
@@ -7,6 +8,7 @@ import dev.custody.control.jobs.Job;
 import dev.custody.group.rpc.GroupReply.ResyncProgress;
 import dev.custody.group.rpc.GroupRequest.GetResyncProgress;
 import dev.custody.mirror.link.CompletionForecast;
+import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Outcome;
 import dev.custody.model.Reprotection;
@@ -66,7 +68,9 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
                 .mapToLong(ResyncProgress::ceilingBytesPerSecond)
                 .max()
                 .orElse(1);
-        Double remainingSeconds = completedCount > 0 && completedCount == outcomes.size()
+        Double remainingSeconds = completedCount > 0
+                        && completedCount == outcomes.size()
+                        && groups.stream().noneMatch(ResyncTransfers::needsDelta)
                 ? Double.valueOf(0)
                 : estimateSeconds(groups, intervalSeconds, readMonotonicMillis() - startMillis);
         return new JobProgress(
@@ -97,17 +101,25 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
     /** The replies are up to {@code queryMillis} old, which is seconds if the query waited for an unavailable group. */
     private static @Nullable Double estimateSeconds(
             List<ResyncProgress> groups, int intervalSeconds, long queryMillis) {
-        if (groups.stream().allMatch(ResyncProgress::complete) || countPeerUnreachable(groups) > 0) {
+        if (groups.stream().noneMatch(ResyncTransfers::needsDelta) || countPeerUnreachable(groups) > 0) {
             // The groups that remain have not answered, or cannot proceed.
             return null;
         }
         Double seconds = CompletionForecast.predictSeconds(
-                groups.stream()
-                        .map(group -> new CompletionForecast.Transfer(
-                                group.totalBytes() - group.receivedBytes(), group.dataHistory()))
-                        .toList(),
-                intervalSeconds);
+                groups.stream().map(ResyncTransfers::describeTransfer).toList(), intervalSeconds);
         return seconds == null ? null : Math.max(0, seconds - queryMillis / 1000.0);
+    }
+
+    private static boolean needsDelta(ResyncProgress group) {
+        return !group.complete() || group.reprotection() == Reprotection.CATCHING_UP;
+    }
+
+    private static CompletionForecast.Transfer describeTransfer(ResyncProgress group) {
+        return new CompletionForecast.Transfer(
+                requireNonNullElse(
+                        group.backlog(), DeltaBacklog.createWithoutWrites(group.totalBytes() - group.receivedBytes())),
+                group.dataHistory(),
+                group.nodes());
     }
 
     private static long readMonotonicMillis() {

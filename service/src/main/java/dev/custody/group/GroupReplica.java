@@ -57,9 +57,11 @@ final class GroupReplica implements StateMachine {
     public void apply(LogEntry entry) {
         GroupCommand command = CommandCodec.decodeCommand(entry.command());
         if (command instanceof GroupCommand.StageChunk chunk
-                && state.getCustody().atFork()) {
+                && state.getResync().findRequestId() != null) {
             resyncDataBytes.addBytes(shard.context().loop().getMonotonicMillis(), chunk.dataBytes());
-            shard.branchBudget().recordResyncChunk();
+            if (state.getCustody().atFork()) {
+                shard.branchBudget().recordResyncChunk();
+            }
         }
         notifyFailpoints(command);
         state.apply(entry.index(), command, new EntryEditor(layers, entry));

@@ -37,6 +37,7 @@ public final class PeerChannel {
     private final Map<Long, FreshQuery> freshQueries = new LinkedHashMap<>();
 
     private @Nullable String peerNode;
+    private List<String> peerReplicaNodes = List.of();
     private long connectionGeneration;
     private boolean inContact;
     private long lastContactMillis;
@@ -91,9 +92,18 @@ public final class PeerChannel {
         }
     }
 
+    /** Returns {@link PeerReport#replicaNodes} of the last report. */
+    public List<String> getPeerReplicaNodes() {
+        return peerReplicaNodes;
+    }
+
+    public long measureContactAgeMillis() {
+        return loop.getMonotonicMillis() - lastContactMillis;
+    }
+
     /** Returns whether the peer has sent a report within {@code maxAgeMillis}, and asks for one if it has not. */
     public boolean confirmContact(long maxAgeMillis) {
-        boolean isRecent = loop.getMonotonicMillis() - lastContactMillis < maxAgeMillis;
+        boolean isRecent = measureContactAgeMillis() < maxAgeMillis;
         if (!isRecent) {
             verifyContact();
         }
@@ -116,7 +126,8 @@ public final class PeerChannel {
     }
 
     /** Records that the peer's primary, on {@code senderName}, has sent a report. */
-    public void recordContact(String senderName) {
+    public void recordContact(String senderName, List<String> replicaNodes) {
+        peerReplicaNodes = replicaNodes;
         if (!inContact) {
             pendingSinceMillis = loop.getMonotonicMillis();
         }

@@ -1,6 +1,7 @@
 package dev.custody.mirror;
 
 import dev.custody.custody.PeerRecord;
+import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.model.Protection;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Wire;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param unmirroredBytes an upper bound on the data that the sender would have to mirror, beyond its branch
  * @param storedBytes the same for a full copy
  * @param keptBackupIds the complete backups that the sender is not about to delete
+ * @param replicaNodes the nodes that store a delta in the sender's region, its primary first
+ * @param backlog null unless the sender is transferring a delta to its standby
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,
@@ -33,7 +36,9 @@ public record PeerReport(
         @Wire(10) long storedBytes,
         @Wire(11) List<ServerCondition> serversNotRunning,
         @Wire(12) List<String> keptBackupIds,
-        @Wire(13) BranchReport branch) {
+        @Wire(13) BranchReport branch,
+        @Wire(20) List<String> replicaNodes,
+        @Wire(21) @Nullable DeltaBacklog backlog) {
     /** Replaces the estimates by a count. That of a full copy also bounds a delta. */
     public PeerReport withCountedBytes(boolean isFullCopy, long dataBytes) {
         return new PeerReport(
@@ -49,6 +54,8 @@ public record PeerReport(
                 isFullCopy ? dataBytes : storedBytes,
                 serversNotRunning,
                 keptBackupIds,
-                branch);
+                branch,
+                replicaNodes,
+                backlog);
     }
 }

@@ -98,7 +98,9 @@ final class ReleasedBackupFiguresTest {
                 0,
                 List.of(),
                 List.of(),
-                new BranchReport(false, List.of(), offer, null));
+                new BranchReport(false, List.of(), offer, null),
+                List.of(),
+                null);
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);
         Delta delta = Delta.identifyBackupCopy(baseId, copyId);

@@ -4,6 +4,7 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.jobs.Job;
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.MirrorMessage;
@@ -116,6 +117,24 @@ class ReprotectionTest {
         awaitSettledJob();
         pair.scheduler.runFor(Duration.ofSeconds(2));
         assertThat(lastReport.get().resyncPriority()).isNull();
+    }
+
+    @Test
+    void reportsSurvivorsWritesSinceSnapshotForForecast() {
+        pair.link.setDropFilter(MirrorMessage.DeltaChunk.class::isInstance);
+        pair.runJob(pair.south, JobAction.RESUME_MIRROR);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        pair.writeBytes(pair.south, 2 * Blocks.BLOCK_BYTES);
+        var request = new GroupRequest.GetResyncProgress(getResyncJob().getRequestId(), 1);
+        pair.north.awaitReply(GROUP_NAME, request);
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        GroupReply.ResyncProgress progress = pair.north.awaitReply(GROUP_NAME, request);
+
+        assertThat(progress.backlog().remainingBytes()).isEqualTo(Blocks.BLOCK_BYTES);
+        assertThat(progress.backlog().nextDeltaBytes()).isBetween(2L * Blocks.BLOCK_BYTES, 3L * Blocks.BLOCK_BYTES);
+        assertThat(progress.backlog().snapshotAgeMillis()).isGreaterThan(10_000);
+        assertThat(progress.nodes()).hasSize(4).doesNotHaveDuplicates();
     }
 
     private void awaitSettledJob() {

@@ -9,10 +9,13 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RequestTable;
+import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Reprotection;
 import dev.custody.runtime.flow.RateEstimator;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the priority of a resync, and reports its progress, on the losing side. */
@@ -24,6 +27,11 @@ public final class ResyncRequests {
 
     /** The last resync after which this primary has seen the group protected. The job's log records it durably. */
     private @Nullable String protectedRequestId;
+
+    /** The deltas after {@code protectionMillis} are no part of the resync. */
+    private RateHistory historyAtProtection = RateHistory.EMPTY;
+
+    private long protectionMillis;
 
     public ResyncRequests(
             PrimaryContext context, GroupMirror mirror, RateEstimator resyncDataBytes, TransferScheduler transfers) {
@@ -37,6 +45,10 @@ public final class ResyncRequests {
     public void advance() {
         String requestId = context.getCommitted().getResync().findRequestId();
         if (requestId != null && computeReprotection(requestId) == Reprotection.PROTECTED) {
+            if (!requestId.equals(protectedRequestId)) {
+                protectionMillis = context.getLoop().getMonotonicMillis();
+                historyAtProtection = RateHistory.fromEstimator(resyncDataBytes, protectionMillis);
+            }
             protectedRequestId = requestId;
         }
         GroupState state = context.getProposed();
@@ -86,10 +98,45 @@ public final class ResyncRequests {
                 isComplete,
                 isComplete ? receivedBytes : Math.max(receivedBytes, expectedBytes),
                 receivedBytes,
-                RateHistory.fromEstimator(resyncDataBytes, context.getLoop().getMonotonicMillis()),
+                computeHistory(request.requestId()),
                 mirror.getReceiver().countResyncLinkBytes(request.intervalMillis()),
                 ceilingBytesPerSecond,
-                computeReprotection(request.requestId()));
+                computeReprotection(request.requestId()),
+                request.includesBacklog() && isAwaitingProtection(request.requestId())
+                        ? estimateBacklog(request.intervalMillis())
+                        : null,
+                request.includesBacklog() ? listNodes() : List.of());
+    }
+
+    private RateHistory computeHistory(String requestId) {
+        long nowMillis = context.getLoop().getMonotonicMillis();
+        if (!requestId.equals(protectedRequestId)) {
+            return RateHistory.fromEstimator(resyncDataBytes, nowMillis);
+        }
+        return nowMillis - protectionMillis > GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS
+                ? RateHistory.EMPTY
+                : historyAtProtection.addSilence(nowMillis - protectionMillis);
+    }
+
+    /** Extrapolates the survivor's last report, and asks for a new one if that is older than half of {@code intervalMillis}. */
+    private @Nullable DeltaBacklog estimateBacklog(long intervalMillis) {
+        DeltaBacklog backlog = mirror.findPeerBacklog();
+        var _ = mirror.getChannel().confirmContact(backlog == null ? 0 : intervalMillis / 2);
+        long ageMillis = mirror.getChannel().measureContactAgeMillis();
+        return backlog == null
+                ? null
+                : backlog.extrapolateBy(
+                        ageMillis,
+                        resyncDataBytes.countRecentBytes(context.getLoop().getMonotonicMillis(), ageMillis));
+    }
+
+    private List<String> listNodes() {
+        return Stream.concat(
+                        context.getLog().listEntryNodes().stream(),
+                        mirror.getChannel().getPeerReplicaNodes().stream()
+                                .limit(1)
+                                .map(name -> "peer/" + name))
+                .toList();
     }
 
     private boolean isAwaitingProtection(String latestRequestId) {

@@ -17,6 +17,7 @@ import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.WriteThrottle;
+import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.storage.Layers;
 import java.time.Duration;
 import java.util.UUID;
@@ -84,6 +85,22 @@ public final class DeltaSender {
     public long getRemainingBytes() {
         DeltaTransfer transfer = findMirrorTransfer();
         return transfer == null ? 0 : transfer.getRemainingBytes();
+    }
+
+    /** Returns null without a transfer to the standby. */
+    public @Nullable DeltaBacklog describeBacklog(long maxAgeMillis) {
+        DeltaTransfer transfer = findMirrorTransfer();
+        if (transfer == null) {
+            return null;
+        }
+        long snapshotAgeMillis = context.getLoop().getWallClockMillis()
+                - transfer.getPlan().target().timeMillis();
+        return new DeltaBacklog(
+                transferBytes,
+                getRemainingBytes(),
+                Math.max(0, snapshotAgeMillis),
+                estimateUnsentBytes(),
+                maxAgeMillis);
     }
 
     /** Returns the data of an incomplete delta that the peer's branch holds. */

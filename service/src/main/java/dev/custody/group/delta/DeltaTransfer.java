@@ -231,11 +231,6 @@ public final class DeltaTransfer implements Flow {
     }
 
     @Override
-    public List<String> listPeerNodes() {
-        return List.of(plan.peerNode());
-    }
-
-    @Override
     public long getUnsentBytes() {
         return source.getNextAddress() == END_ADDRESS
                 ? 0

@@ -36,6 +36,7 @@ final class TransferSlot {
             Predicate<CorruptDataException> onCorruption) {
         closeTransfer();
         transfer = transfers.startTransfer(plan, startAddress, precedence, layers, onCorruption);
+        transfers.getFlowScheduler().addPeerNodes(transfer, channel.getPeerReplicaNodes());
         return transfer;
     }
 

@@ -22,6 +22,7 @@ import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.PeerReport;
+import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.transport.Network;
@@ -133,6 +134,15 @@ public final class GroupMirror {
     /** Returns an upper bound on what the peer would have to send to this region, by its last report if there is one. */
     public long getPeerUnmirroredBytes(long defaultBytes) {
         return peerReport == null ? defaultBytes : peerReport.unmirroredBytes();
+    }
+
+    /** Returns the backlog in the peer's last report. */
+    public @Nullable DeltaBacklog findPeerBacklog() {
+        return peerReport == null ? null : peerReport.backlog();
+    }
+
+    public PeerChannel getChannel() {
+        return channel;
     }
 
     public boolean canSendDeltas() {
@@ -343,7 +353,7 @@ public final class GroupMirror {
             return;
         }
         peerReport = report;
-        channel.recordContact(peerNode);
+        channel.recordContact(peerNode, report.replicaNodes());
         if (isRolledBack || record.supersedes(context.getProposed().getCustody().peer())) {
             context.propose(
                     new GroupCommand.ObservePeer(record, context.getLoop().getWallClockMillis()));

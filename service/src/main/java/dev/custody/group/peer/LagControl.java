@@ -129,6 +129,13 @@ public final class LagControl {
                 : null;
     }
 
+    /** Returns the highest age at which a group that has just completed a delta becomes protected. */
+    static long computeMaxStartAgeMillis(GroupState state) {
+        Layout layout = state.getChain().getLayout();
+        long rpoMillis = layout == null ? 0 : layout.spec().rpoMillis();
+        return findEnforcedSpec(state) == null ? rpoMillis : rpoMillis - rpoMillis / START_MARGINS_PER_RPO;
+    }
+
     /** If the backlog cannot cross the link before the age reaches the RPO, enforcement would begin with a stall. */
     private boolean mayStartEnforcing(GroupSpec spec) {
         long marginMillis = spec.rpoMillis()

@@ -75,7 +75,9 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                         receiver.canBranchGrow(state),
                         state.getCopies().listSealedSnapshotIds(),
                         mirror.getCopyQueue().buildOffer(),
-                        receiver.describeCopyProgress()));
+                        receiver.describeCopyProgress()),
+                context.getLog().listEntryNodes(),
+                mirror.getSender().describeBacklog(LagControl.computeMaxStartAgeMillis(state)));
     }
 
     private static long countStagedBytes(GroupState state) {

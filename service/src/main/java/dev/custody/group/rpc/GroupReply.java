@@ -1,5 +1,6 @@
 package dev.custody.group.rpc;
 
+import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
@@ -135,6 +136,8 @@ public sealed interface GroupReply {
      *
      * @param begun whether the request is the group's latest resync; if not, {@code totalBytes} is that of a future one
      * @param reprotection meaningful only once the request has stood the group down
+     * @param backlog that of the survivor, which may be of a later delta; null if it is unknown or was not requested
+     * @param nodes the group's replicas and the survivor's primary, with names that are unique across both regions
      */
     @Wire(7)
     record ResyncProgress(
@@ -145,8 +148,33 @@ public sealed interface GroupReply {
             @Wire(5) RateHistory dataHistory,
             @Wire(6) long recentLinkBytes,
             @Wire(7) long ceilingBytesPerSecond,
-            @Wire(9) Reprotection reprotection)
+            @Wire(9) Reprotection reprotection,
+            @Wire(10) @Nullable DeltaBacklog backlog,
+            @Wire(11) List<String> nodes)
             implements GroupReply {
+        /** Without a backlog or nodes. */
+        public ResyncProgress(
+                boolean begun,
+                boolean complete,
+                long totalBytes,
+                long receivedBytes,
+                RateHistory dataHistory,
+                long recentLinkBytes,
+                long ceilingBytesPerSecond,
+                Reprotection reprotection) {
+            this(
+                    begun,
+                    complete,
+                    totalBytes,
+                    receivedBytes,
+                    dataHistory,
+                    recentLinkBytes,
+                    ceilingBytesPerSecond,
+                    reprotection,
+                    null,
+                    List.of());
+        }
+
         /** Returns this progress as it is {@code elapsedMillis} later, if nothing has arrived. */
         public ResyncProgress addSilence(long elapsedMillis) {
             return new ResyncProgress(
@@ -157,7 +185,9 @@ public sealed interface GroupReply {
                     dataHistory.addSilence(elapsedMillis),
                     recentLinkBytes,
                     ceilingBytesPerSecond,
-                    reprotection);
+                    reprotection,
+                    backlog,
+                    nodes);
         }
     }
 

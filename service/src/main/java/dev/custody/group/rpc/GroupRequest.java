@@ -158,12 +158,18 @@ public sealed interface GroupRequest<R extends GroupReply> {
     /** Asks the losing side how much of a resync's delta it has received, in all and in the last {@code intervalMillis}. */
     @Wire(16)
     record GetResyncProgress(
-            @Wire(1) String requestId, @Wire(2) long intervalMillis)
-            implements GroupRequest<GroupReply.ResyncProgress> {
+            @Wire(1) String requestId,
+            @Wire(2) long intervalMillis,
+            @Wire(3) boolean includesBacklog) implements GroupRequest<GroupReply.ResyncProgress> {
         public static final long MAX_INTERVAL_MILLIS = 30_000;
 
         public GetResyncProgress(String requestId) {
-            this(requestId, MAX_INTERVAL_MILLIS);
+            this(requestId, MAX_INTERVAL_MILLIS, false);
+        }
+
+        /** For a forecast. The group also asks the survivor for a newer backlog. */
+        public GetResyncProgress(String requestId, long intervalMillis) {
+            this(requestId, intervalMillis, true);
         }
     }
 

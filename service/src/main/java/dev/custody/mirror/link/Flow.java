@@ -1,15 +1,8 @@
 package dev.custody.mirror.link;
 
-import java.util.List;
-
 /** A source of bulk data for the link. After any change, it calls {@link FlowScheduler#handleFlowChange}. */
 public interface Flow {
     Precedence getPrecedence();
-
-    /** Returns the nodes of the peer region that store the flow's data. It is called once, when the flow is added. */
-    default List<String> listPeerNodes() {
-        return List.of();
-    }
 
     /** Returns an estimate of all the bytes that the flow has yet to send. */
     long getUnsentBytes();

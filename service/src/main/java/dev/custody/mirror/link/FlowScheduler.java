@@ -75,6 +75,11 @@ public final class FlowScheduler {
         handleFlowChange();
     }
 
+    /** Names the nodes of the peer region that store the data of {@code flow}, which must have been added. */
+    public void addPeerNodes(Flow flow, List<String> nodeNames) {
+        meter.addPeerNodes(flow, nodeNames);
+    }
+
     public void removeFlow(Flow flow) {
         flows.remove(flow);
         meter.removeFlow(flow);

@@ -47,9 +47,12 @@ final class ResourceMeter {
     }
 
     void addFlow(Flow flow, long nowMillis) {
-        List<String> resources = new ArrayList<>(localResources);
-        flow.listPeerNodes().forEach(nodeName -> resources.add("peer/" + nodeName));
-        registrations.put(flow, new Registration(resources, nowMillis));
+        registrations.put(flow, new Registration(new ArrayList<>(localResources), nowMillis));
+    }
+
+    void addPeerNodes(Flow flow, List<String> nodeNames) {
+        nodeNames.forEach(
+                nodeName -> requireNonNull(registrations.get(flow)).resources.add("peer/" + nodeName));
     }
 
     /** Returns an empty list for a flow that has been removed. */

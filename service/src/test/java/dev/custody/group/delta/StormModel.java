@@ -97,6 +97,7 @@ final class StormModel {
         var flow = new WindowedFlow(sender, route, replicas, byteCount, precedence);
         flows.add(flow);
         sender.flows().addFlow(flow);
+        sender.flows().addPeerNodes(flow, flow.listPeerNodes());
         long flowStartMicros = scheduler.getTimeMicros();
         return () -> (flow.endMicros - flowStartMicros) / 1e6;
     }
@@ -291,8 +292,7 @@ final class StormModel {
             return precedence;
         }
 
-        @Override
-        public List<String> listPeerNodes() {
+        List<String> listPeerNodes() {
             return replicas.stream()
                     .map(replica -> "peer-" + receivers.indexOf(replica))
                     .toList();

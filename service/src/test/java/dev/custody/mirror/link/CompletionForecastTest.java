@@ -1,6 +1,7 @@
 package dev.custody.mirror.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.custody.mirror.link.CompletionForecast.Transfer;
 import dev.custody.mirror.link.ModelRegion.ModelFlow;
@@ -55,6 +56,23 @@ class CompletionForecastTest {
         double tailStartSeconds = 3000 / 100 + 5;
         forecasts.removeIf(forecast -> forecast.timeSeconds() < tailStartSeconds);
         assertThat(listErrorRatios(forecasts, flows)).isNotEmpty().allMatch(ratio -> ratio < 0.2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+        # remaining MB at 10 MB/s, writes in MB/s, expected seconds
+        200,  2, 20
+        900,  0, 90
+        900,  2, 110
+        9900, 3, 1407
+        """)
+    void addsDeltasUntilSnapshotIsRecentEnough(long remainingMegabytes, long writeMegabytes, double expectedSeconds) {
+        var backlog = new DeltaBacklog(
+                (100 + remainingMegabytes) * MB, remainingMegabytes * MB, 10_000, 10 * writeMegabytes * MB, 50_000);
+        var transfer = new Transfer(backlog, new RateHistory(Collections.nCopies(20, 5 * MB)), List.of());
+
+        assertThat(CompletionForecast.predictSeconds(List.of(transfer), 5))
+                .isCloseTo(expectedSeconds, withinPercentage(1));
     }
 
     @Test
