@@ -36,8 +36,8 @@ public record JobWaiter(
         List<JobView> jobs = awaitResults(submittedJobs);
         long waitedMillis = 0;
         while (JobView.mergeJobs(jobs).state() == JobState.RUNNING && !deadline.hasExpired()) {
-            long intervalMillis =
-                    Math.clamp(waitedMillis / POLL_INTERVAL_DIVISOR, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
+            long intervalMillis = Math.clamp(
+                    waitedMillis / POLL_INTERVAL_DIVISOR, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
             waitedMillis += intervalMillis;
             deadline.sleepFor(Duration.ofMillis(intervalMillis));
             jobs = jobs.stream()

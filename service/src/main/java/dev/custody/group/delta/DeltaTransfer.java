@@ -241,8 +241,7 @@ public final class DeltaTransfer implements Flow {
     public long getSendableBytes() {
         return awaitsRepair || isPaused
                 ? 0
-                : Math.clamp(
-                        window.getAvailableBytes(getUnsentBytes()) - source.getReservedBytes(), 0, getUnsentBytes());
+                : Math.clamp(window.getAvailableBytes() - source.getReservedBytes(), 0, getUnsentBytes());
     }
 
     @Override

@@ -26,9 +26,6 @@ final class SendWindow {
      */
     private static final long NODE_QUEUE_MILLIS = 100;
 
-    /** A longer queue is a larger share of a node or a link, for a transfer that decides when the last group is protected. */
-    private static final long CRITICAL_NODE_QUEUE_MILLIS = 200;
-
     /** A stripe is opened in advance only if the transfer can fill it for this many round trips. */
     private static final int MIN_STRIPE_ROUND_TRIP_COUNT = 4;
 
@@ -69,14 +66,13 @@ final class SendWindow {
         return progressMillis;
     }
 
-    long getAvailableBytes(long unsentBytes) {
+    long getAvailableBytes() {
         if (isStalled()) {
             return 0;
         }
         long delayMillis = scheduler.getLinkStatus().delayMillis();
-        long queueMillis = scheduler.isCritical(unsentBytes) ? CRITICAL_NODE_QUEUE_MILLIS : NODE_QUEUE_MILLIS;
         long bytesPerSecond = receipts.getBytesPerSecond(loop.getMonotonicMillis());
-        long maxUnreceivedBytes = INITIAL_WINDOW_BYTES + bytesPerSecond * (delayMillis + queueMillis) / 1000;
+        long maxUnreceivedBytes = INITIAL_WINDOW_BYTES + bytesPerSecond * (delayMillis + NODE_QUEUE_MILLIS) / 1000;
         long maxUnacknowledgedBytes = MAX_QUEUED_BYTES + bytesPerSecond * delayMillis / 1000;
         return Math.min(
                 Math.min(maxUnacknowledgedBytes - unacknowledgedBytes, maxUnreceivedBytes - unreceivedBytes),
@@ -87,7 +83,7 @@ final class SendWindow {
     long getNodeLimitedBytesPerSecond(long unsentBytes, boolean isSourceBusy) {
         boolean isLimited = unsentBytes > 0
                 && receivedBytes > INITIAL_WINDOW_BYTES
-                && (isSourceBusy || getInFlightBytes() > 2 * Math.max(0, getAvailableBytes(unsentBytes)));
+                && (isSourceBusy || getInFlightBytes() > 2 * Math.max(0, getAvailableBytes()));
         return isLimited ? receipts.getBytesPerSecond(loop.getMonotonicMillis()) : 0;
     }
 

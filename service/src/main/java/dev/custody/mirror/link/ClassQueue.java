@@ -105,17 +105,6 @@ final class ClassQueue {
     }
 
     private @Nullable Flow findNextFlow() {
-        if (trafficClass == TrafficClass.BACKGROUND) {
-            // A protected flow can request credit only while its connections have room, which this credit would fill
-            // first.
-            for (Flow flow : flows) {
-                if (TrafficClass.PROTECTED.includes(flow.getPrecedence())
-                        && flow.getSendableBytes() > 0
-                        && flow.isReady()) {
-                    return flow;
-                }
-            }
-        }
         return trafficClass.isOrdered()
                 ? flows.stream().filter(this::isReady).min(flowOrder).orElse(null)
                 : selector.selectNext(flows, this::isReady);

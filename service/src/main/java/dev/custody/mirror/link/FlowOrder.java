@@ -27,7 +27,7 @@ final class FlowOrder {
     }
 
     /** Returns whether {@code flow} is on the {@link CriticalPath}, or among the largest on one of the {@link Bottlenecks}. */
-    boolean isCritical(Flow flow) {
+    private boolean isCritical(Flow flow) {
         if (flow.getPrecedence().trafficClass() == TrafficClass.BACKGROUND) {
             return false;
         }

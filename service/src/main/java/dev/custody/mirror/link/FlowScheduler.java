@@ -31,7 +31,6 @@ public final class FlowScheduler {
     private final FlowOrder order;
     private LinkStatus status;
     private int chunkBytes = LinkCapacity.MIN_CHUNK_BYTES;
-    private long criticalBytes = Long.MAX_VALUE;
     private long deliveredBytes;
     private @Nullable Long minLatencyMillis;
     private long reportSequence;
@@ -62,11 +61,6 @@ public final class FlowScheduler {
     /** Returns the most that the whole region may send. */
     public long getCeilingBytesPerSecond() {
         return ceilingBytesPerSecond.getAsLong();
-    }
-
-    /** Returns whether a flow with {@code unsentBytes} left is on the {@link CriticalPath}. */
-    public boolean isCritical(long unsentBytes) {
-        return unsentBytes >= criticalBytes;
     }
 
     public void addFlow(Flow flow) {
@@ -118,7 +112,6 @@ public final class FlowScheduler {
             queues.forEach(queue -> queue.applyGrant(grant));
             order.applyGrant(grant);
             chunkBytes = grant.chunkBytes();
-            criticalBytes = grant.criticalBytes();
             status = grant.status();
             sendTask.scheduleRun();
         }

@@ -98,7 +98,7 @@ class LargeRegionTest {
 
         @Override
         public long getSendableBytes() {
-            return Math.clamp(window.getAvailableBytes(getUnsentBytes()), 0, getUnsentBytes());
+            return Math.clamp(window.getAvailableBytes(), 0, getUnsentBytes());
         }
 
         @Override

@@ -27,7 +27,7 @@ class SendWindowTest {
 
         window.recordReceipt(1);
 
-        assertThat(window.getAvailableBytes(MIB)).isEqualTo(2 * MIB);
+        assertThat(window.getAvailableBytes()).isEqualTo(2 * MIB);
     }
 
     @Test
@@ -37,10 +37,10 @@ class SendWindowTest {
 
         window.recordReceipt(1);
         window.recordReceipt(2);
-        assertThat(window.getAvailableBytes(MIB)).isGreaterThan(2 * MIB);
+        assertThat(window.getAvailableBytes()).isGreaterThan(2 * MIB);
 
         scheduler.runFor(Duration.ofMillis(250));
-        assertThat(window.getAvailableBytes(MIB)).isEqualTo(2 * MIB);
+        assertThat(window.getAvailableBytes()).isEqualTo(2 * MIB);
     }
 
     private SendWindow createWindow(long bytesPerStripe) {
@@ -54,7 +54,7 @@ class SendWindowTest {
 
     /** Sends chunks of 1 MiB that end at the addresses 1, 2 and so on, and returns how many have been sent. */
     private long fillWindow(SendWindow window) {
-        while (window.getAvailableBytes(MIB) > 0) {
+        while (window.getAvailableBytes() > 0) {
             window.addChunk(new SendWindow.SentChunk(++sentChunkCount, 0, MIB, MIB, 256, loop.getMonotonicMillis()));
         }
         return sentChunkCount;

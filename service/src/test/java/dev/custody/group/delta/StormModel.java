@@ -305,7 +305,7 @@ final class StormModel {
 
         @Override
         public long getSendableBytes() {
-            return Math.clamp(window.getAvailableBytes(getUnsentBytes()), 0, getUnsentBytes());
+            return Math.clamp(window.getAvailableBytes(), 0, getUnsentBytes());
         }
 
         @Override

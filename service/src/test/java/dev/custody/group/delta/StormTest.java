@@ -64,7 +64,7 @@ class StormTest {
     }
 
     @Test
-    void sendsProtectedDeltaBeforeBackgroundFlowsOnSameConnections() {
+    void sendsProtectedDeltaBeforeBackgroundFlowsOnFullLink() {
         Precedence precedence = Precedence.createProtected(60_000);
         double referenceSeconds = measureFlowSeconds(400 * MB, 50 * MB, precedence, 300 * MB, 0);
 
