@@ -49,3 +49,24 @@ The receiver cannot tell a slow transfer from one that waits for its turn, and a
 - While all transfers last under 1.5 s their limit is unknown. A *model* storm of 6 GB at 10 MB/s a transfer was 42% too low until then.
 - The total counts a rewritten block more than once, by 4% in these storms. In storms of 11 s, of which only a few seconds are
   sampled, the worst error was 6 to 28%.
+
+## Shared nodes, and the survivor's writes
+
+On 32 + 32 machines the estimate was 166% too high. `StormModel` reproduces that: a transfer that shares a node was expected to stay
+as slow after the others had ended. The estimate also ended with the first delta, and counted later writes as part of it.
+
+The survivor now reports its delta's remainder, the snapshot's age and the bytes written since. `ScheduleSimulation` adds deltas until
+one leaves the group within its RPO. `NodeBound` divides a saturated node's backlog by its rate.
+
+| Worst error in the *model*, three seeds | 32 nodes, sigma 2 | 64 nodes, sigma 1 |
+|---|---|---|
+| Before | 273, 329, 151% | 13, 16, 32% |
+| The node with the longest time at its peak rate | 153, 60, 141% | 1,141, 276, 174% |
+| For each running transfer, its node with the shortest time | 60, 33, 32% | 347, 10, 28% |
+| The same, where the sender says which transfers their nodes limit | 60, 29, 40% | 1,224, 181, 418% |
+| For each running transfer, its node with the highest rate | 21, 32, 30% | 57, 41, 26% |
+| That node if it has the largest backlog, otherwise the shortest time (chosen) | **30, 30, 30%** | **26, 21, 24%** |
+
+The median error is then about 12% and 6%, mostly too low. **The worst case still misses 20% where nodes are the limit**, because the
+limit of a node is unknown while its transfers wait for another node. The sender's view failed because a full window also results from a
+queue on the link.

@@ -63,11 +63,8 @@ The two slow runs also had the slowest stand-downs, which suggests other load. T
 
 ## What remains
 
-- A large group on the only slow nodes is not started early, because its rate is unknown until it runs. The schedule also ignores which groups share a node.
 - The round trip is the lowest latency seen. A coordinator that takes over a full link, or a round trip that falls meanwhile, leaves a longer queue, within the 400 ms.
 
-## An open regression
+## A regression
 
-`startsLargestFlowEarlyIfItCannotFillLink` used to slow only the largest flow. That workload now takes 26.3 s, where its limit was 21 s,
-because the removed constant had assumed every flow to be slow, and a flow that has not run has no measured rate. The test now slows
-all flows, which is weaker. Not tried: give the largest flow a short probe at the start. Restore the old workload with that fix.
+Removing the constant delayed a large group on the only slow nodes: 26.3 s, where the limit was 21. [Scheduling by node](link-bottlenecks.md) fixed it.
