@@ -1028,7 +1028,7 @@ components:
         bytes_per_second: {type: integer, format: int64}
         link_bytes_per_second: {type: integer, format: int64, description: After compression}
         link_utilization: {type: number, description: That rate as a fraction of link_rate}
-        remaining_seconds: {type: [number, 'null'], description: Null while nothing arrives or if group_count is 0}
+        remaining_seconds: {type: [number, 'null'], description: Until the last group is protected. Null while nothing arrives or if group_count is 0}
         excluded_group_count: {type: integer, description: The job's other groups; they ended without standing down}
         peer_unreachable_group_count: {type: integer, description: The unprotected groups that cannot reach the survivor}
         priority_by_group: {type: object, additionalProperties: {type: integer}}
