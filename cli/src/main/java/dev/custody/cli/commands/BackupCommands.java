@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             BackupExportCommand.class,
             BackupRestoreCommand.class,
             BackupCopyCommand.class,
+            BackupKeepBranchCommand.class,
             BackupHoldCommand.Hold.class,
             BackupHoldCommand.Unhold.class,
             BackupDeleteCommand.class

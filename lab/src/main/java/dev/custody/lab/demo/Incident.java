@@ -7,10 +7,13 @@ import static dev.custody.lab.local.LocalCluster.SOUTH;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.Deadline;
 import dev.custody.lab.demo.OrderReport.RegionCounts;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.local.Polling;
+import dev.custody.lab.local.ScopedCluster;
 import dev.custody.lab.nbd.NbdClient;
 import dev.custody.lab.orders.OrderClient;
 import dev.custody.lab.orders.OrderRecords;
@@ -54,6 +57,7 @@ final class Incident {
         } finally {
             clients.forEach(OrderClient::close);
         }
+        destroySouth();
         return findOrders();
     }
 
@@ -97,12 +101,13 @@ final class Incident {
     }
 
     private void resyncGroups() throws IOException {
-        printer.printStep("Heal the link. The regions see the split, and neither overwrites the other");
+        printer.printStep("Heal the link. Each side's orders reach the other region, and neither overwrites the other");
         commands.showCommand("local link heal --dir $DIR");
         waitUntil(
                 "the regions exchange their custody records",
                 () -> commands.tryCommand("resync --all --stand-down south --dry-run"));
         waitForOrders();
+        waitForPeerBranches();
         commands.showCommand("group list");
         commands.showCommand("group diff " + GROUP_NAMES.getFirst());
 
@@ -111,14 +116,44 @@ final class Incident {
 
         printer.printStep(
                 "Stand south down under load: its servers stop, its writes become backups, mirroring resumes");
+        Deadline resyncTime = new Deadline(null);
         commands.showCommand("resync --split --stand-down south --yes");
-        commands.showCommand("group wait --all --for protected --timeout 2m");
+        printer.printLine("Protected again %d ms after the command, which includes stopping the servers."
+                .formatted(resyncTime.getElapsed().toMillis()));
         commands.showCommand("group list");
+    }
+
+    /** Returns once each region holds every order that the other had acknowledged before the call. */
+    private void waitForPeerBranches() throws IOException {
+        Deadline waitTime = new Deadline(null);
+        waitUntil("each region holds the other's orders", () -> {
+            double maxAgeSeconds = waitTime.getElapsed().toMillis() / 1e3;
+            return commands.readJson("group list").findValues("peer_branch_age_seconds").stream()
+                            .filter(age -> age.isNumber() && age.asDouble() < maxAgeSeconds)
+                            .count()
+                    == clients.size();
+        });
+    }
+
+    private void destroySouth() throws IOException {
+        printer.printStep("North gets its own copy of each backup, without a command. Then south is destroyed");
+        waitUntil(
+                "north stores every backup",
+                () -> commands.readJson("backup list --region north")
+                                .required("backups")
+                                .size()
+                        == GROUP_NAMES.size());
         commands.showCommand("backup list");
+        List<LocalNode> nodes = cluster.listNodes(SOUTH);
+        cluster.killNodes(nodes.stream().map(LocalNode::name).toList());
+        for (LocalNode node : nodes) {
+            ScopedCluster.deleteRecursively(node.dataDirectory());
+        }
+        printer.printLine("Killed south's nodes and deleted their data.");
     }
 
     private OrderReport findOrders() throws IOException {
-        printer.printStep("Export the backups, read north's disks, and look for every acknowledged order");
+        printer.printStep("In north alone, export the backups, read the disks, and look for every acknowledged order");
         Set<String> backupOrders = readBackupOrders();
         Set<String> survivingOrders = new HashSet<>();
         for (String groupName : GROUP_NAMES) {

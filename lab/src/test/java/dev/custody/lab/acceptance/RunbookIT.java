@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.lab.harness.CommandOutput;
+import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.ReleaseArchive;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.link.LinkSettings;
+import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,9 +81,42 @@ class RunbookIT {
                 .containsOnly("active");
         cluster.runCustody("group", "verify", "--all").assertSuccess();
 
+        splitInvoices();
         loseSurvivorDuringResync();
         assertThat(runSection(5).stdout()).contains("The later writes of north are in backup billing.");
         assertBlock(NORTH, "billing", "before the loss");
+
+        cluster.getLocalCluster()
+                .killNodes(cluster.getLocalCluster().listNodes(SOUTH).stream()
+                        .map(LocalNode::name)
+                        .toList());
+        assertThat(runSection(6).stdout()).contains("peer_branch");
+        assertBlock(NORTH, "invoices-south", SOUTH);
+        assertBlock(NORTH, "invoices", NORTH);
+    }
+
+    private void splitInvoices() throws IOException {
+        cluster.runCustody("takeover", "invoices", "--region", SOUTH, "--force").assertSuccess();
+        writeBlock(NORTH, "invoices", NORTH);
+        writeBlock(SOUTH, "invoices", SOUTH);
+        Operator.awaitCondition("north holds south's write")
+                .until(() -> cluster.getGroupStatus("invoices")
+                                .at("/regions/south/peer_branch_age_seconds")
+                                .asDouble(-1)
+                        == 0);
+        assertThat(cluster.runCustody("status").assertSuccess().stdout())
+                .contains("Written in south since the fork: 4.0 KiB, of which the other region lacks 0 B.");
+        JsonNode cost = cluster.runCustodyJson(
+                        "resync",
+                        "plan",
+                        "invoices",
+                        "--keep",
+                        SOUTH,
+                        "-o",
+                        getFile("invoices.csv").toString())
+                .requiredAt("/totals/south");
+        assertThat(cost.required("required_bytes").asLong()).isEqualTo(BLOCK_BYTES);
+        assertThat(cost.required("remaining_bytes").asLong()).isZero();
     }
 
     /** South's changes need 80 s on the slowed link, so north is still at the fork when it is cut off. */
@@ -109,7 +144,7 @@ class RunbookIT {
                   - {name: orders, active_region: north, servers: [{name: db, disks: [{name: db-data, size: 16MiB}]}]}
                   - {name: billing, active_region: north, servers: [{name: db, disks: [{name: data, size: 1MiB}]}]}
                   - {name: reports, active_region: north, labels: {tier: batch}, servers: [{name: db, disks: [{name: data, size: 1MiB}]}]}
-                  - {name: unaffected, active_region: north, servers: [{name: db, disks: [{name: data, size: 1MiB}]}]}
+                  - {name: invoices, active_region: north, servers: [{name: db, disks: [{name: data, size: 1MiB}]}]}
                 """ + fleet.formatDefinitions());
         cluster.runCustody("group", "apply", "-f", groupFile.toString()).assertSuccess();
         cluster.runCustody("group", "wait", "--all", "--for", "protected").assertSuccess();
