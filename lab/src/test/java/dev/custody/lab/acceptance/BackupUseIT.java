@@ -46,6 +46,9 @@ class BackupUseIT {
                 .hasToString("[{\"offset_bytes\":0,\"length_bytes\":%d},{\"offset_bytes\":%d,\"length_bytes\":4096}]"
                         .formatted(DIVERGED_BYTES, FAR_OFFSET));
 
+        CLUSTER.awaitBackupCopies(backupId);
+        CLUSTER.runCustody("backup", "delete", backupId, "--region", SOUTH, "--yes")
+                .assertSuccess();
         long linkBytes = countBytesSentByNorth();
         CLUSTER.runCustody("backup", "restore", backupId, "--in-place").assertExitCode(ExitCode.USAGE);
         String[] restore = {"backup", "restore", backupId, "--in-place", "--yes", "--request-id", "undo"};

@@ -33,7 +33,8 @@ class BulkBackupsIT {
         createGroups();
         runIncident("first", "", "gold", "plain");
         runCommand("backup delete --empty --yes --request-id early").assertSuccess();
-        assertThat(listBackups("")).containsExactly("first gold north", "first plain north");
+        assertThat(listBackups(""))
+                .containsExactly("first gold north", "first gold south", "first plain north", "first plain south");
         runCommand("failover --all --to north --yes").assertSuccess();
         runIncident("second", " --override north:plain --override north:idle", "gold", "plain");
 
@@ -47,7 +48,7 @@ class BulkBackupsIT {
 
     private void checkRetryIgnoresLaterBackups() throws IOException {
         runCommand("backup delete --empty --yes --request-id early").assertSuccess();
-        assertThat(listBackups("--empty")).containsExactly("second idle south");
+        assertThat(listBackups("--empty")).containsExactly("second idle south", "second idle north");
         runCommand("backup delete --created-by first --yes --request-id early").assertExitCode(ExitCode.REFUSED);
     }
 
@@ -56,19 +57,23 @@ class BulkBackupsIT {
                 .parseJson()
                 .requiredAt("/backups/0/id")
                 .asText();
-        assertThat(listBackups(backupId)).containsExactly("first gold north");
+        assertThat(listBackups(backupId)).containsExactly("first gold north", "first gold south");
         runCommand("backup delete --yes plain.e9-00000000 " + backupId).assertExitCode(ExitCode.ERROR);
         runCommand("backup delete --yes --created-by misspelt").assertExitCode(ExitCode.ERROR);
         runCommand("backup delete --yes").assertExitCode(ExitCode.USAGE);
         runCommand("backup delete --created-by first").assertExitCode(ExitCode.USAGE);
-        assertThat(listBackups("")).hasSize(5);
+        assertThat(listBackups("")).hasSize(10);
     }
 
     private void checkHoldOfTwoBackupsOfOneGroup() throws IOException {
         runCommand("backup hold --selector tier=gold --request-id keep").assertSuccess();
         assertThat(listBackups(""))
                 .filteredOn(backup -> backup.endsWith("held"))
-                .containsExactly("first gold north held", "second gold north held");
+                .containsExactly(
+                        "first gold north held",
+                        "first gold south held",
+                        "second gold north held",
+                        "second gold south held");
         await().atMost(Duration.ofMinutes(1))
                 .untilAsserted(() -> assertThat(runCommand("audit list --request-id keep --json")
                                 .parseJson()
@@ -78,6 +83,8 @@ class BulkBackupsIT {
     }
 
     private void checkCopyAndVerification() throws IOException {
+        runCommand("backup delete --empty --region north --yes").assertSuccess();
+        assertThat(listBackups("--empty")).containsExactly("second idle south");
         runCommand("backup copy --selector tier=gold --to south").assertSuccess();
         runCommand("backup copy --created-by second --to north").assertSuccess();
         JsonNode verified = runCommand("backup verify --created-by second --json")
@@ -122,7 +129,10 @@ class BulkBackupsIT {
                         "second gold south",
                         "second idle south",
                         "first plain north",
+                        "first plain south",
                         "second plain south");
+        runCommand("backup delete --created-by first --yes").assertSuccess();
+        assertThat(listBackups("")).containsExactly("second gold south", "second idle south", "second plain south");
     }
 
     private void createGroups() throws IOException {
@@ -149,6 +159,7 @@ class BulkBackupsIT {
         runCommand("resync plan --all --keep south -o " + planFile + overrides).assertSuccess();
         runCommand("resync apply %s --yes --request-id %s".formatted(planFile, requestId))
                 .assertSuccess();
+        cluster.awaitBackupCopies("--created-by=" + requestId);
     }
 
     /** Describes each stored copy by its request ID, group, storing region and hold. */

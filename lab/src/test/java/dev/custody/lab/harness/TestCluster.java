@@ -114,6 +114,16 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     }
 
     /** Returns the {@code nbd://} URL of an export on the region's first node, for external programs. */
+    /** Waits until both regions store the backups of all the stand-downs that {@code selection} selects. */
+    public void awaitBackupCopies(String selection) {
+        Operator.awaitCondition("both regions store the backups of " + selection)
+                .until(() -> runCustodyJson("backup", "list", selection)
+                        .required("backups")
+                        .valueStream()
+                        .filter(backup -> backup.required("cause").asText().equals("stand_down"))
+                        .allMatch(backup -> backup.required("copies").size() == 2));
+    }
+
     public String getExportUrl(String region, String exportName) {
         return NbdUrls.formatExportUrl(getNbdServer(region), exportName);
     }

@@ -29,6 +29,7 @@ class StormIT {
                         "--loser-write-interval=500ms",
                         "--reference-duration=2s",
                         "--cold-cache",
+                        "--no-split-mirroring",
                         "--link-rate=100mbit",
                         "--timeout=5m",
                         "--json")
@@ -59,6 +60,31 @@ class StormIT {
     }
 
     @Test
+    void sendsEachSideOnceAndVerifiesBothCopiesOfEveryBackup() throws IOException {
+        // The link needs 7 s for each side, so the command finds partly staged branches.
+        JsonNode report = CommandOutput.runCustody(
+                        "bench",
+                        "storm",
+                        "--groups=8",
+                        "--mirrored-bytes=4MiB",
+                        "--survivor-bytes=32MiB",
+                        "--loser-bytes=32MiB",
+                        "--link-rate=40mbit",
+                        "--decision-delay=4s",
+                        "--await-copies",
+                        "--timeout=5m",
+                        "--json")
+                .assertSuccess()
+                .parseJson();
+
+        assertThat(report.required("verified_disk_count").asInt()).isEqualTo(2 * 4 * 8);
+        JsonNode score = report.required("score");
+        assertThat(score.required("decision_delay_seconds").asDouble()).isGreaterThanOrEqualTo(4);
+        assertThat(score.required("south_to_north_bytes").asLong()).isBetween(32L << 20, 40L << 20);
+        assertThat(score.required("north_to_south_bytes").asLong()).isBetween(32L << 20, 40L << 20);
+    }
+
+    @Test
     void killsANodeThatHasDataToTransfer() throws IOException {
         // The link needs 7 s for the divergence, so the resync outlasts the delay.
         JsonNode score = CommandOutput.runCustody(
@@ -70,6 +96,7 @@ class StormIT {
                         "--loser-bytes=1MiB",
                         "--link-rate=40mbit",
                         "--kill-after=2s",
+                        "--no-split-mirroring",
                         "--timeout=5m",
                         "--json")
                 .assertSuccess()
