@@ -3,7 +3,7 @@ import assert from 'node:assert/strict';
 import { findButton, listSuccessTexts, saveScreenshots, waitForText } from './browser.js';
 import { startSuite } from './suite.js';
 
-const { cluster, testPage } = await startSuite([{ name: 'orders' }]);
+const { cluster, testPage } = await startSuite([{ name: 'orders', split_mirroring: false }]);
 
 /** Follows the first link of the Backups page, and returns the backup's ID. @param {import('playwright-core').Page} page */
 async function openBackup(page) {
@@ -49,8 +49,7 @@ testPage('keeps the last copy if the other one is deleted while the dialog is op
   await page.getByLabel('Type orders to confirm').fill('orders');
   await findButton(page, 'Delete').click();
   await waitForText(page, /^(Done|Did not succeed):$/);
-  /** @type {{backups: Schema<'BackupView'>[]}} */
-  const { backups } = await cluster.runCommand('backup', 'list', 'orders');
+  const backups = await cluster.listBackupCopies();
   assert.deepEqual(
     backups.map((backup) => backup.stored_in),
     ['north'],

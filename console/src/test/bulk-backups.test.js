@@ -1,47 +1,70 @@
 import assert from 'node:assert/strict';
 import { join } from 'node:path';
-import { findButton, saveScreenshots, waitForText } from './browser.js';
+import { findButton, findRow, saveScreenshots, waitForText } from './browser.js';
+import { reviewChoices } from './plans.js';
 import { startSuite } from './suite.js';
 
 /** @import { Page } from 'playwright-core' */
 
 const GROUP_NAMES = ['billing', 'idle', 'orders'];
+const ALL_COPIES = ['billing north', 'billing south', 'orders north', 'orders south'];
 const { cluster, testPage } = await startSuite(GROUP_NAMES.map((name) => ({ name })));
 
-testPage('holds, copies and deletes the selected backups of both regions', 'backups', async (page) => {
-  await createBackups();
-  await waitForText(page, '3 of 3 backups');
-
-  await page.getByLabel('Content').selectOption('Empty');
-  await page.getByLabel('Select all 1 matching').check();
-  await runAction(page, 'Delete', 'Done:', 'delete 1');
-  assert.deepEqual(await listBackups(), ['billing south', 'orders north']);
-
-  await page.getByLabel('Content').selectOption('Any');
-  await page.getByLabel('Select all 2 matching').check();
-  await page.getByText('Commands to verify or export').click();
-  await waitForText(page, 'custody backup export --output-directory DIR --created-by incident');
-  await runAction(page, 'Copy to the other region', 'Done:');
-  await runAction(page, 'Hold', 'Done:');
-  assert.deepEqual(await listBackups(), ['billing north', 'billing south held', 'orders north held', 'orders south']);
-
-  await page.getByLabel('Select all 4 matching').check();
-  await runAction(page, 'Delete', 'Done for only 2 of 4 backups:', 'delete 4');
-  assert.deepEqual(await listBackups(), ['billing south held', 'orders north held']);
-  await waitForText(page, '2 of 2 backups');
-  await saveScreenshots(page, 'bulk-backups');
-
-  await runAction(page, 'Remove hold', 'Done:');
-  assert.deepEqual(await listBackups(), ['billing south', 'orders north']);
-});
-
-/** South stands down for billing, and north for the others. Nobody writes to idle. */
-async function createBackups() {
-  await cluster.runJob('south', 'takeover', GROUP_NAMES, { force: true });
+testPage('shows that each side of a split has reached the other region', 'split', async (page) => {
+  await cluster.splitGroups(GROUP_NAMES);
   await cluster.writeDisks([
     { region: 'north', group: 'orders', byteCount: 4096 },
     { region: 'south', group: 'billing', byteCount: 4096 },
   ]);
+  await waitForText(findRow(page, 'orders'), '4.0 KiB unsent');
+  await cluster.healLink();
+  await waitForText(findRow(page, 'orders'), 'all sent');
+  await saveScreenshots(page, 'split-mirrored');
+  await reviewChoices(page, { orders: 'north' });
+  await waitForText(page, /To send\s*0 B/);
+  await page.getByRole('link', { name: 'orders' }).click();
+  await waitForText(page.getByRole('region', { name: 'north', exact: true }), /Held by the other region\s*4\.0 KiB/);
+});
+
+testPage('holds, copies and deletes the selected backups of both regions', 'backups', async (page) => {
+  await createBackups();
+  await waitForText(page, '3 of 3 backups');
+  for (const group of GROUP_NAMES) {
+    await waitForText(findRow(page, group), /north, south|south, north/);
+  }
+
+  await page.getByLabel('Content').selectOption('Empty');
+  await page.getByLabel('Select all 1 matching').check();
+  await runAction(page, 'Delete', 'Done:', 'delete 1');
+  assert.deepEqual(await listBackups(), ALL_COPIES);
+
+  await page.getByLabel('Content').selectOption('Any');
+  const [billingId, ordersId] = new Set((await cluster.listBackupCopies()).map((backup) => backup.id).sort());
+  await cluster.runCommand('backup', 'delete', ordersId, '--region=south', '--yes');
+  await findRow(page, 'orders').getByRole('cell', { name: 'north', exact: true }).waitFor();
+  await page.getByLabel('Select all 2 matching').check();
+  await page.getByText('Commands to verify or export').click();
+  await waitForText(page, 'custody backup export --output-directory DIR --created-by incident');
+  await runAction(page, 'Copy to the other region', 'Done:');
+  await waitForText(findRow(page, 'orders'), 'north, south');
+  await runAction(page, 'Hold', 'Done:');
+  assert.deepEqual(
+    await listBackups(),
+    ALL_COPIES.map((copy) => `${copy} held`),
+  );
+  await runAction(page, 'Remove hold', 'Done:');
+  assert.deepEqual(await listBackups(), ALL_COPIES);
+
+  await cluster.runCommand('backup', 'hold', billingId, '--region=south');
+  await waitForText(findRow(page, 'billing'), 'Held in south');
+  await runAction(page, 'Delete', 'Done for only 2 of 3 backup copies:', 'delete 2');
+  assert.deepEqual(await listBackups(), ['billing north', 'billing south held']);
+  await waitForText(page, '1 of 1 backup');
+  await saveScreenshots(page, 'bulk-backups');
+});
+
+/** South stands down for billing, and north for the others. Nobody writes to idle. */
+async function createBackups() {
   const file = join(cluster.directory, 'plan.csv');
   await cluster.runCommand('resync', 'plan', '--all', '--keep=south', '--override=north:billing', '-o', file);
   await cluster.runCommand('resync', 'apply', file, '--yes', '--request-id=incident');
@@ -59,10 +82,7 @@ async function runAction(page, label, expectedOutcome, confirmationText) {
 
 /** Describes each stored copy by its group, region and hold. */
 async function listBackups() {
-  /** @type {Schema<'BackupList'>[]} */
-  const lists = await Promise.all(['north', 'south'].map((region) => cluster.callApi(region, '/backups')));
-  return lists
-    .flatMap((list) => list.backups)
+  return (await cluster.listBackupCopies())
     .map((backup) => `${backup.group} ${backup.stored_in}${backup.held ? ' held' : ''}`)
     .sort();
 }

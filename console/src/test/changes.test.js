@@ -85,8 +85,7 @@ testPage(
     await cluster.runJob('south', 'restore_in_place', ['restored'], { target: { backup_id: backupId } });
     const withBackups = await readDrawing(4);
 
-    /** @type {{backups: Schema<'BackupView'>[]}} */
-    const { backups } = await cluster.runCommand('backup', 'list', 'restored');
+    const backups = (await cluster.listBackupCopies()).filter((backup) => backup.group === 'restored');
     for (const { id, stored_in: region } of backups) {
       await cluster.runJob(region, 'delete_backup', ['restored'], { target: { backup_id: id } });
     }

@@ -74,6 +74,13 @@ export class Cluster {
     await this.runCommand('group', 'wait', '--all', '--for', 'protected');
   }
 
+  /** Returns each stored copy of every backup. */
+  async listBackupCopies() {
+    /** @type {Schema<'BackupList'>[]} */
+    const lists = await Promise.all(['north', 'south'].map((region) => this.callApi(region, '/backups')));
+    return lists.flatMap((list) => list.backups);
+  }
+
   /** Cuts the link, takes the groups over in south, and leaves the link cut. @param {string[]} names */
   async splitGroups(names) {
     await this.runLocalCommand('link', 'cut');

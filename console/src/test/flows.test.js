@@ -18,11 +18,14 @@ const WEB_GROUPS = ['web-1', 'web-2', 'web-3'];
 const SPLIT_GROUPS = ['orders', 'billing', 'mail', 'search', ...WEB_GROUPS];
 const MIB = 1 << 20;
 
-const { cluster, browser } = await startSuite([
-  ...['orders', 'billing'].map((name) => ({ name, labels: { tier: 'gold' } })),
-  ...[...WEB_GROUPS, 'search', 'wiki'].map((name) => ({ name, labels: { tier: 'golden' } })),
-  { name: 'mail', labels: { note: MARKUP_LABEL } },
-]);
+// Without split mirroring, the resync has all its data to send, and backups are copied by hand.
+const { cluster, browser } = await startSuite(
+  [
+    ...['orders', 'billing'].map((name) => ({ name, labels: { tier: 'gold' } })),
+    ...[...WEB_GROUPS, 'search', 'wiki'].map((name) => ({ name, labels: { tier: 'golden' } })),
+    { name: 'mail', labels: { note: MARKUP_LABEL } },
+  ].map((group) => ({ ...group, split_mirroring: false })),
+);
 const operator = await openConsole(browser, cluster.listNodes('north')[0].api_url);
 const { page } = operator;
 let hasFailed = false;
@@ -224,8 +227,7 @@ testStep('holds, copies, restores and deletes a backup', async () => {
   }
   /** @returns {Promise<string[]>} */
   async function listBackups() {
-    /** @type {{backups: Schema<'BackupView'>[]}} */
-    const { backups } = await cluster.runCommand('backup', 'list', 'orders');
+    const backups = (await cluster.listBackupCopies()).filter((backup) => backup.group === 'orders');
     return backups.map((backup) => `${backup.cause} in ${backup.stored_in}${backup.held ? ', held' : ''}`).sort();
   }
 

@@ -9,7 +9,7 @@ import { startSuite } from './suite.js';
 const GROUP_NAMES = ['contested', 'refused', 'orders', 'billing'];
 const DELTA_BYTES = 32 << 20;
 
-const { cluster, openTab, testPage } = await startSuite(GROUP_NAMES.map((name) => ({ name })));
+const { cluster, openTab, testPage } = await startSuite(GROUP_NAMES.map((name) => ({ name, split_mirroring: false })));
 
 /** @param {Page} page @param {Record<string, number>} priorityByGroup */
 async function waitForPriorities(page, priorityByGroup) {

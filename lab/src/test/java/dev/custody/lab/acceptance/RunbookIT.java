@@ -129,10 +129,10 @@ class RunbookIT {
         }
         cluster.runCustody("takeover", "billing", "--region", SOUTH, "--force").assertSuccess();
         writeBlock(NORTH, "billing", "before the loss");
+        cluster.connectLink().updateSettings(new LinkSettings(LinkSettings.DEFAULT.rttMillis(), 100_000));
         try (NbdClient disk = cluster.connectExport(SOUTH, "billing/data")) {
             disk.write(0, Payloads.createPayload(1, 1 << 20));
         }
-        cluster.connectLink().updateSettings(new LinkSettings(LinkSettings.DEFAULT.rttMillis(), 100_000));
         cluster.runCustody("resync", "billing", "--stand-down", NORTH, "--until", "stood-down", "--yes")
                 .assertSuccess();
         cluster.connectLink().cutLink();

@@ -39,6 +39,7 @@ class CongestionReportsIT {
 
     @Test
     void finishesResyncUnderWritesAndReportsOrSlowsWritersThatOutrunLink() throws IOException {
+        scenario.disableSplitMirroring();
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         scenario.takeOver(SOUTH, List.of(group));
         applyPolicy(GroupSpec.RpoPolicy.REPORT);
@@ -65,6 +66,7 @@ class CongestionReportsIT {
 
     @Test
     void resyncTrafficCausesNoFailoverAndLeavesHealthyGroupsProtected() throws IOException {
+        scenario.disableSplitMirroring();
         List<GroupModel> splitGroups = scenario.createGroups(Scenario.formatNames("split", 600));
         List<GroupModel> healthyGroups = scenario.createGroups(Scenario.formatNames("healthy", 12));
         List<String> splitNames = Scenario.listNames(splitGroups);
@@ -97,6 +99,7 @@ class CongestionReportsIT {
 
     @Test
     void reportsNoProtectionAndNoShorterLagUntilPeerHoldsNewEpoch() throws IOException {
+        scenario.disableSplitMirroring();
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         scenario.takeOver(SOUTH, List.of(group));
         assertThat(scenario.readStatus(SOUTH, GROUP_NAME).protection()).isNotEqualTo(Protection.PROTECTED);
@@ -140,7 +143,17 @@ class CongestionReportsIT {
         scenario.applyGroups(
                 SOUTH,
                 List.of(new GroupFile.Group(
-                        GROUP_NAME, NORTH, null, "6s", policy, null, List.of(GroupModel.defineServer("1GiB")))));
+                        GROUP_NAME,
+                        NORTH,
+                        null,
+                        "6s",
+                        policy,
+                        null,
+                        List.of(GroupModel.defineServer("1GiB")),
+                        null,
+                        null,
+                        null,
+                        false)));
     }
 
     private static WriteLoad startLoad(GroupModel group, int linkPercent) {

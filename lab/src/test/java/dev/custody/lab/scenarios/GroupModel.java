@@ -14,6 +14,7 @@ import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.lab.nbd.NbdClient;
 import dev.custody.lab.scenarios.WriteHistory.Write;
+import dev.custody.model.Backup;
 import dev.custody.model.DiskSpec;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -53,8 +55,9 @@ final class GroupModel {
         activeRegions.add(NORTH);
     }
 
-    static GroupFile.Group defineGroup(String name, String diskSize) {
-        return new GroupFile.Group(name, NORTH, null, null, null, null, List.of(defineServer(diskSize)));
+    static GroupFile.Group defineGroup(String name, String diskSize, boolean splitMirroring) {
+        return new GroupFile.Group(
+                name, NORTH, null, null, null, null, List.of(defineServer(diskSize)), null, null, null, splitMirroring);
     }
 
     /** Defines the unmanaged server that has the model's disks. */
@@ -152,6 +155,14 @@ final class GroupModel {
         for (int backupIndex = 0; backupIndex < backups.size(); backupIndex++) {
             assertBackup(backups.get(backupIndex), expected.get(backupIndex));
         }
+        for (BackupView copy : listBackups(region, backup -> !backup.isOriginal())) {
+            List<ExpectedBackup> originals = expectedBackups.stream()
+                    .filter(backup -> backup.region().equals(copy.region()) && backup.epoch() == copy.epoch())
+                    .toList();
+            assertThat(copy.cause()).isEqualTo(Backup.Cause.STAND_DOWN);
+            assertThat(originals).as("the original of %s", copy.id()).hasSize(1);
+            originals.getFirst().history().matchAcknowledged(readImages(region, "backup:" + copy.id()), copy.id());
+        }
     }
 
     void assertNewestBackup() throws IOException {
@@ -195,12 +206,20 @@ final class GroupModel {
                 .isEqualTo(expectedBytes);
     }
 
+    /** Lists the originals, once each has been compared with its fork. */
     private List<BackupView> listComparedBackups(String region) {
+        return Scenario.retryWhileUnavailable(() -> {
+            List<BackupView> backups = listBackups(region, BackupView::isOriginal);
+            assertThat(backups).allMatch(backup -> backup.differingBytes() != null);
+            return backups;
+        });
+    }
+
+    private List<BackupView> listBackups(String region, Predicate<BackupView> filter) {
         return Scenario.retryWhileUnavailable(() -> {
             BackupList list = scenario.getApi(region).queryBackups(GroupSelection.selectNames(List.of(name)));
             assertThat(list.unavailableGroups()).isEmpty();
-            assertThat(list.backups()).allMatch(backup -> backup.differingBytes() != null);
-            return list.backups();
+            return list.backups().stream().filter(filter).toList();
         });
     }
 

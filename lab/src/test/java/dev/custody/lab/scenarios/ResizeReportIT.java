@@ -64,7 +64,7 @@ class ResizeReportIT {
 
     /** Grows both disks, and writes up to their new end. */
     private void growAndFillDisks(String region, int mebibytes) throws IOException {
-        scenario.applyGroups(region, List.of(GroupModel.defineGroup(GROUP_NAME, mebibytes + "MiB")));
+        scenario.applyGroups(region, List.of(GroupModel.defineGroup(GROUP_NAME, mebibytes + "MiB", true)));
         int writtenCount = group.assertDisks(region).size();
         group.appendWrites(region, WriteHistory.DISK_COUNT * mebibytes - writtenCount, MIB);
     }

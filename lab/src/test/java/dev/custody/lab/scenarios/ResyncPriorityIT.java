@@ -25,6 +25,7 @@ class ResyncPriorityIT {
 
     @Test
     void followsPriorityGivenAtSubmissionAndChangedLater() throws IOException {
+        scenario.disableSplitMirroring();
         List<GroupModel> groups = scenario.createGroups(List.of("large", "small"));
         scenario.takeOver(SOUTH, groups);
         scenario.raiseEpochs(SOUTH, Scenario.listNames(groups));

@@ -50,6 +50,7 @@ class ResyncReportsIT {
 
     @Test
     void repeatedRequestsDoNotRestartResync() throws IOException {
+        scenario.disableSplitMirroring();
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         splitGroup(group);
         long loserEpoch = scenario.readStatus(NORTH, GROUP_NAME).epoch();
@@ -71,6 +72,7 @@ class ResyncReportsIT {
 
     @Test
     void servesForkOrRefusesWhenSourceIsLostMidResync() throws IOException {
+        scenario.disableSplitMirroring();
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         List<Write> forkWrites = group.getHistory(NORTH).listWrites();
         splitGroup(group);
@@ -87,6 +89,7 @@ class ResyncReportsIT {
 
     @Test
     void convergesQuietlyWhenFinalAcknowledgementIsLost() throws IOException {
+        scenario.disableSplitMirroring();
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         splitGroup(group);
         resyncUntilStep(
@@ -162,6 +165,7 @@ class ResyncReportsIT {
 
     @Test
     void keepsForkAndOlderBackupsThroughLongSplitAndSlowResync() throws IOException {
+        scenario.disableSplitMirroring();
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         scenario.takeOver(SOUTH, List.of(group));
         group.appendWrites(SOUTH, 4, 100_000);

@@ -63,8 +63,15 @@ final class Scenario {
     private final Map<String, List<URI>> gatewaysByRegion = new ConcurrentHashMap<>();
     private final AtomicInteger requestCount = new AtomicInteger();
 
+    private boolean splitMirroring = true;
+
     Scenario(TestCluster cluster) {
         this.cluster = cluster;
+    }
+
+    /** The groups that are created afterwards leave all of the survivor's data for the resync to send. */
+    void disableSplitMirroring() {
+        splitMirroring = false;
     }
 
     LocalCluster getLocalCluster() {
@@ -128,7 +135,7 @@ final class Scenario {
         applyGroups(
                 NORTH,
                 groupNames.stream()
-                        .map(name -> GroupModel.defineGroup(name, "1GiB"))
+                        .map(name -> GroupModel.defineGroup(name, "1GiB", splitMirroring))
                         .toList());
         waitUntilMirrored(NORTH, groupNames);
         return groupNames.stream().map(name -> new GroupModel(this, name)).toList();

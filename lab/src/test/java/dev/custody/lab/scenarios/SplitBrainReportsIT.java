@@ -80,6 +80,7 @@ class SplitBrainReportsIT {
 
     @Test
     void refusesFailbackDuringResyncAndNeverLeavesBothRegionsStandby() throws IOException {
+        scenario.disableSplitMirroring();
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         takeOverAndWrite(group, SOUTH);
         group.appendWrites(SOUTH, 16, MIB);
