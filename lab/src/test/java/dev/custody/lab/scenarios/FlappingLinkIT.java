@@ -34,8 +34,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Five rounds on a flapping link. In each, both regions race to take over 600 groups under write load, a node of each
@@ -61,6 +62,8 @@ class FlappingLinkIT {
     /** Groups of different partitions are resynced in different rounds and directions. */
     private static final int PARTITION_COUNT = 4;
 
+    private static final Map<Integer, String> FINAL_LOSER_BY_PARTITION = Map.of(0, NORTH, 1, NORTH, 2, SOUTH, 3, SOUTH);
+
     /** The takeover records that a node proposes or applies before it is killed. Every node applies all 600. */
     private static final int RECORD_COUNT_BEFORE_KILL = 100;
 
@@ -85,8 +88,12 @@ class FlappingLinkIT {
         List.copyOf(loads.keySet()).forEach(this::stopLoad);
     }
 
-    @Test
-    void keepsEveryWriteThroughRacingTakeovers() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsEveryWriteThroughRacingTakeovers(boolean splitMirroring) throws IOException {
+        if (!splitMirroring) {
+            scenario.disableSplitMirroring();
+        }
         groups = scenario.createGroups(groupNames);
         Scenario.runForEach(groups, group -> group.appendWrites(NORTH, WriteHistory.DISK_COUNT, BASE_BYTES_PER_DISK));
         scenario.waitUntilMirrored(NORTH, groupNames);
@@ -108,7 +115,11 @@ class FlappingLinkIT {
             }
         }
 
-        resyncAllIncrementally();
+        if (splitMirroring) {
+            resyncPartitions(FINAL_LOSER_BY_PARTITION);
+        } else {
+            resyncAllIncrementally(FINAL_LOSER_BY_PARTITION);
+        }
         assertHistories();
         scenario.assertConverged(SOUTH, listGroups(0, 1));
         scenario.getLink().healLink();
@@ -190,8 +201,7 @@ class FlappingLinkIT {
     }
 
     /** The survivors stop writing first, so that the model gives the exact size of the deltas. */
-    private void resyncAllIncrementally() throws IOException {
-        Map<Integer, String> loserByPartition = Map.of(0, NORTH, 1, NORTH, 2, SOUTH, 3, SOUTH);
+    private void resyncAllIncrementally(Map<Integer, String> loserByPartition) throws IOException {
         loserByPartition.forEach((partition, loser) -> stopLoad(new LoadKey(getPeerRegion(loser), partition)));
         scenario.waitUntilSplit(groupNames);
         long deltaBytes = loserByPartition.entrySet().stream()
