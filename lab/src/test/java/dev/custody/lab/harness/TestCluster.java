@@ -113,7 +113,6 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
         return runCustodyJson("group", "list", groupName).required("groups").required(0);
     }
 
-    /** Returns the {@code nbd://} URL of an export on the region's first node, for external programs. */
     /** Waits until both regions store the backups of all the stand-downs that {@code selection} selects. */
     public void awaitBackupCopies(String selection) {
         Operator.awaitCondition("both regions store the backups of " + selection)
@@ -124,6 +123,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
                         .allMatch(backup -> backup.required("copies").size() == 2));
     }
 
+    /** Returns the {@code nbd://} URL of an export on the region's first node, for external programs. */
     public String getExportUrl(String region, String exportName) {
         return NbdUrls.formatExportUrl(getNbdServer(region), exportName);
     }
