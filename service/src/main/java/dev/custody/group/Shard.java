@@ -119,7 +119,10 @@ public final class Shard {
             case GroupMessage.RetryLater retry -> client.handleRetryLater(retry);
             case GroupMessage.ClientsQuery query -> services.attachments().answerQuery(sender.name(), query);
             case GroupMessage.ClientsAnswer answer -> services.attachments().handleAnswer(sender.name(), answer);
-            case GroupMessage.RelayedChunk relayed -> deliverToPrimary(relayed.peerNode(), relayed.chunk());
+            case GroupMessage.RelayedChunk relayed -> {
+                chunkRelay.holdPayload(relayed.chunk());
+                deliverToPrimary(relayed.peerNode(), relayed.chunk());
+            }
             case GroupMessage.ForwardedQuery(String peerNode, CustodyQuery query) ->
                 deferReport(query, () -> deliverToPrimary(peerNode, query));
         }

@@ -218,7 +218,8 @@ final class Follower implements Role {
                 commitIndex,
                 confirmationRound,
                 ackedPlacementVersion,
-                copy.isDamaged());
+                copy.isDamaged(),
+                context.payloadCache().countRecentPayloads(replica.getGroupId()));
         context.outbox().send(primaryNode, ack);
     }
 

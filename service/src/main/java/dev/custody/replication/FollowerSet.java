@@ -1,9 +1,7 @@
 package dev.custody.replication;
 
-import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
-import dev.custody.replication.PayloadTracker.Delivery;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,6 +34,7 @@ final class FollowerSet {
     private final Primary primary;
     private final SpaceShortage shortage;
     private final Map<NodeId, FollowerProgress> followers = new LinkedHashMap<>();
+    private final BulkReplication bulkReplication;
     private List<NodeId> requiredMembers = List.of();
     private int observedVersion = -1;
 
@@ -44,6 +43,7 @@ final class FollowerSet {
         this.replica = replica;
         this.primary = primary;
         shortage = new SpaceShortage(context);
+        bulkReplication = new BulkReplication(context, primary, followers.values());
     }
 
     boolean isRequired(NodeId node) {
@@ -117,19 +117,8 @@ final class FollowerSet {
         return !isRequired(sender);
     }
 
-    /** See {@link ReplicatedLog#listEntryNodes}. */
-    List<String> listEntryNodes() {
-        List<NodeId> nodes = new ArrayList<>(List.of(context.localNode()));
-        nodes.addAll(listFollowers(follower -> follower.chooseDelivery() == Delivery.FORWARDED));
-        return nodes.stream().map(NodeId::name).toList();
-    }
-
-    void distributePayload(BlockBatch blocks, @Nullable PayloadSharing sharing) {
-        // An entry node that has failed since may have reached the primary alone.
-        boolean isShared = sharing != null
-                && (sharing.entryNode().equals(context.localNode().name())
-                        || context.detector().isAvailable(sharing.entryNode()));
-        context.payloadRouter().distributePayload(primary, blocks, isShared ? sharing : null, followers.values());
+    BulkReplication getBulkReplication() {
+        return bulkReplication;
     }
 
     void sendUpdates() {
@@ -243,7 +232,8 @@ final class FollowerSet {
     }
 
     private @Nullable Placement planPlacement(Placement placement, boolean mayAdmitJoiners) {
-        NodeId successor = chooseSuccessor(placement);
+        NodeId slowMember = bulkReplication.detectSlowMember();
+        NodeId successor = chooseSuccessor(placement, context.localNode().equals(slowMember));
         if (successor != null && context.handovers().tryStartHandover(replica)) {
             return Placements.handOver(placement, successor);
         }
@@ -251,7 +241,12 @@ final class FollowerSet {
             return Placements.replaceInSync(
                     placement, Placements.createUnverifiedMembers(Placements.listNames(placement.inSync())));
         }
-        List<NodeId> inSync = planInSync(placement, mayAdmitJoiners && !isJoinerStarting(placement));
+        List<NodeId> inSync = new ArrayList<>(planInSync(placement, mayAdmitJoiners && !isJoinerStarting(placement)));
+        FollowerProgress slowFollower = followers.get(slowMember);
+        if (slowFollower != null) {
+            removeIfEnoughRemain(inSync, slowFollower.getNode()::equals);
+            slowFollower.resumeCatchUp();
+        }
         boolean unchanged =
                 inSync.size() == placement.inSync().size() && placement.inSync().containsAll(inSync);
         return unchanged ? null : Placements.replaceInSync(placement, inSync);
@@ -311,13 +306,14 @@ final class FollowerSet {
     }
 
     /** Returns the member that should take the primary role, or null if it should stay here. */
-    private @Nullable NodeId chooseSuccessor(Placement placement) {
+    private @Nullable NodeId chooseSuccessor(Placement placement, boolean isSlow) {
+        boolean isPreferred =
+                placement.replicas().getFirst().equals(context.localNode().name());
+        // A successor keeps the role even if it is slow too: the role itself may be the bottleneck.
         boolean mustHandOver =
-                primary.getCopy().isDamaged() || context.detector().isLocalNodeStopping();
+                primary.getCopy().isDamaged() || context.detector().isLocalNodeStopping() || (isSlow && isPreferred);
         boolean isFull = shortage.isFull(context.localNode());
-        if (!mustHandOver
-                && !isFull
-                && placement.replicas().getFirst().equals(context.localNode().name())) {
+        if (!mustHandOver && !isFull && isPreferred) {
             return null;
         }
         List<NodeId> successors = listSuccessors().stream()

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogSender {
     private static final int PROBE_TICKS = 2;
+
+    /** Lets the others get more than a window ahead of a slow follower, which would otherwise be admitted again at once. */
+    private static final int MIN_CATCH_UP_TICKS = FailureDetector.SUSPICION_TICKS;
+
     private static final int MAX_ARCHIVE_READ_BYTES = 2 << 20;
 
     private final ReplicationContext context;
@@ -34,6 +38,7 @@ final class LogSender {
     private PermitQueue.@Nullable Permit readPermit;
     private boolean streaming;
     private boolean reachedEnd;
+    private long catchUpEndTick;
     private boolean waitingForWindow;
     private boolean failed;
     private boolean closed;
@@ -71,6 +76,15 @@ final class LogSender {
     /** Returns whether, at some time, every entry had been sent: the follower is at most one window behind. */
     boolean hasReachedEnd() {
         return reachedEnd;
+    }
+
+    void resumeCatchUp() {
+        reachedEnd = false;
+        catchUpEndTick = context.getTickCount() + MIN_CATCH_UP_TICKS;
+    }
+
+    boolean mayBeAdmitted() {
+        return context.getTickCount() >= catchUpEndTick;
     }
 
     /** Only the window bounds a follower that commits do not wait for, and payloads are outside it. */
@@ -143,7 +157,7 @@ final class LogSender {
 
     private void requestWindow() {
         if (nextIndex > log.getLastIndex()) {
-            reachedEnd = true;
+            reachedEnd = context.getTickCount() >= catchUpEndTick;
         } else if (!waitingForWindow) {
             waitingForWindow = true;
             if (log.isArchived(nextIndex)) {

@@ -87,14 +87,14 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     @Override
-    public void appendBulk(byte[] command, BlockBatch blocks, @Nullable PayloadSharing sharing) {
+    public void appendBulk(byte[] command, BlockBatch blocks, @Nullable PayloadSharing sharing, boolean isUrgent) {
         appendEntry(new LogEntry(term, log.getLastIndex() + 1, command, blocks, true));
-        followers.distributePayload(blocks, sharing);
+        followers.getBulkReplication().distributePayload(blocks, sharing, isUrgent);
     }
 
     @Override
     public List<String> listEntryNodes() {
-        return followers.listEntryNodes();
+        return followers.getBulkReplication().listEntryNodes();
     }
 
     @Override
@@ -184,6 +184,10 @@ final class Primary implements Role, ReplicatedLog {
 
     long getTermStartIndex() {
         return termStartIndex;
+    }
+
+    long getDurableIndex() {
+        return durableIndex;
     }
 
     long getCommitIndex() {

@@ -241,6 +241,7 @@ public sealed interface ReplicationMessage extends Message {
      * The follower's log durably equals the primary's up to {@code matchIndex}.
      *
      * @param placementVersion the follower deletes its copy only on the evidence of a later version
+     * @param heldPayloadCount the {@link SharedPayload}s that await their entries
      */
     @Wire(25)
     record AppendAck(
@@ -251,7 +252,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(5) long commitIndex,
             @Wire(6) long confirmationRound,
             @Wire(7) int placementVersion,
-            @Wire(8) boolean damaged)
+            @Wire(8) boolean damaged,
+            @Wire(9) int heldPayloadCount)
             implements FollowerMessage {}
 
     /**

@@ -1,19 +1,29 @@
 package dev.custody.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Blocks;
+import dev.custody.model.Extent;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.RejectSession;
+import dev.custody.replication.ReplicationMessage.ReplicationBatch;
+import dev.custody.replication.ReplicationMessage.SharedPayload;
 import dev.custody.simulation.SimulatedEventLoop;
 import dev.custody.storage.LogEntry;
 import dev.custody.transport.Message;
 import dev.custody.transport.Network;
+import dev.custody.transport.WireCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The delivery of bulk entries' blocks, and its fallbacks. */
 class BulkPayloadTest extends GroupFixture {
@@ -126,6 +136,87 @@ class BulkPayloadTest extends GroupFixture {
 
         startNodes("n1");
         region.waitForConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200})
+    void sendsNoBlocksForAPayloadThatIsSharedBeforeOrAfterItsEntry(int followerDelayMillis) {
+        var recorder = new MessageRecorder(region.getFabric());
+        int expectedCount = history.getAcknowledgedCount() + 1;
+
+        region.submitSharedWrite(
+                groupId, false, name -> Duration.ofMillis(name.equals("n1") ? 100 : followerDelayMillis));
+        region.getScheduler().runFor(Duration.ofMillis(300));
+
+        assertThat(history.getAcknowledgedCount()).isEqualTo(expectedCount);
+        assertThat(recorder.listMessages(BulkPayload.class)).isEmpty();
+        assertThat(listInlineEntries(recorder)).isEmpty();
+        region.waitForConvergence();
+    }
+
+    @Test
+    void commitsOnlyAfterResendingALostSharedPayload() {
+        int initialCount = history.getAcknowledgedCount();
+
+        region.submitSharedWrite(groupId, false, name -> name.equals("n2") ? null : Duration.ZERO);
+        runForSeconds(1);
+        assertThat(history.getAcknowledgedCount()).isEqualTo(initialCount);
+
+        runForSeconds(2);
+        assertThat(history.getAcknowledgedCount()).isEqualTo(initialCount + 1);
+        assertThat(listEntryNodes()).containsExactly("n1", "n3");
+        region.waitForConvergence();
+    }
+
+    @Test
+    void keepsSharingWithAFollowerWhoseForwarderFailed() {
+        cutPower("n2");
+
+        commitBulkWrites(ENTRY_COUNT, 3);
+
+        assertThat(listEntryNodes()).containsExactly("n1", "n3");
+    }
+
+    @Test
+    void keepsTheSessionWhileAPayloadIsQueuedBehindOthers() {
+        cutPower("n5");
+        Network slowForwarder = region.getFabric()
+                .attachNode(new NodeId("n5", 1), new SimulatedEventLoop(region.getScheduler()), region.listNodeNames());
+        List<BulkPayload> payloads = new ArrayList<>();
+        region.getFabric().setDropFilter(message -> message instanceof BulkPayload payload && payloads.add(payload));
+        int expectedCount = history.getAcknowledgedCount() + ENTRY_COUNT;
+        for (int index = 0; index < ENTRY_COUNT; index++) {
+            region.submitBulkWrite(groupId);
+        }
+        var recorder = new MessageRecorder(region.getFabric());
+
+        for (BulkPayload payload : payloads.reversed()) {
+            List.of("n2", "n3").forEach(name -> slowForwarder.send(name, payload.createNextHop(1)));
+            runForSeconds(1);
+        }
+
+        assertThat(recorder.listMessages(RejectSession.class)).isEmpty();
+        assertThat(history.getAcknowledgedCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void refusesBulkBlocksWithAWrongChecksumInEveryMessage() {
+        var blocks = BlockBatch.create(List.of(new Extent(0, 1, false)), new int[] {1}, new byte[Blocks.BLOCK_BYTES]);
+        var append = new AppendEntries(
+                groupId, 1, 1, 0, 0, List.of(new LogEntry(1, 1, new byte[1], blocks, true)), 0, 0, true, List.of());
+        var codec = new WireCodec(List.of(ReplicationMessage.class));
+
+        assertThat(List.of(
+                        new BulkPayload(groupId, 1, 1, 1, List.of(), 1, blocks),
+                        new SharedPayload(groupId, new UUID(0, 1), 1, blocks),
+                        new ReplicationBatch(1, 0, 0, 0, List.of(append), false)))
+                .map(codec::encodeMessage)
+                .allSatisfy(body ->
+                        assertThatThrownBy(() -> codec.decodeMessage(body)).hasMessageContaining("checksum"));
+    }
+
+    private List<String> listEntryNodes() {
+        return region.getNode("n1").findStateMachine(groupId).getLog().listEntryNodes();
     }
 
     private void commitBulkWrites(int writeCount, int timeoutSeconds) {

@@ -76,16 +76,19 @@ final class CheckedStateMachine implements StateMachine {
         appendValue(value, paddingBytes, log::append);
     }
 
-    void writeBulkValue(long value) {
-        appendValue(value, 0, (command, blocks) -> log.appendBulk(command, blocks, null));
+    void writeBulkValue(long value, PayloadSharing sharing, boolean isUrgent) {
+        appendValue(value, 0, (command, blocks) -> log.appendBulk(command, blocks, sharing, isUrgent));
+    }
+
+    static BlockBatch createBlocks(long value) {
+        long address = value % ADDRESS_COUNT;
+        byte[] data = ByteBuffer.allocate(BLOCK_BYTES).putLong(value).array();
+        return BlockBatch.create(List.of(new Extent(address, address + 1, false)), data);
     }
 
     private void appendValue(long value, int paddingBytes, BiConsumer<byte[], BlockBatch> appender) {
-        long address = value % ADDRESS_COUNT;
-        byte[] data = ByteBuffer.allocate(BLOCK_BYTES).putLong(value).array();
         appender.accept(
-                ByteBuffer.allocate(Long.BYTES + paddingBytes).putLong(value).array(),
-                BlockBatch.create(List.of(new Extent(address, address + 1, false)), data));
+                ByteBuffer.allocate(Long.BYTES + paddingBytes).putLong(value).array(), createBlocks(value));
         log.runAfterCommit(() -> history.recordAcknowledged(valueCount, value));
     }
 

@@ -39,6 +39,7 @@ final class FaultScenario {
     private boolean shutdownsEnabled;
     private boolean fullVolumesEnabled;
     private boolean bulkEntriesEnabled;
+    private boolean sharedPayloadsEnabled;
 
     FaultScenario(long seed) {
         int nodeCount = List.of(3, 3, 3, 4, 5, 5, 2, 1).get(Math.floorMod(seed, 8));
@@ -65,6 +66,12 @@ final class FaultScenario {
     /** Makes half of the writes bulk entries. */
     FaultScenario enableBulkEntries() {
         bulkEntriesEnabled = true;
+        return this;
+    }
+
+    /** Precedes each fault with a burst of urgent entries, whose shared payloads arrive early, late or never. */
+    FaultScenario enableSharedPayloads() {
+        sharedPayloadsEnabled = true;
         return this;
     }
 
@@ -152,7 +159,27 @@ final class FaultScenario {
         region.listNodes().forEach(node -> node.getVolume().setCapacityBytes(1L << 40));
     }
 
+    private void submitSharedWrites(UUID groupId) {
+        if (random.nextInt(4) == 0) {
+            drawElement(region.listNodes()).getLoop().setMaxBackgroundDelay(Duration.ofSeconds(1));
+        }
+        double lossProbability = drawProbability();
+        Duration maxDelay = Duration.ofMillis(drawElement(List.of(5, 1000)));
+        for (int index = 0; index < 2 * SlowMemberDetector.MIN_FOLLOWER_LAG_COUNT; index++) {
+            region.submitSharedWrite(
+                    groupId,
+                    true,
+                    _ -> random.nextDouble() < lossProbability
+                            ? null
+                            : scheduler.drawDuration(Duration.ZERO, maxDelay));
+        }
+        scheduler.runFor(scheduler.drawDuration(Duration.ZERO, maxDelay.multipliedBy(3)));
+    }
+
     private void injectFault() {
+        if (sharedPayloadsEnabled) {
+            submitSharedWrites(drawElement(region.listGroupIds()));
+        }
         if (fullVolumesEnabled && random.nextInt(3) == 0) {
             limitSpace(drawElement(region.listNodes()));
         }

@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.simulation.SimulatedEventLoop;
@@ -48,6 +49,11 @@ final class ReplicaNode {
 
     void beginShutdown() {
         loop.execute(manager::beginShutdown);
+    }
+
+    void holdPayload(UUID groupId, UUID payloadId, BlockBatch blocks) {
+        ReplicaManager receiver = manager;
+        loop.execute(() -> receiver.holdPayload(groupId, payloadId, blocks));
     }
 
     void setBacklogged(boolean isBacklogged) {

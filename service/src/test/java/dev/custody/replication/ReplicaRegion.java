@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** One shard of a simulated region, whose nodes are named n1, n2 and so on. */
@@ -115,7 +116,31 @@ final class ReplicaRegion {
 
     void submitBulkWrite(UUID groupId) {
         for (ReplicaNode node : listPrimaries(groupId)) {
-            node.findStateMachine(groupId).writeBulkValue(++lastValue);
+            node.findStateMachine(groupId).writeBulkValue(++lastValue, null, false);
+        }
+    }
+
+    /** The payload reaches each entry node after the delay that {@code drawDelay} gives for it, or never if that is null. */
+    void submitSharedWrite(UUID groupId, boolean isUrgent, Function<String, Duration> drawDelay) {
+        for (ReplicaNode node : listPrimaries(groupId)) {
+            CheckedStateMachine primary = node.findStateMachine(groupId);
+            long value = ++lastValue;
+            var sharing = new PayloadSharing(
+                    new UUID(0, value), node.getName(), primary.getLog().listEntryNodes());
+            for (String nodeName : sharing.nodes()) {
+                Duration delay = drawDelay.apply(nodeName);
+                if (delay == null) {
+                    continue;
+                }
+                getNode(nodeName).getLoop().schedule(delay, () -> {
+                    if (!nodeName.equals(node.getName())) {
+                        getNode(nodeName)
+                                .holdPayload(groupId, sharing.payloadId(), CheckedStateMachine.createBlocks(value));
+                    } else if (primary.isPrimary()) {
+                        primary.writeBulkValue(value, sharing, isUrgent);
+                    }
+                });
+            }
         }
     }
 

@@ -35,6 +35,11 @@ class ReplicationSimulationTest {
         runSeeds(seed -> new FaultScenario(seed).enableBulkEntries());
     }
 
+    @Test
+    void keepsTheSamePromisesForSharedPayloadsAndSlowMembers() {
+        runSeeds(seed -> new FaultScenario(seed).enableBulkEntries().enableSharedPayloads());
+    }
+
     private static void runSeeds(LongFunction<FaultScenario> createScenario) {
         assertAll(LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
                 .parallel()

@@ -36,10 +36,18 @@ public final class ChunkRelay {
                                         sharing.payloadId(),
                                         stripeIndex,
                                         chunk.payload().blocks()));
-            } else if (!isPrimary) {
-                replicas.holdPayload(
-                        chunk.groupId(), sharing.payloadId(), chunk.payload().blocks());
             }
+        }
+        holdPayload(chunk);
+    }
+
+    /** The primary holds a shared payload too, so that the progress of all replicas can be compared. */
+    public void holdPayload(DeltaChunk chunk) {
+        if (chunk.sharing() != null) {
+            replicas.holdPayload(
+                    chunk.groupId(),
+                    chunk.sharing().payloadId(),
+                    chunk.payload().blocks());
         }
     }
 }

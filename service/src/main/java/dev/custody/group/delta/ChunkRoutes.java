@@ -28,9 +28,12 @@ final class ChunkRoutes {
             this.firstRouteIndex = firstRouteIndex;
         }
 
-        /** Proportional to the time until its chunks have arrived. It is 0 for an idle node, which keeps its rate measured. */
+        /**
+         * Dividing by the rate would equalize the latencies, and so keep any split of paths that have no queue. Its root
+         * splits those evenly, and gives a path of a quarter of the rate twice the latency.
+         */
         double computeLoad(long nowMillis) {
-            return (double) unreceivedBytes / (stripes.getInitialWindowBytes() + receipts.getBytes(nowMillis));
+            return unreceivedBytes / Math.sqrt((double) stripes.getInitialWindowBytes() + receipts.getBytes(nowMillis));
         }
     }
 

@@ -157,7 +157,11 @@ public final class PrimaryContext {
     }
 
     public void proposeBulk(GroupCommand command, BlockBatch blocks, @Nullable PayloadSharing sharing) {
-        log.appendBulk(CommandCodec.encodeCommand(command), blocks, sharing);
+        log.appendBulk(
+                CommandCodec.encodeCommand(command),
+                blocks,
+                sharing,
+                proposed.getCustody().atFork());
         recordProposal(command, blocks);
     }
 

@@ -1,0 +1,106 @@
+package dev.custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.gateway.AttachResult;
+import dev.custody.gateway.ExportName;
+import dev.custody.group.rpc.GroupMessage.RelayedChunk;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.JobAction;
+import dev.custody.replication.PayloadSharing;
+import dev.custody.replication.ReplicationMessage.SharedPayload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A resync from south to north whose chunks enter at all three replicas. */
+class ChunkRelayTest {
+    private static final int DELTA_BYTES = 2 << 20;
+
+    private final PairFixture pair = new PairFixture(1, DELTA_BYTES);
+    private final List<PayloadSharing> sharings = new ArrayList<>();
+    private final byte[] content = new byte[DELTA_BYTES];
+    private long sentBytes;
+
+    @BeforeEach
+    void startResync() {
+        pair.cutLink();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.scheduler.getRandom().nextBytes(content);
+        pair.awaitWrite(pair.startWrite(pair.south, 0, content));
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.north, status -> status.splitBrainRisk());
+        pair.runJob(pair.north, JobAction.RESYNC);
+        pair.link.setDropFilter(message -> {
+            if (message instanceof DeltaChunk chunk && chunk.sharing() != null) {
+                sharings.add(chunk.sharing());
+                sentBytes += chunk.payload().getByteCount();
+            }
+            return false;
+        });
+        pair.scheduler.runUntil("chunks are shared", () -> sharings.size() > 20, Site.RECOVERY_TIMEOUT);
+    }
+
+    @Test
+    void sendsEachChunkOnceAndAShareToEveryReplica() {
+        checkResyncCompletes();
+
+        assertThat(sentBytes).isLessThan((long) (DELTA_BYTES * 1.01));
+        assertThat(sharings.stream()
+                        .collect(Collectors.groupingBy(PayloadSharing::entryNode))
+                        .values())
+                .hasSize(3)
+                .allMatch(share -> share.size() > sharings.size() / 5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {RelayedChunk.class, SharedPayload.class})
+    void completesWhileEveryRelayedMessageIsLost(Class<?> lostType) {
+        pair.north.region().getNetwork().setDropFilter(lostType::isInstance);
+
+        checkResyncCompletes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void completesAfterAnEntryNodeCrashes(int nodeIndex) {
+        String nodeName = sharings.getLast().nodes().get(nodeIndex);
+        pair.north.region().listNodes().stream()
+                .filter(node -> node.getName().equals(nodeName))
+                .forEach(SimulatedNode::crash);
+
+        checkResyncCompletes();
+
+        assertThat(sharings.getLast().nodes()).hasSize(2).doesNotContain(nodeName);
+    }
+
+    /** Reads from a former follower, whose blocks came from shared payloads. */
+    private void checkResyncCompletes() {
+        pair.awaitMirrored(pair.south, PairFixture.GROUP_NAME);
+        pair.cutLink();
+        pair.north.region().listNodes().stream().filter(node -> !node.isAlive()).forEach(SimulatedNode::start);
+        pair.north.awaitFullReplication();
+        pair.findPrimary(pair.north).crash();
+        pair.north.forceTakeover(PairFixture.GROUP_NAME);
+        var reply = new CompletableFuture<GroupReply.Data>();
+        var export = new ExportName(PairFixture.GROUP_NAME, GroupOracle.DISK_NAMES.getFirst(), null, null);
+        SimulatedNode.NodeProcess process = pair.findPrimary(pair.north).getProcess();
+        process.loop()
+                .execute(() -> process.gateway()
+                        .attachDisk(
+                                export,
+                                "local",
+                                result -> ((AttachResult.Attached) result)
+                                        .handle()
+                                        .readData(0, DELTA_BYTES, reply::complete)));
+        pair.scheduler.runUntil("the disk is read", reply::isDone, Site.RECOVERY_TIMEOUT);
+        assertThat(reply.join().data()).isEqualTo(content);
+    }
+}
