@@ -1,15 +1,18 @@
 package dev.custody.simulator;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.gateway.AttachResult;
 import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.GroupMessage.RelayedChunk;
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.JobAction;
 import dev.custody.replication.PayloadSharing;
 import dev.custody.replication.ReplicationMessage.SharedPayload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +30,7 @@ class ChunkRelayTest {
     private final List<PayloadSharing> sharings = new ArrayList<>();
     private final byte[] content = new byte[DELTA_BYTES];
     private long sentBytes;
+    private int ackCount;
 
     @BeforeEach
     void startResync() {
@@ -42,6 +46,9 @@ class ChunkRelayTest {
             if (message instanceof DeltaChunk chunk && chunk.sharing() != null) {
                 sharings.add(chunk.sharing());
                 sentBytes += chunk.payload().getByteCount();
+            }
+            if (message instanceof ChunkAcknowledgement ack && !ack.gap()) {
+                ackCount++;
             }
             return false;
         });
@@ -76,6 +83,10 @@ class ChunkRelayTest {
                 .filter(node -> node.getName().equals(nodeName))
                 .forEach(SimulatedNode::crash);
 
+        pair.scheduler.runUntil(
+                "most of the delta commits",
+                () -> ackCount > DELTA_BYTES / BLOCK_BYTES / 3,
+                Duration.ofSeconds(nodeIndex == 0 ? 8 : 5));
         checkResyncCompletes();
 
         assertThat(sharings.getLast().nodes()).hasSize(2).doesNotContain(nodeName);

@@ -37,6 +37,7 @@ import java.util.function.Predicate;
 /** Sends one delta to one node in address order, rewinding to the standby's checkpoint when a chunk was lost. */
 public final class DeltaTransfer implements Flow {
     private static final long PROBE_INTERVAL_MILLIS = 2_000;
+    private static final long FAILED_ENTRY_PROBE_INTERVAL_MILLIS = 500;
 
     /** What to send: the changes between two retained layers, of which the second holds {@code target}. */
     public record Plan(
@@ -270,9 +271,14 @@ public final class DeltaTransfer implements Flow {
 
     /** A probe goes straight to the primary, so it can overtake a relayed chunk, which would then count as lost. */
     private boolean isProbeDue(SentChunk oldest, long silentMillis, boolean reconnected) {
-        return ChunkRoutes.isRelayed(oldest.routeIndex())
+        if (!ChunkRoutes.isRelayed(oldest.routeIndex())) {
+            return silentMillis >= PROBE_INTERVAL_MILLIS || reconnected;
+        }
+        // The pause in commits after an entry node's failure inflates the stall timeout.
+        String nodeName = window.getRoutes().getNodeName(oldest.routeIndex());
+        return entryNodes.contains(nodeName) && link.isReachable(nodeName)
                 ? silentMillis >= Math.max(PROBE_INTERVAL_MILLIS, path.getStallTimeoutMillis())
-                : silentMillis >= PROBE_INTERVAL_MILLIS || reconnected;
+                : silentMillis >= FAILED_ENTRY_PROBE_INTERVAL_MILLIS;
     }
 
     private void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
