@@ -72,7 +72,7 @@ public final class Shard {
                 context.catalog(),
                 services.store(),
                 (groupId, layers, encodedState) -> new GroupReplica(groupId, layers, encodedState, services));
-        this.chunkRelay = new ChunkRelay(context.regionNetwork(), replicaManager);
+        this.chunkRelay = new ChunkRelay(context.regionNetwork(), replicaManager, transfers);
     }
 
     /** Prepares the codec of log entries, so that no event loop does so during the first custody change. */

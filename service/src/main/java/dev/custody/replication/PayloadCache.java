@@ -18,7 +18,7 @@ final class PayloadCache {
     static final int EXPIRY_TICKS = 40;
 
     /** An older payload may have been abandoned. It must stop counting before it can make the primary appear slow. */
-    private static final int RECENT_TICKS = SlowMemberDetector.FOLLOWER_LAG_TICKS / 2;
+    private static final int RECENT_TICKS = SlowMemberDetector.LAG_TICKS / 2;
 
     private record Key(UUID groupId, UUID payloadId) {}
 
@@ -48,6 +48,10 @@ final class PayloadCache {
         }
         byteCount -= payload.blocks().getByteCount();
         return payload.blocks();
+    }
+
+    long getByteCount() {
+        return byteCount;
     }
 
     int countRecentPayloads(UUID groupId) {

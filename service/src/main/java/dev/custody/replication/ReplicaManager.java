@@ -111,6 +111,10 @@ public final class ReplicaManager {
         });
     }
 
+    public long getHeldPayloadBytes() {
+        return context.payloadCache().getByteCount();
+    }
+
     /** Returns one of the stripes that carry payloads to {@code nodeName}. Consecutive {@code selector}s use them in turn. */
     public int openPayloadStripe(String nodeName, int selector) {
         return context.payloadRouter().openStripe(nodeName, selector + 1);

@@ -8,30 +8,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the member that alone limits a bulk transfer. Any bottleneck accumulates a queue, however small its deficit, so
- * a follower, whose removal costs a copy, must also have halved the rate.
+ * a follower, whose removal costs a copy, must also have halved the rate. A slow primary hides the
+ * others' rate, but only hands over.
  */
 final class SlowMemberDetector {
-    static final int FOLLOWER_LAG_TICKS = FailureDetector.SUSPICION_TICKS;
-
-    /** A slow primary hides the others' rate, so it hands over after a few times the cost of a handover. */
-    static final int PRIMARY_LAG_TICKS = 12;
+    /** Above the silence after which a member counts as failed, and a few times the cost of a handover. */
+    static final int LAG_TICKS = 12;
 
     /** A window of the largest entries. A joiner that is closer would be admitted again at once. */
-    static final int MIN_FOLLOWER_LAG_COUNT = 16;
-
-    /** The sender's window bounds the queue in front of the primary to a few chunks and a fraction of a tick. */
-    static final int MIN_PRIMARY_LAG_COUNT = 4;
+    static final int MIN_LAG_COUNT = 16;
 
     private static final int MIN_SLOWDOWN_FACTOR = 2;
     private static final long TICK_MILLIS = FailureDetector.TICK_INTERVAL.toMillis();
     private static final long PEAK_INTERVAL_MILLIS = 2 * TICK_MILLIS;
 
     private final NodeId primaryNode;
-    private final RateEstimator appends = new RateEstimator(FOLLOWER_LAG_TICKS * TICK_MILLIS);
+    private final RateEstimator appends = new RateEstimator(LAG_TICKS * TICK_MILLIS);
     private long peakBytesPerSecond;
     private long lastSampleTick = Long.MIN_VALUE;
     private long unsampledBytes;
-    private int unsampledCount;
     private @Nullable NodeId laggingMember;
     private int lagTicks;
 
@@ -41,7 +36,6 @@ final class SlowMemberDetector {
 
     void recordAppend(int byteCount) {
         unsampledBytes += byteCount;
-        unsampledCount++;
     }
 
     /**
@@ -59,9 +53,8 @@ final class SlowMemberDetector {
         lagTicks = isConsecutive && member != null && member.equals(laggingMember) ? lagTicks + 1 : 1;
         laggingMember = member;
         long bytesPerSecond = sampleRate(tick, isConsecutive ? unsampledBytes : 0);
-        boolean isSlow = primaryNode.equals(member)
-                ? lagTicks >= PRIMARY_LAG_TICKS
-                : lagTicks >= FOLLOWER_LAG_TICKS && bytesPerSecond * MIN_SLOWDOWN_FACTOR < peakBytesPerSecond;
+        boolean isSlow = lagTicks >= LAG_TICKS
+                && (primaryNode.equals(member) || bytesPerSecond * MIN_SLOWDOWN_FACTOR < peakBytesPerSecond);
         if (!isSlow) {
             return null;
         }
@@ -74,7 +67,6 @@ final class SlowMemberDetector {
         appends.addBytes(nowMillis, byteCount);
         lastSampleTick = tick;
         unsampledBytes = 0;
-        unsampledCount = 0;
         long recentBytes = appends.countRecentBytes(nowMillis, PEAK_INTERVAL_MILLIS);
         peakBytesPerSecond = Math.max(peakBytesPerSecond, recentBytes * 1000 / PEAK_INTERVAL_MILLIS);
         return appends.getBytesPerSecond(nowMillis);
@@ -85,9 +77,6 @@ final class SlowMemberDetector {
                 .sorted(Map.Entry.comparingByValue())
                 .toList();
         NodeId lastMember = members.getFirst().getKey();
-        long minLagCount = lastMember.equals(primaryNode)
-                ? Math.max(MIN_PRIMARY_LAG_COUNT, unsampledCount / 3)
-                : MIN_FOLLOWER_LAG_COUNT;
-        return members.get(1).getValue() - members.getFirst().getValue() >= minLagCount ? lastMember : null;
+        return members.get(1).getValue() - members.getFirst().getValue() >= MIN_LAG_COUNT ? lastMember : null;
     }
 }

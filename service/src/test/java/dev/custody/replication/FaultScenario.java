@@ -165,7 +165,7 @@ final class FaultScenario {
         }
         double lossProbability = drawProbability();
         Duration maxDelay = Duration.ofMillis(drawElement(List.of(5, 1000)));
-        for (int index = 0; index < 2 * SlowMemberDetector.MIN_FOLLOWER_LAG_COUNT; index++) {
+        for (int index = 0; index < 2 * SlowMemberDetector.MIN_LAG_COUNT; index++) {
             region.submitSharedWrite(
                     groupId,
                     true,

@@ -22,7 +22,7 @@ class SlowMemberTest extends GroupFixture {
         while (getPlacement().version() == initialVersion) {
             assertThat(history.getAcknowledgedCount())
                     .as("entries before the removal")
-                    .isLessThan(300);
+                    .isLessThan(400);
             submitEntry(true);
         }
 
@@ -64,7 +64,7 @@ class SlowMemberTest extends GroupFixture {
     @Test
     void handsOverIfPayloadsQueueInFrontOfThePrimaryAlone() {
         checkPlacementIsStable(true);
-        firstNodeDelay = Duration.ofMillis(200);
+        firstNodeDelay = Duration.ofMillis(400);
 
         runTransfer(true, 5);
 

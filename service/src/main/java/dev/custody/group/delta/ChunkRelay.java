@@ -1,6 +1,7 @@
 package dev.custody.group.delta;
 
 import dev.custody.group.rpc.GroupMessage.RelayedChunk;
+import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.replication.PayloadSharing;
 import dev.custody.replication.ReplicaManager;
@@ -11,10 +12,12 @@ import dev.custody.transport.Network;
 public final class ChunkRelay {
     private final Network region;
     private final ReplicaManager replicas;
+    private final TransferScheduler transfers;
 
-    public ChunkRelay(Network region, ReplicaManager replicas) {
+    public ChunkRelay(Network region, ReplicaManager replicas, TransferScheduler transfers) {
         this.region = region;
         this.replicas = replicas;
+        this.transfers = transfers;
     }
 
     /** Sends a shared {@code chunk} to the primary, and its blocks to the followers. */
@@ -39,6 +42,17 @@ public final class ChunkRelay {
             }
         }
         holdPayload(chunk);
+        // An early receipt lets the followers get ahead of a slow primary, which reveals it. The limit bounds their
+        // memory.
+        if (!sharing.entryNode().equals(sharing.nodes().getFirst())
+                && replicas.getHeldPayloadBytes() < transfers.getStagingBudget().getMaxBytes()) {
+            transfers
+                    .getLink()
+                    .send(
+                            peerNode,
+                            new ChunkReceipt(
+                                    chunk.groupId(), chunk.delta().targetId(), chunk.round(), chunk.endAddress()));
+        }
     }
 
     /** The primary holds a shared payload too, so that the progress of all replicas can be compared. */

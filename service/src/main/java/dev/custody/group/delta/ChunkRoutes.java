@@ -72,6 +72,10 @@ final class ChunkRoutes {
         }
     }
 
+    boolean hasFollowers() {
+        return activeNodes.size() > 1;
+    }
+
     /** Takes effect with the next {@link #setFollowers}, and never for the primary. */
     void suspendNode(int routeIndex) {
         getNode(routeIndex).suspensionEndMillis = loop.getMonotonicMillis() + SUSPENSION_MILLIS;

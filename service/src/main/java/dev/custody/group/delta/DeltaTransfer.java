@@ -313,9 +313,8 @@ public final class DeltaTransfer implements Flow {
     private void sendChunk(ChunkSource.Chunk chunk) {
         isBlockedByDamage = false;
         unsentBytes = Math.max(0, unsentBytes - chunk.byteCount());
-        boolean isShared = entryNodes.size() > 1 && !chunk.payload().isCompressed();
         ChunkRoutes routes = window.getRoutes();
-        routes.setFollowers(isShared ? listFollowerStripes() : List.of());
+        routes.setFollowers(chunk.payload().isCompressed() ? List.of() : listFollowerStripes());
         int routeIndex = routes.chooseRoute();
         long endAddress = chunk.endAddress();
         window.addChunk(new SentChunk(
@@ -343,7 +342,7 @@ public final class DeltaTransfer implements Flow {
                         chunk.payload(),
                         bypassesLog,
                         completed,
-                        isShared ? createSharing(routes.getNodeName(routeIndex)) : null));
+                        routes.hasFollowers() ? createSharing(routes.getNodeName(routeIndex)) : null));
     }
 
     private List<StripeSet> listFollowerStripes() {

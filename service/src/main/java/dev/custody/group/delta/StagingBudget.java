@@ -12,6 +12,10 @@ public final class StagingBudget {
         this.maxBytes = maxBytes;
     }
 
+    long getMaxBytes() {
+        return maxBytes;
+    }
+
     public Share createShare() {
         return new Share();
     }
