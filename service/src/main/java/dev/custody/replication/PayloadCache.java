@@ -18,7 +18,7 @@ final class PayloadCache {
     static final int EXPIRY_TICKS = 40;
 
     /** An older payload may have been abandoned. It must stop counting before it can make the primary appear slow. */
-    private static final int RECENT_TICKS = SlowMemberDetector.LAG_TICKS / 2;
+    private static final int RECENT_TICKS = SlowMemberDetector.LAG_TICKS / 3;
 
     private record Key(UUID groupId, UUID payloadId) {}
 

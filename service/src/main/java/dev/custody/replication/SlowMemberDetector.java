@@ -2,8 +2,12 @@ package dev.custody.replication;
 
 import dev.custody.model.NodeId;
 import dev.custody.runtime.flow.RateEstimator;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,11 @@ final class SlowMemberDetector {
     /** Above the silence after which a member counts as failed, and a few times the cost of a handover. */
     static final int LAG_TICKS = 12;
 
+    /** A queue in front of the primary drains whenever the sender's window is full, so fewer samples show it. */
+    private static final int MIN_PRIMARY_SAMPLE_COUNT = LAG_TICKS / 2;
+
+    private static final int MIN_FOLLOWER_SAMPLE_COUNT = LAG_TICKS - 2;
+
     /** A window of the largest entries. A joiner that is closer would be admitted again at once. */
     static final int MIN_LAG_COUNT = 16;
 
@@ -24,11 +33,10 @@ final class SlowMemberDetector {
 
     private final NodeId primaryNode;
     private final RateEstimator appends = new RateEstimator(LAG_TICKS * TICK_MILLIS);
+    private final Queue<Optional<NodeId>> laggingMembers = new ArrayDeque<>();
     private long peakBytesPerSecond;
     private long lastSampleTick = Long.MIN_VALUE;
     private long unsampledBytes;
-    private @Nullable NodeId laggingMember;
-    private int lagTicks;
 
     SlowMemberDetector(NodeId primaryNode) {
         this.primaryNode = primaryNode;
@@ -50,15 +58,21 @@ final class SlowMemberDetector {
         }
         boolean isConsecutive = tick == lastSampleTick + 1;
         NodeId member = findLaggingMember(positions);
-        lagTicks = isConsecutive && member != null && member.equals(laggingMember) ? lagTicks + 1 : 1;
-        laggingMember = member;
+        if (!isConsecutive) {
+            laggingMembers.clear();
+        } else if (laggingMembers.size() == LAG_TICKS) {
+            laggingMembers.remove();
+        }
+        laggingMembers.add(Optional.ofNullable(member));
+        int sampleCount = member == null ? 0 : Collections.frequency(laggingMembers, Optional.of(member));
         long bytesPerSecond = sampleRate(tick, isConsecutive ? unsampledBytes : 0);
-        boolean isSlow = lagTicks >= LAG_TICKS
-                && (primaryNode.equals(member) || bytesPerSecond * MIN_SLOWDOWN_FACTOR < peakBytesPerSecond);
-        if (!isSlow) {
+        boolean isSlow = primaryNode.equals(member)
+                ? sampleCount >= MIN_PRIMARY_SAMPLE_COUNT
+                : sampleCount >= MIN_FOLLOWER_SAMPLE_COUNT && bytesPerSecond * MIN_SLOWDOWN_FACTOR < peakBytesPerSecond;
+        if (!isSlow || laggingMembers.size() < LAG_TICKS) {
             return null;
         }
-        lagTicks = 0;
+        laggingMembers.clear();
         return member;
     }
 
