@@ -116,14 +116,6 @@ final class GroupReplica implements StateMachine {
         }
     }
 
-    @Nullable
-    Layers findLayers(long baseLayerId, long layerId) {
-        var retainedIds = state.listRetainedLayerIds();
-        return (baseLayerId == Layers.EMPTY || retainedIds.contains(baseLayerId)) && retainedIds.contains(layerId)
-                ? layers
-                : null;
-    }
-
     private void notifyFailpoints(GroupCommand committed) {
         if (committed instanceof GroupCommand.BeginStandDown) {
             Failpoint.AFTER_POINT_OF_NO_RETURN.notifyHandler(groupId);

@@ -3,7 +3,6 @@ package dev.custody.group;
 import dev.custody.custody.PeerRecord;
 import dev.custody.group.command.SpaceReservations;
 import dev.custody.group.delta.ChunkRelay;
-import dev.custody.group.delta.RemoteReaders;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.NodeBranchLoad;
@@ -28,7 +27,6 @@ import dev.custody.replication.ReplicationMessage;
 import dev.custody.runtime.DeferredTasks;
 import dev.custody.runtime.DeferredTasks.Priority;
 import dev.custody.runtime.flow.WaitTimes;
-import dev.custody.storage.Layers;
 import dev.custody.storage.ShardStore;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,7 +44,6 @@ public final class Shard {
     private final RoutingGroupClient client;
     private final ReplicaManager replicaManager;
     private final ChunkRelay chunkRelay;
-    private final RemoteReaders readers;
     private final LocalClients localClients = new LocalClients();
 
     public Shard(ShardContext context, ShardStore store, TransferScheduler transfers, NodeBranchLoad branchLoad) {
@@ -75,8 +72,6 @@ public final class Shard {
                 context.catalog(),
                 services.store(),
                 (groupId, layers, encodedState) -> new GroupReplica(groupId, layers, encodedState, services));
-        this.readers = new RemoteReaders(context.regionNetwork(), context.linkNetwork(), context.catalog());
-        transfers.setRemoteReaders(readers);
         this.chunkRelay = new ChunkRelay(context.regionNetwork(), replicaManager, transfers);
     }
 
@@ -124,13 +119,6 @@ public final class Shard {
             case GroupMessage.RetryLater retry -> client.handleRetryLater(retry);
             case GroupMessage.ClientsQuery query -> services.attachments().answerQuery(sender.name(), query);
             case GroupMessage.ClientsAnswer answer -> services.attachments().handleAnswer(sender.name(), answer);
-            case GroupMessage.SendChunk request -> {
-                if (replicaManager.findStateMachine(request.chunk().groupId()) instanceof GroupReplica replica
-                        && replica.findLayers(request.baseLayerId(), request.targetLayerId())
-                                instanceof Layers layers) {
-                    readers.sendChunk(request, layers);
-                }
-            }
             case GroupMessage.RelayedChunk relayed -> {
                 chunkRelay.holdPayload(relayed.chunk());
                 deliverToPrimary(relayed.peerNode(), relayed.chunk());

@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -102,11 +101,6 @@ public final class ReplicaManager {
                 .filter(placement -> placement.inSync().contains(context.localNode()))
                 .filter(placement -> countRemainingMembers(placement) >= Placements.getMinInSyncCount(placement))
                 .count();
-    }
-
-    public @Nullable StateMachine findStateMachine(UUID groupId) {
-        Replica replica = replicas.get(groupId);
-        return replica == null ? null : replica.getCopy().getStateMachine();
     }
 
     /** Keeps {@code blocks} for the log entry that may refer to them. */

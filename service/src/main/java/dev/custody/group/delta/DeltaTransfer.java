@@ -329,21 +329,20 @@ public final class DeltaTransfer implements Flow {
                 ? roundStartAddress
                 : requireNonNullElse(endAddressByStripe.put(routeIndex, endAddress), roundStartAddress);
         Snapshot completed = endAddress == END_ADDRESS ? plan.target() : null;
-        var message = new DeltaChunk(
-                plan.groupId(),
-                plan.delta(),
-                round,
-                ChunkRoutes.getStripeIndex(routeIndex),
-                precedingAddress,
-                chunk.startAddress(),
-                endAddress,
-                chunk.payload(),
-                bypassesLog,
-                completed,
-                routes.hasFollowers() ? createSharing(routes.getNodeName(routeIndex)) : null);
-        if (!shard.delegateChunk(plan, routeIndex, message)) {
-            link.send(routes.getNodeName(routeIndex), message);
-        }
+        link.send(
+                routes.getNodeName(routeIndex),
+                new DeltaChunk(
+                        plan.groupId(),
+                        plan.delta(),
+                        round,
+                        ChunkRoutes.getStripeIndex(routeIndex),
+                        precedingAddress,
+                        chunk.startAddress(),
+                        endAddress,
+                        chunk.payload(),
+                        bypassesLog,
+                        completed,
+                        routes.hasFollowers() ? createSharing(routes.getNodeName(routeIndex)) : null));
     }
 
     private List<StripeSet> listFollowerStripes() {

@@ -1,6 +1,5 @@
 package dev.custody.group.delta;
 
-import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.mirror.link.LinkStatus;
 import dev.custody.mirror.link.Precedence;
@@ -12,7 +11,6 @@ import dev.custody.transport.Network;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Starts one shard's transfers under the region's link schedule, and holds what they share. */
 public final class TransferScheduler {
@@ -30,8 +28,6 @@ public final class TransferScheduler {
 
     /** The chunks that are being read or compressed. */
     private int pendingChunkCount;
-
-    private @Nullable RemoteReaders readers;
 
     public TransferScheduler(EventLoop loop, Network link, FlowScheduler flowScheduler, TransferOptions options) {
         this.loop = loop;
@@ -72,14 +68,6 @@ public final class TransferScheduler {
     /** Returns the wait times of the chunks that the shard sends and receives. */
     public WaitTimes getWaitTimes() {
         return waitTimes;
-    }
-
-    public void setRemoteReaders(RemoteReaders newReaders) {
-        readers = newReaders;
-    }
-
-    boolean delegateChunk(DeltaTransfer.Plan plan, int routeIndex, DeltaChunk chunk) {
-        return readers != null && readers.delegateChunk(plan, routeIndex, chunk);
     }
 
     EventLoop getLoop() {

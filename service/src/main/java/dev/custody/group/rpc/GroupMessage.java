@@ -69,15 +69,6 @@ public sealed interface GroupMessage extends Message {
         }
     }
 
-    /** Asks a follower to read the blocks of {@code chunk}, and to send it across the link. */
-    @Wire(52)
-    record SendChunk(
-            @Wire(1) MirrorMessage.DeltaChunk chunk,
-            @Wire(2) long baseLayerId,
-            @Wire(3) long targetLayerId,
-            @Wire(4) byte[] blockIndex)
-            implements GroupMessage {}
-
     /** A query that {@code peerNode}, in the peer region, sent to a node that is not the primary. */
     @Wire(5)
     record ForwardedQuery(@Wire(1) String peerNode, @Wire(2) MirrorMessage.CustodyQuery query)
