@@ -45,4 +45,4 @@ is ever resent. The price is that a joiner may not catch up until a fast transfe
 
 - A 32+32 storm without injected faults fell back to direct payloads once. Its cause was not found; a 2 s delay is enough.
 - Plain TCP reached 110 to 160 MB/s when the *source* sent to all three replicas, and 84 against 20 MB/s through a slow primary.
-  That is the next design: payloads would enter at the followers, and be keyed by chunk rather than by index.
+  That is [the next design](bulk-entry-nodes.md): payloads would enter at the followers, and be keyed by chunk rather than by index.
