@@ -67,3 +67,14 @@ meanwhile, so only a resync does that.
 
 "Rejected a session" came from a payload that was queued for over 2 s behind others. Capping a forwarder at 100 Mb/s reproduced it on the old build.
 A follower now waits up to 8 s while its shard still receives payloads and all members are alive.
+
+## 600 groups on 32 + 32 machines
+
+One verified run of the 30 GB storm, without injected faults, had a median of 3.2 s, a mean of 4.8 s and a last group of 42.9 s, or 1.8 times the link's limit.
+The earlier run's 65.1 s is no clean reference: the machines differed, the busiest replica stored 6.1 GB instead of 8.1, the scheduler had changed, and
+peer branches had flowed for 3.9 s. The probe was not run.
+
+- The slowest stand-down took 14 s. One machine kept missing heartbeats; that it was the cause was not confirmed.
+- Ten replicas left their sets as slow, some only because their nodes were the busiest.
+- Both followers of one primary still fell back to direct delivery once. We suspect shared payloads that expired while their chunks waited. The primary now
+  sends those itself, which has not run on these machines.

@@ -41,11 +41,10 @@ final class BulkReplication {
 
     /** Handles the entry that was just appended. See {@link ReplicatedLog#appendBulk}. */
     void distributePayload(BlockBatch blocks, @Nullable PayloadSharing sharing, boolean isUrgent) {
-        if (sharing != null) {
-            context.payloadCache().removePayload(primary.getGroupId(), sharing.payloadId());
-        }
-        // An entry node that has failed since may have reached the primary alone.
+        // A payload that has expired here has expired on the followers. A failed entry node may have reached only this
+        // one.
         boolean isShared = sharing != null
+                && context.payloadCache().removePayload(primary.getGroupId(), sharing.payloadId()) != null
                 && (sharing.entryNode().equals(context.localNode().name())
                         || context.detector().isAvailable(sharing.entryNode()));
         context.payloadRouter().distributePayload(primary, blocks, isShared ? sharing : null, followers);

@@ -169,6 +169,22 @@ class BulkPayloadTest extends GroupFixture {
     }
 
     @Test
+    void sendsThePayloadItselfAfterTheSharedOneHasExpired() {
+        long value = 1000;
+        var sharing = new PayloadSharing(new UUID(0, value), "n2", listEntryNodes());
+        sharing.nodes()
+                .forEach(name -> region.getNode(name)
+                        .holdPayload(groupId, sharing.payloadId(), CheckedStateMachine.createBlocks(value)));
+        region.getScheduler().runFor(FailureDetector.TICK_INTERVAL.multipliedBy(PayloadCache.EXPIRY_TICKS + 2));
+        int expectedCount = history.getAcknowledgedCount() + 1;
+
+        region.getNode("n1").findStateMachine(groupId).writeBulkValue(value, sharing, false);
+        runForSeconds(1);
+
+        assertThat(history.getAcknowledgedCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
     void keepsSharingWithAFollowerWhoseForwarderFailed() {
         cutPower("n2");
 

@@ -52,8 +52,7 @@ final class ReplicaNode {
     }
 
     void holdPayload(UUID groupId, UUID payloadId, BlockBatch blocks) {
-        ReplicaManager receiver = manager;
-        loop.execute(() -> receiver.holdPayload(groupId, payloadId, blocks));
+        manager.holdPayload(groupId, payloadId, blocks);
     }
 
     void setBacklogged(boolean isBacklogged) {

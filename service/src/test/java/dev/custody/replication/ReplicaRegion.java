@@ -133,10 +133,9 @@ final class ReplicaRegion {
                     continue;
                 }
                 getNode(nodeName).getLoop().schedule(delay, () -> {
-                    if (!nodeName.equals(node.getName())) {
-                        getNode(nodeName)
-                                .holdPayload(groupId, sharing.payloadId(), CheckedStateMachine.createBlocks(value));
-                    } else if (primary.isPrimary()) {
+                    getNode(nodeName)
+                            .holdPayload(groupId, sharing.payloadId(), CheckedStateMachine.createBlocks(value));
+                    if (nodeName.equals(node.getName()) && primary.isPrimary()) {
                         primary.writeBulkValue(value, sharing, isUrgent);
                     }
                 });

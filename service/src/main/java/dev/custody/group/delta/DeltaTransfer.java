@@ -276,7 +276,8 @@ public final class DeltaTransfer implements Flow {
         }
         // The pause in commits after an entry node's failure inflates the stall timeout.
         String nodeName = window.getRoutes().getNodeName(oldest.routeIndex());
-        return entryNodes.contains(nodeName) && link.isReachable(nodeName)
+        boolean isUsable = entryNodes.contains(nodeName) && link.isReachable(nodeName);
+        return isUsable
                 ? silentMillis >= Math.max(PROBE_INTERVAL_MILLIS, path.getStallTimeoutMillis())
                 : silentMillis >= FAILED_ENTRY_PROBE_INTERVAL_MILLIS;
     }
