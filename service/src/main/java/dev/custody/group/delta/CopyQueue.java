@@ -27,7 +27,6 @@ import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.storage.CorruptDataException;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -258,10 +257,8 @@ public final class CopyQueue {
     private Retained chooseBase(BackupCopies.SealedHistory history) {
         GroupState state = context.getProposed();
         Retained branch = history.findBranchBase(state.getCustody().peer());
-        return branch != null
-                ? branch
-                : Objects.requireNonNullElse(
-                        state.findLikelyFork(), state.getChain().getOldest());
+        Retained shared = (branch != null || history.reseeded()) ? branch : state.findLikelyFork();
+        return shared != null ? shared : requireNonNull(state.getChain().findBase(Snapshot.INITIAL.id()));
     }
 
     private BackupCopies.@Nullable Outgoing findCurrentCopy() {

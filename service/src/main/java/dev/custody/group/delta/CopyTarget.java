@@ -18,8 +18,10 @@ import dev.custody.mirror.Delta;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.PeerChannel;
+import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.SnapshotChain.Staging;
+import dev.custody.model.Backup;
 import dev.custody.model.LostRange;
 import dev.custody.storage.Layers;
 import java.time.Duration;
@@ -162,26 +164,30 @@ final class CopyTarget implements ChunkReceiver.Target {
         GroupState state = context.getProposed();
         PeerBranch branch = state.getBranch();
         boolean continuesBranch = continuesBranch(current);
-        Retained base = continuesBranch ? branch.findNewest() : state.getChain().findSnapshot(current.baseSnapshotId());
+        Retained base = continuesBranch ? branch.findNewest() : state.getChain().findBase(current.baseSnapshotId());
         if (base == null || !base.snapshot().id().equals(current.baseSnapshotId())) {
             return State.UNUSABLE_BASE;
         }
-        Retained fork = continuesBranch && branch.startsAt(current.label().forkSnapshot()) ? branch.getFork() : null;
-        if (fork == null && current.label().differingBytes() == null) {
+        Retained oldest = continuesBranch ? requireNonNull(branch.getFork()) : base;
+        boolean hasFork = current.label().cause() == Backup.Cause.STAND_DOWN
+                && oldest.snapshot().id().equals(current.label().forkSnapshot());
+        if (!hasFork && current.label().differingBytes() == null) {
             return State.AWAITING_COMPARISON;
         }
         if (new StateLimits(context).checkIncomingCopy(current.layout().spec()) != null) {
             return State.LIMIT_EXCEEDED;
         }
-        context.propose(new GroupCommand.BeginIncomingCopy(
-                current.copyId(),
-                base.layerId(),
-                current.label(),
-                current.layout(),
-                context.getLoop().getWallClockMillis(),
-                fork == null ? null : fork.layerId(),
-                replacesBranch(current),
-                current.automatic()));
+        context.propose(
+                new GroupCommand.BeginIncomingCopy(
+                        current.copyId(),
+                        base.layerId(),
+                        current.label(),
+                        current.layout(),
+                        context.getLoop().getWallClockMillis(),
+                        hasFork ? oldest.layerId() : null,
+                        replacesBranch(current),
+                        current.automatic()),
+                base.layerId() == Layers.EMPTY ? SnapshotChain.ERASURE : null);
         return null;
     }
 

@@ -3,6 +3,7 @@ package dev.custody.group.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.PeerRecord;
+import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Backup;
@@ -131,13 +132,9 @@ public final class BackupCopies {
         }
     }
 
-    void apply(
-            long logIndex,
-            GroupCommand.CopyCommand command,
-            RequestTable requests,
-            BackupTable backups,
-            PeerBranch branch,
-            LayerEditor editor) {
+    void apply(long logIndex, GroupCommand.CopyCommand command, GroupState state, LayerEditor editor) {
+        RequestTable requests = state.getRequests();
+        PeerBranch branch = state.getBranch();
         switch (command) {
             case GroupCommand.BeginOutgoingCopy(RequestTable.Entry request, Outgoing copy) -> {
                 requests.putEntry(request);
@@ -151,12 +148,13 @@ public final class BackupCopies {
             case GroupCommand.EndAutomaticCopy(String backupId) ->
                 outgoingByRequestId.remove(formatAutomaticKey(backupId));
             case GroupCommand.BeginIncomingCopy begin -> {
-                beginIncoming(logIndex, begin, editor);
+                createLayer(logIndex, begin.baseLayerId(), state.getChain(), editor);
+                beginIncoming(logIndex, begin);
                 if (begin.replacesBranch()) {
                     branch.assignToBackup(begin.label().id());
                 }
             }
-            case GroupCommand.StageCopyChunk chunk -> stageChunk(chunk, backups, branch, editor);
+            case GroupCommand.StageCopyChunk chunk -> stageChunk(chunk, state.getBackups(), branch, editor);
             case GroupCommand.DiscardIncomingCopy _ -> incoming = null;
         }
     }
@@ -165,13 +163,22 @@ public final class BackupCopies {
      * The base stands in for a fork that this region no longer retains. The base of a replaced or deleted state may
      * be a snapshot of that state, so the changes of such a copy are all its data.
      */
-    private void beginIncoming(long logIndex, GroupCommand.BeginIncomingCopy begin, LayerEditor editor) {
-        editor.createLayer(logIndex, begin.baseLayerId());
+    private void beginIncoming(long logIndex, GroupCommand.BeginIncomingCopy begin) {
         Backup label = begin.label().withLostRanges(List.of());
         boolean listsAllData = label.replacedBy() != null || label.cause() == Backup.Cause.DELETE_GROUP;
         long forkLayerId = Objects.requireNonNullElse(begin.forkLayerId(), begin.baseLayerId());
         var backup = new StoredBackup(label, begin.layout(), logIndex, listsAllData ? Layers.EMPTY : forkLayerId);
         incoming = new Incoming(begin.copyId(), backup, 0, begin.timeMillis(), begin.automatic());
+    }
+
+    /** A layer needs a parent, so a full copy covers a snapshot with the entry's {@link SnapshotChain#ERASURE}. */
+    private static void createLayer(long layerId, long baseLayerId, SnapshotChain chain, LayerEditor editor) {
+        if (baseLayerId == Layers.EMPTY) {
+            editor.createLayer(layerId, chain.getOldest().layerId());
+            editor.writeBlocks(layerId);
+        } else {
+            editor.createLayer(layerId, baseLayerId);
+        }
     }
 
     private void stageChunk(

@@ -161,8 +161,7 @@ record CustodyTransitions(
             chain.resetTo(fork);
         }
         if (seal.copyId() != null) {
-            Retained base = Objects.requireNonNullElse(
-                    history.findBranchBase(custody.peer()), demotion.reseed() ? chain.getNewest() : fork);
+            Retained base = Objects.requireNonNullElse(history.findBranchBase(custody.peer()), fork);
             copies.queueAutomaticCopy(demotion.backupId(), seal.copyId(), base, history);
         }
         return endResyncAtFinalSnapshot(custody.follow(demotion.peerEpoch(), true));

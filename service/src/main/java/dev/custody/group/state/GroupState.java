@@ -339,8 +339,7 @@ public final class GroupState {
                 // The restored content is not within the objective until it has been mirrored.
                 enforcing = false;
             }
-            case GroupCommand.CopyCommand copyCommand ->
-                copies.apply(index, copyCommand, requests, backups, branch, editor);
+            case GroupCommand.CopyCommand copyCommand -> copies.apply(index, copyCommand, this, editor);
             case GroupCommand.BranchCommand branchCommand -> branch.apply(index, branchCommand, this, editor);
             case GroupCommand.SetPaused(RequestTable.Entry request, boolean isPaused) -> {
                 requests.putEntry(request);

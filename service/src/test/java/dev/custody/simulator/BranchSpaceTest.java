@@ -1,0 +1,129 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.BackupFixture.completeJob;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.CommandResult;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** South has written 8 MiB during a split, and north's volumes are small. */
+final class BranchSpaceTest {
+    private static final int BRANCH_BYTES = 8 << 20;
+    private static final int WRITE_BYTES = 64 << 10;
+    private static final String OTHER_NAME = "billing";
+
+    private final PairFixture pair = new PairFixture(1, BRANCH_BYTES);
+    private final Site north = pair.north;
+    private final Site south = pair.south;
+
+    @Test
+    void discardsBranchForWriter() {
+        mirrorBranch();
+        setFreeBytes(BRANCH_BYTES / 2);
+
+        fillDisk(north, GROUP_NAME).checkAll();
+
+        assertThat(north.awaitStatus(GROUP_NAME).peerBranch().heldBytes()).isZero();
+    }
+
+    @Test
+    void discardsBranchForResyncOfAnotherGroup() {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        north.region().placeGroup(OTHER_NAME);
+        var otherSpec =
+                new GroupSpec(OTHER_NAME, 5, spec.rpoMillis(), spec.rpoPolicy(), Map.of(), spec.servers(), null, false);
+        north.awaitReply(OTHER_NAME, new GroupRequest.ApplySpec(otherSpec, false));
+        pair.awaitMirrored(north, OTHER_NAME);
+        south.forceTakeover(OTHER_NAME);
+        fillDisk(south, OTHER_NAME);
+        mirrorBranch();
+        setFreeBytes(BRANCH_BYTES / 2);
+
+        CommandResult result = north.runJob(OTHER_NAME, JobAction.RESYNC, false, JobTarget.NONE);
+
+        assertThat(result.outcome()).as("%s", result).isEqualTo(Outcome.DONE);
+        pair.awaitMirrored(south, OTHER_NAME);
+    }
+
+    @Test
+    void keepsBranchOnFullVolumeUntilSourceAnswers() {
+        mirrorBranch();
+        pair.cutLink();
+        setFreeBytes(0);
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(north.awaitStatus(GROUP_NAME).peerBranch().heldBytes()).isEqualTo(BRANCH_BYTES);
+
+        pair.link.healPartitions();
+
+        pair.awaitStatus(north, status -> status.peerBranch().heldBytes() == 0);
+        pair.awaitStatus(south, status -> status.peerBranch().remainingBytes() == BRANCH_BYTES);
+    }
+
+    @Test
+    void resyncsOnVolumeTooSmallForBranch() {
+        splitDuringCut();
+        setFreeBytes(BRANCH_BYTES + (5 << 19));
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(north.awaitStatus(GROUP_NAME).peerBranch().heldBytes()).isZero();
+
+        completeJob(north, JobAction.RESYNC, JobTarget.NONE);
+
+        pair.awaitMirrored(south, GROUP_NAME);
+    }
+
+    @Test
+    void delaysSecondCopyUntilSpaceIsSpare() {
+        ModelDisk southDisk = splitDuringCut();
+        setFreeBytes(BRANCH_BYTES / 2);
+        pair.link.healPartitions();
+        pair.runJob(north, JobAction.TAKEOVER);
+        String backupId = completeJob(south, JobAction.RESYNC, JobTarget.NONE).backupId();
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(north.awaitStatus(GROUP_NAME).backupCount()).isZero();
+
+        north.region().listNodes().forEach(SimulatedNode::freeVolume);
+
+        pair.awaitStatus(north, status -> status.backupCount() == 1);
+        SplitFixture.checkContent(north, backupId, southDisk);
+    }
+
+    private ModelDisk splitDuringCut() {
+        pair.cutLink();
+        pair.runJob(south, JobAction.TAKEOVER);
+        return fillDisk(south, GROUP_NAME);
+    }
+
+    private void mirrorBranch() {
+        splitDuringCut();
+        pair.link.healPartitions();
+        pair.awaitStatus(
+                north,
+                status -> status.peerBranch() != null && status.peerBranch().heldSnapshotTimeMillis() != null);
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+    }
+
+    private static ModelDisk fillDisk(Site site, String groupName) {
+        var disk = new ModelDisk(site, groupName, null, new byte[BRANCH_BYTES]);
+        for (int offset = 0; offset < BRANCH_BYTES; offset += WRITE_BYTES) {
+            disk.writeDenseRange(offset, WRITE_BYTES);
+        }
+        return disk;
+    }
+
+    private void setFreeBytes(long byteCount) {
+        for (SimulatedNode node : north.region().listNodes()) {
+            node.getVolume().setCapacityBytes(node.getVolume().getAllocatedBytes() + byteCount);
+        }
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+    }
+}
