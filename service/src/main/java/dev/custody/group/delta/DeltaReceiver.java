@@ -35,7 +35,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     private final CopyTarget copyTarget;
     private final ChunkReceiver copyChunks;
     private final RateEstimator resyncLinkBytes = new RateEstimator(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
-    private long peerUnmirroredBytes;
+    private long peerDivergedBytes;
 
     public DeltaReceiver(
             PrimaryContext context,
@@ -53,7 +53,8 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     }
 
     public void handleReport(PeerReport report) {
-        peerUnmirroredBytes = report.unmirroredBytes();
+        PeerBranch branch = context.getCommitted().getBranch();
+peerDivergedBytes = report.unmirroredBytes() + (branch.findSnapshot() == null ? 0 : branch.estimateDataBytes(context.getLayers()));
         copyTarget.handleOffer(report.branch().offer());
     }
 
@@ -73,7 +74,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
             return branch.awaitsAdoption() && hasSpace();
         }
         boolean isEmpty = branch.findSnapshot() == null && branch.findStaging() == null;
-        return state.usesSplitMirroring() && budget.hasSpareSpace(context.getLog(), isEmpty ? peerUnmirroredBytes : 0);
+        return state.usesSplitMirroring() && budget.hasSpareSpace(context.getLog(), isEmpty ? peerDivergedBytes : 0);
     }
 
     /** One full member does not count: it refuses chunks only until it has left the in-sync set. */
