@@ -31,7 +31,7 @@ final class BranchSpaceTest {
 
         fillDisk(north, GROUP_NAME).checkAll();
 
-        assertThat(north.awaitStatus(GROUP_NAME).peerBranch().heldBytes()).isZero();
+        assertThat(north.awaitStatus(GROUP_NAME).peerBranch().heldSnapshotTimeMillis()).isNull();
     }
 
     @Test
@@ -70,7 +70,7 @@ final class BranchSpaceTest {
     @Test
     void resyncsOnVolumeTooSmallForBranch() {
         splitDuringCut();
-        setFreeBytes(BRANCH_BYTES + (5 << 19));
+        setFreeBytes(BRANCH_BYTES + (3 << 20));
         pair.link.healPartitions();
         pair.scheduler.runFor(Duration.ofSeconds(20));
         assertThat(north.awaitStatus(GROUP_NAME).peerBranch().heldBytes()).isZero();

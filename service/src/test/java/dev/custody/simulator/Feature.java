@@ -20,6 +20,12 @@ enum Feature {
         run.awaitJobsBriefly();
         run.submitJob(JobAction.RESYNC);
     }),
+    PEER_BRANCH(Kind.OPERATION, run -> {
+        run.splitGroup();
+        run.awaitJobsBriefly();
+        run.deployment.runUpTo(4_000);
+        run.submitJob(JobAction.KEEP_BRANCH);
+    }),
     RESEED(Kind.OPERATION, run -> run.submitJob(JobAction.RESEED)),
     PLAN(Kind.OPERATION, run -> {
         run.splitGroup();
