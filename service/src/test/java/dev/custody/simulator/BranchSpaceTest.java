@@ -5,6 +5,7 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
@@ -12,6 +13,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** South has written 8 MiB during a split, and north's volumes are small. */
@@ -31,7 +33,8 @@ final class BranchSpaceTest {
 
         fillDisk(north, GROUP_NAME).checkAll();
 
-        assertThat(north.awaitStatus(GROUP_NAME).peerBranch().heldSnapshotTimeMillis()).isNull();
+        assertThat(north.awaitStatus(GROUP_NAME).peerBranch().heldSnapshotTimeMillis())
+                .isNull();
     }
 
     @Test
@@ -69,8 +72,10 @@ final class BranchSpaceTest {
 
     @Test
     void resyncsOnVolumeTooSmallForBranch() {
-        splitDuringCut();
-        setFreeBytes(BRANCH_BYTES + (3 << 20));
+        pair.cutLink();
+        pair.runJob(south, JobAction.TAKEOVER);
+        pair.writeBytes(south, BRANCH_BYTES / 2);
+        setFreeBytes(BRANCH_BYTES * 3 / 4);
         pair.link.healPartitions();
         pair.scheduler.runFor(Duration.ofSeconds(20));
         assertThat(north.awaitStatus(GROUP_NAME).peerBranch().heldBytes()).isZero();
@@ -95,6 +100,29 @@ final class BranchSpaceTest {
 
         pair.awaitStatus(north, status -> status.backupCount() == 1);
         SplitFixture.checkContent(north, backupId, southDisk);
+    }
+
+    @Test
+    void pausesSecondCopyDuringResync() {
+        splitDuringCut();
+        ModelDisk northDisk = fillDisk(north, GROUP_NAME);
+        var copiedBytes = new AtomicLong();
+        var copiedBytesDuringResync = new AtomicLong();
+        pair.link.setDropFilter(message -> {
+            if (message instanceof DeltaChunk chunk && chunk.delta().epoch() == 2) {
+                copiedBytesDuringResync.set(copiedBytes.get());
+            } else if (message instanceof DeltaChunk chunk) {
+                copiedBytes.addAndGet(chunk.payload().getByteCount());
+            }
+            return false;
+        });
+        pair.link.healPartitions();
+
+        String backupId = completeJob(north, JobAction.RESYNC, JobTarget.NONE).backupId();
+
+        pair.awaitStatus(south, status -> status.backupCount() == 1);
+        SplitFixture.checkContent(south, backupId, northDisk);
+        assertThat(copiedBytesDuringResync).hasValueLessThan(BRANCH_BYTES / 8);
     }
 
     private ModelDisk splitDuringCut() {

@@ -107,6 +107,7 @@ public final class CustodyCommands {
     /** An answer that a snapshot of the branch has overtaken cannot list it, so the query is repeated. */
     private void checkPeer(AttemptRun run, GroupRequest.StandDown request, @Nullable UUID countedForkId) {
         PeerBranch branch = context.getProposed().getBranch();
+        branchBudget.recordStandDown();
         UUID newestIdAtQuery = branch.findNewestId();
         Consumer<@Nullable PeerReport> callback = report -> {
             if (report != null
@@ -306,6 +307,8 @@ public final class CustodyCommands {
                 begun.result().peerTakeoverId(),
                 demotion.backupId());
         RequestTable.Entry finished = begun.withResult(result, context.getLoop().getWallClockMillis());
+        branchBudget.recordStandDown();
+        mirror.getCopyQueue().deferNextOffer();
         UUID copyId = context.getProposed().usesSplitMirroring() ? context.generateId() : null;
         context.propose(
                 new GroupCommand.Seal(finished, context.getRegions().localRegion(), copyId), SnapshotChain.ERASURE);

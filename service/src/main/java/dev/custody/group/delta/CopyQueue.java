@@ -42,6 +42,9 @@ public final class CopyQueue {
     /** An automatic copy waits for as long as the peer has no room, and an operator's copy then overtakes it. */
     private boolean isAutomaticCopyRefused;
 
+    /** A seal's copy waits for the job's other stand-downs. An offer is never withdrawn, which would discard its progress. */
+    private boolean isOfferDeferred;
+
     public CopyQueue(PrimaryContext context, PeerChannel channel, TransferScheduler transfers, BranchBudget budget) {
         this.context = context;
         this.channel = channel;
@@ -78,9 +81,14 @@ public final class CopyQueue {
         }
     }
 
+    /** Call it before a seal is proposed. */
+    public void deferNextOffer() {
+        isOfferDeferred |= context.getCommitted().getCopies().listOutgoing().isEmpty();
+    }
+
     public @Nullable CopyOffer buildOffer() {
         BackupCopies.Outgoing copy = findCurrentCopy();
-        if (copy == null) {
+        if (copy == null || isOfferDeferred) {
             return null;
         }
         StoredBackup backup = getBackup(copy);
@@ -97,6 +105,7 @@ public final class CopyQueue {
     }
 
     public void advance(long nowMillis, @Nullable PeerReport report) {
+        isOfferDeferred &= budget.isStandDownRunning();
         BackupCopies.Outgoing copy = findCurrentCopy();
         CopyProgress progress = report == null ? null : report.branch().progress();
         String peerNode = channel.findReachablePeer();
@@ -118,7 +127,11 @@ public final class CopyQueue {
             case NO_SPACE, LIMIT_EXCEEDED -> handleRefusal(copy, progress.state());
             case AWAITING_COMPARISON -> slot.closeTransfer();
         }
-        slot.advance(nowMillis, computePrecedence(copy), budget.isResyncRunning() && findRequestedCopy() == null);
+        DeltaTransfer transfer = slot.findTransfer();
+        if (transfer != null) {
+            boolean isPaused = budget.pausesTransfer(transfer.getRemainingBytes()) && findRequestedCopy() == null;
+            slot.advance(nowMillis, computePrecedence(copy), isPaused);
+        }
     }
 
     public void handleFeedback(ChunkFeedback feedback) {
@@ -275,7 +288,8 @@ public final class CopyQueue {
     }
 
     private boolean isUnchanged(BackupCopies.Outgoing copy) {
-        return context.getProposed().getCopies().listOutgoing().contains(copy);
+        return context.getProposed().getCopies().listOutgoing().stream()
+                .anyMatch(proposed -> proposed.copyId().equals(copy.copyId()));
     }
 
     private StoredBackup getBackup(BackupCopies.Outgoing copy) {

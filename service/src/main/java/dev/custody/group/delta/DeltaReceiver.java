@@ -54,7 +54,8 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
 
     public void handleReport(PeerReport report) {
         PeerBranch branch = context.getCommitted().getBranch();
-peerDivergedBytes = report.unmirroredBytes() + (branch.findSnapshot() == null ? 0 : branch.estimateDataBytes(context.getLayers()));
+        peerDivergedBytes = report.unmirroredBytes()
+                + (branch.findSnapshot() == null ? 0 : branch.estimateDataBytes(context.getLayers()));
         copyTarget.handleOffer(report.branch().offer());
     }
 

@@ -36,6 +36,7 @@ public final class DeltaSender {
      */
     private static final long MAX_CONTACT_AGE_MILLIS = 900;
 
+    private static final long SMALL_DELTA_BYTES = 1 << 20;
     private static final double MIN_SHRINK_RATIO = 0.8;
 
     private final PrimaryContext context;
@@ -229,13 +230,12 @@ public final class DeltaSender {
                 closeTransfer();
             }
         }
-        if (slot.findTransfer() == null) {
+        if (slot.findTransfer() == null && !(rules.targetsBranch() && budget.isStandDownRunning())) {
             startNextTransfer(report, staged, peerNode);
         }
         transfer = slot.findTransfer();
         if (transfer != null) {
-            boolean isPaused =
-                    isBranchTransfer && transferBytes >= TransferSlot.SMALL_DELTA_BYTES && budget.isResyncRunning();
+            boolean isPaused = isBranchTransfer && budget.pausesTransfer(transfer.getRemainingBytes());
             slot.advance(nowMillis, rules.computePrecedence(report), isPaused);
             if (!isBranchTransfer) {
                 transfer.sampleWaitReason();
@@ -332,7 +332,7 @@ public final class DeltaSender {
                                 .estimateChanges(base.layerId(), target.layerId())
                                 .dataBlockCount()
                         * BLOCK_BYTES
-                < TransferSlot.SMALL_DELTA_BYTES;
+                < SMALL_DELTA_BYTES;
     }
 
     /** Returns an upper bound on the data written since the snapshot that is being sent or was sent last. */

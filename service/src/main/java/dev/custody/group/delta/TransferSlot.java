@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one transfer of a group at a time, whether its target is the standby's disks, a peer branch or a backup's copy. */
 final class TransferSlot {
-    /** A transfer below this size neither competes with a resync nor fills a socket. */
-    static final long SMALL_DELTA_BYTES = 1 << 20;
-
     private final TransferScheduler transfers;
     private final PeerChannel channel;
     private @Nullable DeltaTransfer transfer;

@@ -42,6 +42,14 @@ final class BranchLifecycle {
         positionAtReport = getPosition();
     }
 
+    /** The check of a stand-down is the survivor's first sign of it. */
+    void handleFreshQuery() {
+        RegionCustody custody = context.getProposed().getCustody();
+        if (custody.isSplit() && custody.current().epoch() > custody.getPeerEpoch()) {
+            budget.recordStandDown();
+        }
+    }
+
     /** The last report only prompts a query. The fresh answer decides. */
     void advance(@Nullable PeerReport report) {
         PeerBranch branch = getBranch();

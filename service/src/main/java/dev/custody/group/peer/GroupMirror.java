@@ -103,6 +103,9 @@ public final class GroupMirror {
         switch (message) {
             case CustodyQuery query -> {
                 observeReport(peerNode, query.report(), false);
+                if (query.confirmTerm()) {
+                    branch.handleFreshQuery();
+                }
                 responder.answerQuery(peerNode, query);
             }
             case CustodyAnswer answer -> {

@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 /** Limits a shard's peer branches and automatic copies to the space and the node's time that nothing else needs. */
 public final class BranchBudget {
     private static final long RESYNC_IDLE_MILLIS = 1_000;
+    private static final long MIN_COMPETING_BYTES = 1 << 20;
     private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(5);
 
     /** Branches are discarded below one reserve of available space, so those that grow back are not discarded again. */
@@ -67,9 +68,24 @@ public final class BranchBudget {
         node.lastResyncChunkMillis.lazySet(loop.getMonotonicMillis());
     }
 
+    /** Call it at each step of a stand-down in either region. */
+    public void recordStandDown() {
+        node.lastStandDownMillis.lazySet(loop.getMonotonicMillis());
+    }
+
+    /** Every chunk or commit of a branch would then delay the fences of a job's other groups. */
+    public boolean isStandDownRunning() {
+        return isRecent(node.lastStandDownMillis.get());
+    }
+
     /** The link's schedule cannot protect a resync from the opposite direction, which shares its disks and cores. */
-    public boolean isResyncRunning() {
-        return node.lastResyncChunkMillis.get() > loop.getMonotonicMillis() - RESYNC_IDLE_MILLIS;
+    public boolean pausesTransfer(long remainingBytes) {
+        return isStandDownRunning()
+                || (remainingBytes >= MIN_COMPETING_BYTES && isRecent(node.lastResyncChunkMillis.get()));
+    }
+
+    private boolean isRecent(long monotonicMillis) {
+        return monotonicMillis > loop.getMonotonicMillis() - RESYNC_IDLE_MILLIS;
     }
 
     private long countUnreservedBytes(ReplicatedLog log) {

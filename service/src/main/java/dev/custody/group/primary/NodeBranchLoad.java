@@ -5,5 +5,6 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The part of {@link BranchBudget} that a node's shards share. Their loops have one monotonic clock. Thread-safe. */
 public final class NodeBranchLoad {
     final AtomicLong discardableBytes = new AtomicLong();
+    final AtomicLong lastStandDownMillis = new AtomicLong(Long.MIN_VALUE);
     final AtomicLong lastResyncChunkMillis = new AtomicLong(Long.MIN_VALUE);
 }
