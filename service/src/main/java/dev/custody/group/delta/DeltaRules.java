@@ -30,8 +30,6 @@ record DeltaRules(PrimaryContext context, LongSupplier ageMillis) {
     /** A seal that has been reported but not yet committed here does not interrupt the branch's transfer. */
     boolean canMirrorBranch(PeerReport report) {
         return targetsBranch()
-                && context.getCommitted().getCustody().current().epoch()
-                        > report.record().custody().epoch()
                 && (report.branch().acceptsChunks() || report.record().custody().isStandby())
                 && canSend()
                 && context.getCommitted().usesSplitMirroring();
