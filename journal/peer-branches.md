@@ -63,5 +63,5 @@ After the long delay, the last backup was in both regions at 3.8 s. At a delay o
 ## Limits
 
 - The space check counts the branches on the primary's node as free. In a region of more than three nodes a follower may hold fewer,
-  and the resync then reports `standby_full` instead of being refused.
+  and the resync then stalls until space is freed, instead of being refused.
 - A complete second copy is a backup, and is not discarded for space.

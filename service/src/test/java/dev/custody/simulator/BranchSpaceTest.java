@@ -74,8 +74,10 @@ final class BranchSpaceTest {
     void resyncsOnVolumeTooSmallForBranch() {
         pair.cutLink();
         pair.runJob(south, JobAction.TAKEOVER);
-        pair.writeBytes(south, BRANCH_BYTES / 2);
-        setFreeBytes(BRANCH_BYTES * 3 / 4);
+        pair.writeBytes(south, BRANCH_BYTES / 8);
+        fillDisk(north, GROUP_NAME);
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        setFreeBytes(BRANCH_BYTES * 7 / 16);
         pair.link.healPartitions();
         pair.scheduler.runFor(Duration.ofSeconds(20));
         assertThat(north.awaitStatus(GROUP_NAME).peerBranch().heldBytes()).isZero();
