@@ -234,7 +234,7 @@ public final class WriteAheadLog {
         long batchEndOffset = endOffset;
         pendingRecords = new ArrayList<>();
         context.loop()
-                .runInBackground(
+                .runWithLowLatency(
                         () -> {
                             writer.writeDurably(batch);
                             return batchEndOffset;
