@@ -25,7 +25,10 @@ import org.slf4j.LoggerFactory;
 final class FailureDetector {
     static final Duration TICK_INTERVAL = Duration.ofMillis(250);
     static final int SUSPICION_TICKS = 8;
-    /** A batched heartbeat takes two ticks for its round trip, or three if the nodes' ticks are not aligned. */
+    /** Node heartbeats carry batched messages at this interval, so more requests would only share a packet. */
+    private static final int BATCHED_INTERVAL_TICKS = 2;
+
+    /** After a longer silence, heartbeats take the shard's connection, which leaves them five ticks for a reply. */
     private static final int MAX_BATCHED_SILENCE_TICKS = 3;
 
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -145,7 +148,14 @@ final class FailureDetector {
             if (silentTicks == SUSPICION_TICKS + 1) {
                 LOG.warn("node={} has not answered {} heartbeats", entry.getKey(), SUSPICION_TICKS);
             }
-            sendHeartbeat(entry.getKey(), tickCount > peer.busyUntilTick && silentTicks <= MAX_BATCHED_SILENCE_TICKS);
+            boolean isIdle = tickCount > peer.busyUntilTick;
+            // These continue beside the direct ones, because each gap would make a later reply late too.
+            if (isIdle && silentTicks <= SUSPICION_TICKS && tickCount % BATCHED_INTERVAL_TICKS == 0) {
+                sendHeartbeat(entry.getKey(), true);
+            }
+            if (!isIdle || silentTicks > MAX_BATCHED_SILENCE_TICKS) {
+                sendHeartbeat(entry.getKey(), false);
+            }
             for (Boot boot : peer.boots.values()) {
                 hasNewSuspect |= tickCount - boot.lastReplyTick == SUSPICION_TICKS + 1;
             }

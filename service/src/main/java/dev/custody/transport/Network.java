@@ -22,7 +22,7 @@ public interface Network {
     void send(String nodeName, Message message);
 
     /**
-     * Sends a small message with the node's next heartbeat, within 250 ms, so that all shards share one packet. It may
+     * Sends a small message with the node's next heartbeat, within 500 ms, so that all shards share one packet. It may
      * then wait at the destination until that calls {@link #deliverBatchedMessages}.
      */
     void sendBatched(String nodeName, Message message);

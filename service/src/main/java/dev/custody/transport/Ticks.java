@@ -17,6 +17,9 @@ final class Ticks {
 
     static final int BULK_HEARTBEAT_INTERVAL = 20;
 
+    /** The interval of node heartbeats while they carry batched messages. */
+    static final int BATCH_INTERVAL = 2;
+
     /** A shard sends its own heartbeats when the node's last one is older than this. */
     static final int MAX_NODE_HEARTBEAT_AGE = HEARTBEAT_INTERVAL + 2;
 

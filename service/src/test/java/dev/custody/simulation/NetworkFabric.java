@@ -24,7 +24,7 @@ import java.util.function.UnaryOperator;
  */
 public final class NetworkFabric {
     private static final long REACHABILITY_TIMEOUT_MILLIS = 3000;
-    private static final long BATCHING_DELAY_MICROS = 20_000;
+    private static final long BATCH_INTERVAL_MILLIS = 500;
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
     private static final Duration MAX_REORDERING_DELAY = Duration.ofMillis(300);
 
@@ -146,9 +146,6 @@ public final class NetworkFabric {
             return timeMicros
                     + TimeUnit.MICROSECONDS.convert(scheduler.drawDuration(Duration.ZERO, MAX_REORDERING_DELAY));
         }
-        if (message instanceof BatchedMessage) {
-            return timeMicros + BATCHING_DELAY_MICROS;
-        }
         if (message != null && message.isBulk()) {
             return route.lastBulkDeliveryMicrosByStripe.merge(message.getStripeIndex(), timeMicros, Math::max);
         }
@@ -192,7 +189,8 @@ public final class NetworkFabric {
 
         @Override
         public void sendBatched(String nodeName, Message message) {
-            sendCopy(nodeName, message, BatchedMessage::new);
+            long delayMillis = Math.floorMod(node.bootId() - scheduler.getTimeMillis(), BATCH_INTERVAL_MILLIS);
+            loop.schedule(Duration.ofMillis(delayMillis), () -> sendCopy(nodeName, message, BatchedMessage::new));
         }
 
         @Override
