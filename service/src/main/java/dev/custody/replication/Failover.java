@@ -72,7 +72,7 @@ final class Failover {
         }
         // An isolated member could not commit, and would only depose a primary that can.
         long reachableCount = Placements.listInvolvedNodes(placement).stream()
-                .filter(nodeName -> context.detector().findLiveBoot(nodeName) != null)
+                .filter(context.detector()::hasRepliedRecently)
                 .count();
         return placement.term() == replica.getCopy().getTerm()
                 && reachableCount >= Placements.getMinInSyncCount(placement);

@@ -109,6 +109,17 @@ final class FailureDetector {
         return responder != null && isAlive(responder) ? responder : null;
     }
 
+    /**
+     * Stricter than {@link #findLiveBoot}. Batched replies arrive in different ticks, so an isolated node suspects its
+     * peers one after another; none of them has replied recently by then.
+     */
+    boolean hasRepliedRecently(String nodeName) {
+        NodeId node = findLiveBoot(nodeName);
+        return node != null
+                && (node.equals(network.getLocalNode())
+                        || tickCount - getBoot(node).lastReplyTick <= SUSPICION_TICKS - MAX_BATCHED_SILENCE_TICKS);
+    }
+
     /** Returns whether a boot of {@code nodeName} is replying and has not announced its exit. */
     boolean isAvailable(String nodeName) {
         NodeId node = findLiveBoot(nodeName);

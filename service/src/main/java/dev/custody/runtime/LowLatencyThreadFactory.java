@@ -55,7 +55,8 @@ final class LowLatencyThreadFactory extends DefaultThreadFactory {
     /** It is advice, so a refusal is ignored. The nice value stays, and so does a policy that the operator has chosen. */
     private static void shortenSlice() {
         MemorySegment attributes = readAttributes();
-        if (attributes.get(JAVA_INT, POLICY_OFFSET) == SCHED_OTHER && attributes.get(JAVA_LONG, RUNTIME_OFFSET) > SLICE_NANOS) {
+        if (attributes.get(JAVA_INT, POLICY_OFFSET) == SCHED_OTHER
+                && attributes.get(JAVA_LONG, RUNTIME_OFFSET) > SLICE_NANOS) {
             // Bulk threads and managed servers descend from these threads, and must not inherit the slice.
             attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
             attributes.set(JAVA_LONG, RUNTIME_OFFSET, SLICE_NANOS);

@@ -27,10 +27,11 @@ public final class NettyEventLoop implements EventLoop {
     // Identifiers drawn on different nodes must not collide, so a generator seeded from the clock is not enough.
     private final RandomGenerator random = new SecureRandom();
 
-    NettyEventLoop(IoEventLoop thread, Executor backgroundPool, Executor lowLatencyPool, Consumer<Throwable> fatalHandler) {
+    NettyEventLoop(
+            IoEventLoop thread, Executor backgroundPool, Executor lowLatencyPool, Consumer<Throwable> fatalHandler) {
         this.thread = thread;
         this.backgroundPool = backgroundPool;
- this.lowLatencyPool = lowLatencyPool;
+        this.lowLatencyPool = lowLatencyPool;
         this.fatalHandler = fatalHandler;
     }
 

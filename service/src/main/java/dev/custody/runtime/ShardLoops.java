@@ -1,6 +1,5 @@
 package dev.custody.runtime;
 
-import java.util.concurrent.ThreadFactory;
 import dev.custody.model.Shards;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -36,7 +36,8 @@ public final class ShardLoops implements AutoCloseable {
     // The pools have no queue, so a read never waits behind a fold. Callers bound the work they have in flight.
     private final ExecutorService backgroundPool =
             Executors.newCachedThreadPool(new DefaultThreadFactory("background", true));
- private final ExecutorService lowLatencyPool = Executors.newCachedThreadPool(new LowLatencyThreadFactory("sync", true));
+    private final ExecutorService lowLatencyPool =
+            Executors.newCachedThreadPool(new LowLatencyThreadFactory("sync", true));
 
     private final List<IoEventLoopGroup> threadGroups = new ArrayList<>();
     private final ConnectionLimit<Channel> clientLimit =
@@ -155,17 +156,16 @@ public final class ShardLoops implements AutoCloseable {
         threadGroups.forEach(group -> group.shutdownGracefully(0, 5, TimeUnit.SECONDS));
         threadGroups.forEach(group -> group.terminationFuture().awaitUninterruptibly());
         backgroundPool.close();
- lowLatencyPool.close();
+        lowLatencyPool.close();
     }
 
     private IoEventLoop createThread(ThreadFactory threadFactory) {
-        var group =
-                new MultiThreadIoEventLoopGroup(1, threadFactory, Sockets.createIoHandlerFactory()) {
-                    @Override
-                    protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-                        return new ShortTurnEventLoop(this, executor, factory);
-                    }
-                };
+        var group = new MultiThreadIoEventLoopGroup(1, threadFactory, Sockets.createIoHandlerFactory()) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
+                return new ShortTurnEventLoop(this, executor, factory);
+            }
+        };
         threadGroups.add(group);
         return group.next();
     }

@@ -114,7 +114,8 @@ final class HeartbeatPeer {
         boolean isDue = ++ticksSinceSend >= Ticks.HEARTBEAT_INTERVAL;
         for (HeartbeatMailbox mailbox : mailboxes) {
             shards.add(mailbox.takeHeartbeat());
-            isDue |= ticksSinceSend >= Ticks.BATCH_INTERVAL && !shards.getLast().messages().isEmpty();
+            isDue |= ticksSinceSend >= Ticks.BATCH_INTERVAL
+                    && !shards.getLast().messages().isEmpty();
         }
         Connection connection = dialer.isConnected() ? dialer.findConnection() : confirmedConnection;
         if (isDue && connection != null) {

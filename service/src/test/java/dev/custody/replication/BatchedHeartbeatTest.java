@@ -10,16 +10,25 @@ import org.junit.jupiter.api.Test;
 final class BatchedHeartbeatTest extends GroupFixture {
     @Test
     void idleGroupKeepsItsLeaseWithBatchedHeartbeatsAlone() {
-        var recorder = new MessageRecorder(region.getFabric());
+        // The first batched reply can be late, so the first period may include a direct request.
+        checkLeasedReads();
 
+        assertThat(checkLeasedReads().listMessages(LeaseRequest.class))
+                .isNotEmpty()
+                .allMatch(LeaseRequest::batched);
+    }
+
+    /** Reads for 10 s without a round trip, and returns the messages of that period. */
+    private MessageRecorder checkLeasedReads() {
+        var recorder = new MessageRecorder(region.getFabric());
+        long expectedReadCount = history.getReadCount() + 100L;
         for (int readIndex = 0; readIndex < 100; readIndex++) {
             region.getNode("n1").findStateMachine(groupId).readUnderLease();
             region.getScheduler().runFor(Duration.ofMillis(100));
         }
-
-        assertThat(history.getReadCount()).isEqualTo(100);
+        assertThat(history.getReadCount()).isEqualTo(expectedReadCount);
         assertThat(recorder.listMessages(ReplicationBatch.class)).isEmpty();
-        assertThat(recorder.listMessages(LeaseRequest.class)).isNotEmpty().allMatch(LeaseRequest::batched);
+        return recorder;
     }
 
     @Test
