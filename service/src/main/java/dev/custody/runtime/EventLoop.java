@@ -25,11 +25,6 @@ public interface EventLoop extends Executor {
     /** Runs blocking {@code work} on another thread, then {@code callback} on this loop. */
     <T> void runInBackground(Supplier<T> work, Consumer<T> callback);
 
-    /** Like {@link #runInBackground}, for short {@code work} that clients' writes wait for. */
-    default <T> void runWithLowLatency(Supplier<T> work, Consumer<T> callback) {
-        runInBackground(work, callback);
-    }
-
     /** Returns a monotonic time, which advances while the process is paused. */
     long getMonotonicMillis();
 

@@ -21,17 +21,14 @@ public final class NettyEventLoop implements EventLoop {
 
     private final IoEventLoop thread;
     private final Executor backgroundPool;
-    private final Executor lowLatencyPool;
     private final Consumer<Throwable> fatalHandler;
 
     // Identifiers drawn on different nodes must not collide, so a generator seeded from the clock is not enough.
     private final RandomGenerator random = new SecureRandom();
 
-    NettyEventLoop(
-            IoEventLoop thread, Executor backgroundPool, Executor lowLatencyPool, Consumer<Throwable> fatalHandler) {
+    NettyEventLoop(IoEventLoop thread, Executor backgroundPool, Consumer<Throwable> fatalHandler) {
         this.thread = thread;
         this.backgroundPool = backgroundPool;
-        this.lowLatencyPool = lowLatencyPool;
         this.fatalHandler = fatalHandler;
     }
 
@@ -66,16 +63,7 @@ public final class NettyEventLoop implements EventLoop {
 
     @Override
     public <T> void runInBackground(Supplier<T> work, Consumer<T> callback) {
-        runInPool(backgroundPool, work, callback);
-    }
-
-    @Override
-    public <T> void runWithLowLatency(Supplier<T> work, Consumer<T> callback) {
-        runInPool(lowLatencyPool, work, callback);
-    }
-
-    private <T> void runInPool(Executor pool, Supplier<T> work, Consumer<T> callback) {
-        submitUnlessClosed(() -> pool.execute(() -> runGuarded(() -> {
+        submitUnlessClosed(() -> backgroundPool.execute(() -> runGuarded(() -> {
             T result = work.get();
             execute(() -> callback.accept(result));
         })));

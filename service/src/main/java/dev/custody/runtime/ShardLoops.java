@@ -22,22 +22,19 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** A node's threads: one event loop per shard, one that accepts connections, one for heartbeats, loops for bulk connections, and shared pools for blocking work. */
+/** A node's threads: one event loop per shard, one that accepts connections, one for heartbeats, loops for bulk connections, and a shared pool for blocking work. */
 public final class ShardLoops implements AutoCloseable {
     /** Netty's default allocator does not pool a buffer of over 1 MiB, such as a 1 MiB read with its header. */
     public static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
-    // The pools have no queue, so a read never waits behind a fold. Callers bound the work they have in flight.
+    // The pool has no queue, so a log sync never waits behind a fold. Callers bound the work they have in flight.
     private final ExecutorService backgroundPool =
             Executors.newCachedThreadPool(new DefaultThreadFactory("background", true));
-    private final ExecutorService lowLatencyPool =
-            Executors.newCachedThreadPool(new LowLatencyThreadFactory("sync", true));
 
     private final List<IoEventLoopGroup> threadGroups = new ArrayList<>();
     private final ConnectionLimit<Channel> clientLimit =
@@ -53,11 +50,11 @@ public final class ShardLoops implements AutoCloseable {
     /** {@code fatalHandler} receives, on any thread, each exception that escapes a task. It should halt the node. */
     public ShardLoops(Consumer<Throwable> fatalHandler) {
         this.fatalHandler = fatalHandler;
-        acceptorThread = createThread(new DefaultThreadFactory("acceptor"));
-        acceptorLoop = new NettyEventLoop(acceptorThread, backgroundPool, lowLatencyPool, fatalHandler);
+        acceptorThread = createThread("acceptor");
+        acceptorLoop = new NettyEventLoop(acceptorThread, backgroundPool, fatalHandler);
         heartbeatLoop = createLoop("heartbeat");
         shardLoops = IntStream.range(0, Shards.COUNT)
-                .mapToObj(index -> createLoop(new LowLatencyThreadFactory("shard" + index, false)))
+                .mapToObj(index -> createLoop("shard" + index))
                 .toList();
         bulkLoops = IntStream.range(
                         0,
@@ -71,11 +68,7 @@ public final class ShardLoops implements AutoCloseable {
 
     /** Adds a loop on a thread of its own, which is closed with the others. */
     public NettyEventLoop createLoop(String threadName) {
-        return createLoop(new DefaultThreadFactory(threadName));
-    }
-
-    private NettyEventLoop createLoop(ThreadFactory threadFactory) {
-        return new NettyEventLoop(createThread(threadFactory), backgroundPool, lowLatencyPool, fatalHandler);
+        return new NettyEventLoop(createThread(threadName), backgroundPool, fatalHandler);
     }
 
     public NettyEventLoop getLoop(int shardIndex) {
@@ -156,16 +149,16 @@ public final class ShardLoops implements AutoCloseable {
         threadGroups.forEach(group -> group.shutdownGracefully(0, 5, TimeUnit.SECONDS));
         threadGroups.forEach(group -> group.terminationFuture().awaitUninterruptibly());
         backgroundPool.close();
-        lowLatencyPool.close();
     }
 
-    private IoEventLoop createThread(ThreadFactory threadFactory) {
-        var group = new MultiThreadIoEventLoopGroup(1, threadFactory, Sockets.createIoHandlerFactory()) {
-            @Override
-            protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-                return new ShortTurnEventLoop(this, executor, factory);
-            }
-        };
+    private IoEventLoop createThread(String name) {
+        var group =
+                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name), Sockets.createIoHandlerFactory()) {
+                    @Override
+                    protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
+                        return new ShortTurnEventLoop(this, executor, factory);
+                    }
+                };
         threadGroups.add(group);
         return group.next();
     }

@@ -234,7 +234,7 @@ public final class WriteAheadLog {
         long batchEndOffset = endOffset;
         pendingRecords = new ArrayList<>();
         context.loop()
-                .runWithLowLatency(
+                .runInBackground(
                         () -> {
                             writer.writeDurably(batch);
                             return batchEndOffset;
