@@ -47,15 +47,38 @@ took 74.3 s before and 71.8 s after, with a highest age of 9.3 s in both.
 Rejected on paper: a deeper bucket, which gives heavy writers the same burst and still slows light ones; and exempting resumed
 deltas, which leaves the first cause. A group that is catching up at over 80% of its delivery rate is still paced.
 
-## Disabling each write-side mechanism
+## Disabling each mechanism
 
-This is incomplete. No mechanism was shown to change nothing, so none was deleted on these grounds.
+One run for each figure, unless two are given, at load averages of 37 to over 200. **A latency difference below a factor of 3 proves
+little there.** No mechanism was shown to change nothing, so none was deleted.
 
-| Disabled | Result |
-|---|---|
-| `WriteThrottle` | In `MirrorModel`, a writer at 20 times the link's rate reaches an age of 119 s in 120 s, with an RPO of 60 s |
-| The limit on uncommitted bytes | Not rerun. [Earlier](storage-write-path.md), the neighbours' p99 was 88 ms without it and 27 ms with it |
-| Held acknowledgements | Not rerun. This is the planted bug `acknowledgement-beyond-rpo` |
-| The rate by the store's backlog | Not measured. It needs sustained writes on a real disk |
-| `PartialBlockPrefetch` | Not measured. It needs a cold page cache |
-| `MemoryBudget`, `RunningCalls`, `Outbox` | Not measured. They bound memory during a stall |
+| Disabled | Workload | Figure | With it | Without |
+|---|---|---|---|---|
+| `MemoryBudget` | One client pipelines 1 MiB writes to a stalled group | Accepted | 51 MiB | 1,800 MiB, then `OutOfMemoryError` |
+| `WriteThrottle` | `bench overload --rpo 12s --duration 25s --heavy 3 --light 4` | Longest write; highest age | 0.18 s; 5.1 s | 16.7 s; 25.4 s |
+| `Outbox`'s window | A follower returns 700 MiB behind | Highest resident memory; connections closed by overflow | 0.7 GB; 0 | 1.3 GB; 2 |
+| Uncommitted bytes | `bench write --rows fairness`, beside the sequential writer | Light writers' p99; writes a second | 39, 40 ms; 65, 64 | 84, 58 ms; 26, 47 |
+| | | The sequential writer, MB/s | 122, 120 | 200, 285 |
+| `HandoverPacer` | `bench fleet`, with the next row | Longest write during a stop | 0.16 s | 1.49 s |
+| `PrimaryTicker`'s idle interval | `bench fleet` | Idle CPU | 5.3% | 19.7% |
+| `ShortTurnEventLoop` | The fairness row | Light writers' p99 | 39, 40 ms | 40, 85 ms: inconclusive |
+| `PartialBlockPrefetch` | 512-byte random writes, while the page cache is evicted | Their rate; light writers' p99 | 1,072; 66 ms | 603; 122 ms: inconclusive |
+| `PermitQueue`, with `Outbox`'s window | A wiped node with 200 groups and 1.5 GB | Rebuild; connections closed by overflow | 13 s; 0 | 22 s; 6 |
+| The rate by the store's backlog | `bench write --rows random_write --disks 4 --disk-size 64MiB --runtime 25s` | Writes a second; p99 | 6,843; 82 ms | 4,648; 150 ms: inconclusive |
+| `ShardLoad`'s pace | The same | | | 6,531; 81 ms: inconclusive |
+| `GarbageFiles`' duty cycle | The same | | | 2,886; 192 ms: inconclusive |
+
+The last three runs had the same write amplification of 3.2, so they were too short to start a rewrite, and show only the machine's noise.
+
+Not run: `RunningCalls`, `DeferredTasks`, `ScanQueue`, `Scrubber`, `CopySender`'s window and the wait for space. Held acknowledgements and
+`CloneRequests` carry promises, and have planted bugs instead.
+
+## Stalls after a heal, against 0.1.0
+
+The workload is that of the section above. The twelve clusters ran at the same time on an otherwise idle 32-core machine, on tmpfs, and were
+started alternately.
+
+| Longest write after the heal, s | 0.1.0 | Now |
+|---|---|---|
+| Cut of 80 s with a delta in flight, 100 Mb/s | 6.45, 6.15, 6.62 | 0.03, 0.05, 0.02 |
+| Cut of 20 s, 40 Mb/s | 4.50, 5.54, 4.89 | 0.05, 0.04, 0.05 |

@@ -34,10 +34,13 @@ monotonic clocks already agreed, so this gain is not measured. The two 100 ms ti
   a failover, where 1.75 s did before.
 - A reply can wait 500 ms for its packet. A stalled loop of a running process is suspected that much later by an idle peer.
 
-## A wrong guess
+## Two faults of the first versions
 
 At 500 ms, a late reply first made the next request direct *instead of* batched. That gap made a later reply late too, so an idle
 pair sent a direct request every second for ever. `BatchedHeartbeatTest` showed it. Direct requests are now additional.
+
+`FailoverTest` then showed an isolated follower deposing a healthy primary. Its peers' last replies had arrived in different ticks, so for a
+moment it suspected the primary but not the third replica. A takeover now needs a reply within the last five ticks.
 
 ## Measurements
 
