@@ -32,6 +32,24 @@ final class BatchedHeartbeatTest extends GroupFixture {
     }
 
     @Test
+    void replyThatWaitedDuringAPauseGrantsNoLease() {
+        ReplicaNode paused = region.getNode("n1");
+        region.hideTermsFrom(paused);
+        paused.getLoop().pause();
+        region.getScheduler().runFor(Duration.ofMillis(1200));
+        region.isolateNode("n1");
+        runForSeconds(3);
+        region.commitWrites(groupId, 1);
+
+        paused.getLoop().resume();
+        region.getScheduler().runFor(Duration.ofMillis(300));
+        paused.findStateMachine(groupId).readUnderLease();
+        runForSeconds(1);
+
+        assertThat(history.getReadCount()).isZero();
+    }
+
+    @Test
     void writeMovesHeartbeatsToTheConnectionOfTheShard() {
         var recorder = new MessageRecorder(region.getFabric());
 
