@@ -18,6 +18,7 @@ import dev.custody.model.RegionPair;
 import dev.custody.transport.Message;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -92,7 +93,7 @@ final class PeerLossScenario {
                 && remaining.awaitStatus(groupName).deleted()) {
             recoverDeletedGroup(active, expected);
         } else {
-            checkDisksInclude(expected);
+            checkDisksInclude(active.equals(lost) ? findRecoverySource(backups).orElse(expected) : expected);
         }
 
         if (findUnrefusedJob(changeJobs, JobAction.PAUSE_MIRROR) != null && active.equals(remaining)) {
@@ -109,6 +110,15 @@ final class PeerLossScenario {
                         && !(job.isFinished() && RegionRecord.getResult(job).outcome() == Outcome.REFUSED))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** The former standby may have recovered the deleted group from one of its own backups, which replaces the content. */
+    private Optional<Version> findRecoverySource(BackupCatalog backups) {
+        return remaining.operator().listJobs().stream()
+                .filter(job -> groupName.equals(RegionRecord.getTarget(job).newGroup()) && RegionRecord.hasActed(job))
+                .map(job -> backups.getContent(RegionRecord.getTarget(job).backupId())
+                        .version())
+                .findFirst();
     }
 
     private void checkDisksInclude(Version expected) {
