@@ -21,9 +21,13 @@ final class HeartbeatMailbox {
         unsentMessages.add(encodedMessage);
     }
 
-    /** Must be called once in each tick of the heartbeat loop. */
-    synchronized ShardHeartbeat takeHeartbeat() {
+    /** Records a tick of the heartbeat loop, and returns whether messages are waiting. */
+    synchronized boolean recordHeartbeatTick() {
         localSilentTicks = Math.min(localSilentTicks + 1, Ticks.IDLE_TIMEOUT);
+        return !unsentMessages.isEmpty();
+    }
+
+    synchronized ShardHeartbeat takeHeartbeat() {
         var heartbeat = new ShardHeartbeat(localSilentTicks, List.copyOf(unsentMessages));
         unsentMessages.clear();
         return heartbeat;

@@ -110,15 +110,17 @@ final class HeartbeatPeer {
     }
 
     private void sendHeartbeatIfDue() {
-        List<ShardHeartbeat> shards = new ArrayList<>(Shards.COUNT);
         boolean isDue = ++ticksSinceSend >= Ticks.HEARTBEAT_INTERVAL;
         for (HeartbeatMailbox mailbox : mailboxes) {
-            shards.add(mailbox.takeHeartbeat());
-            isDue |= ticksSinceSend >= Ticks.BATCH_INTERVAL
-                    && !shards.getLast().messages().isEmpty();
+            isDue |= mailbox.recordHeartbeatTick() && ticksSinceSend >= Ticks.BATCH_INTERVAL;
         }
+        if (!isDue) {
+            return;
+        }
+        List<ShardHeartbeat> shards =
+                mailboxes.stream().map(HeartbeatMailbox::takeHeartbeat).toList();
         Connection connection = dialer.isConnected() ? dialer.findConnection() : confirmedConnection;
-        if (isDue && connection != null) {
+        if (connection != null) {
             ticksSinceSend = 0;
             connection.sendFrame(
                     CODEC.encodeValue(new NodeHeartbeat(shards), Frames.MAX_BODY_BYTES, Frames::allocateFrame));

@@ -6,6 +6,8 @@ import dev.custody.replication.ReplicationMessage.LeaseRequest;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BatchedHeartbeatTest extends GroupFixture {
     @Test
@@ -31,8 +33,10 @@ final class BatchedHeartbeatTest extends GroupFixture {
         return recorder;
     }
 
-    @Test
-    void replyThatWaitedDuringAPauseGrantsNoLease() {
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 1100, 1200, 1300, 1400})
+    void replyThatWaitedDuringAPauseGrantsNoLease(int pauseStartMillis) {
+        region.getScheduler().runFor(Duration.ofMillis(pauseStartMillis));
         ReplicaNode paused = region.getNode("n1");
         region.hideTermsFrom(paused);
         paused.getLoop().pause();

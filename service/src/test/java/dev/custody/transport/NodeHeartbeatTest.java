@@ -37,6 +37,8 @@ final class NodeHeartbeatTest {
     @Test
     void deliversBatchedMessagesInBothDirectionsWhenTheReceiverAsks() {
         checkBatchedDelivery(first, second);
+        // This message directly follows a heartbeat, and so waits through a tick without one.
+        checkBatchedDelivery(first, second);
         checkBatchedDelivery(second, first);
     }
 
