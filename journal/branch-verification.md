@@ -14,7 +14,8 @@ from its rules and its public status.
 - **Messages.** Keeping every message in the network forever multiplies the states by the subsets of messages. Instead any number
   arrive at once or never, and a bounded number arrive arbitrarily late. One late message was enough for every counterexample.
 - **Features.** Releases, restores, losses, discards, copies and partial deltas are switches. Six combinations have 0.4 to 0.9
-  million states each. Compiling the 22 variants without a rule takes longer than all the searches.
+  million states each. Compiling the 22 variants without a rule takes longer than all the searches. A search with every
+  switch on had no violation in 186 million hashed states, and was stopped unfinished after 18 minutes on a loaded machine.
 
 | First draft | Counterexample | Rule now |
 |---|---|---|
@@ -59,4 +60,14 @@ descends from the fork to which the survivor returned. The test is that the resu
 that the survivor lacked at that epoch.
 
 With 2 MiB disks, no delta exceeded 6.3 MB. `--disk-size 32MiB --groups 2` gave deltas of 121 MB, and 64 MiB with three groups
-188 MB, for 12 GB of files.
+188 MB, for 12 GB of files. Under a load average of 200, the former reached 62 MB.
+
+| Planted bug, one run each on a loaded machine | Violated promises |
+|---|---|
+| `stale-branch-adopted` | `EXACT_ADOPTION` (6), `HONEST_LAG`, `RECOVERY` |
+| `branch-reaches-live-disks` | `FRESH_READ` (5,090), `CRASH_CONSISTENCY`, `EXACT_BACKUP` and three more |
+| `branch-age-omits-unsent-snapshots` | `HONEST_BRANCH_AGE` (20) |
+| `second-copy-omits-branch` | `KEPT_BACKUP` (36) |
+| `payload-of-later-entry`, with 32 MiB disks, two runs | `CRASH_CONSISTENCY` (2 and 4) |
+
+The last corrupts only a follower's copy, so the checker finds it only if a fault then makes that follower primary.
