@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param checkpointBytes the log growth that starts a checkpoint
  * @param checkpointInterval the longest time that a change waits for a checkpoint to start
  * @param runSegmentBlockCount the most data blocks or extents in one segment of a run
- * @param cacheBytes the heap for unapplied entries; the indexes of runs get half as much again, up to 32 MiB
+ * @param cacheBytes the heap for unapplied entries
  * @param maxArchiveBytes the most log that one group retains
  * @param reservedBytes the free space kept for checkpoints, up to an eighth of the volume
  * @param scrubInterval the pause between two passes of the scrub, and before the first
@@ -83,8 +83,9 @@ public record StorageOptions(
                 byteCount);
     }
 
+    /** The indexes of runs get the same share of the heap as the groups' states, unless the caches are scaled down. */
     public long computeIndexCacheBytes() {
-        return Math.min(cacheBytes, DEFAULT.cacheBytes) / 2;
+        return cacheBytes < DEFAULT.cacheBytes ? cacheBytes / 2 : Math.max(DEFAULT.cacheBytes / 2, maxStateBytes);
     }
 
     /** Returns the zeroes written ahead of small batches in the log; none if segments are too short to gain. */

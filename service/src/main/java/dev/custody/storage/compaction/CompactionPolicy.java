@@ -39,7 +39,7 @@ record CompactionPolicy(long minSliceBytes) {
      * minCount} series. Sizes then at least double with age, which keeps the file count logarithmic and the space near
      * twice the distinct blocks.
      */
-    List<Run> selectRuns(List<Run> runs, int minCount) {
+    List<Run> selectRuns(List<Run> runs, int minCount, long maxBytes) {
         List<Series> allSeries = listSeries(runs);
         long newerBytes = Run.sumBytes(runs);
         for (int index = 0; index + minCount <= allSeries.size(); index++) {
@@ -48,7 +48,9 @@ record CompactionPolicy(long minSliceBytes) {
             List<Series> newerSeries = allSeries.subList(index + 1, allSeries.size());
             boolean hasFanIn = newerSeries.size() >= MAX_UNMERGED_RUN_COUNT
                     && STANDALONE_FAN_IN * series.byteCount() <= newerBytes;
-            if (hasFanIn || (series.byteCount() <= newerBytes && !isStandalone(series, newerSeries))) {
+            boolean isWorthMerging =
+                    hasFanIn || (series.byteCount() <= newerBytes && !isStandalone(series, newerSeries));
+            if (isWorthMerging && series.byteCount() + newerBytes <= maxBytes) {
                 return runs.subList(series.firstIndex(), runs.size());
             }
         }

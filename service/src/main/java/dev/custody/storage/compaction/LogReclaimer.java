@@ -83,6 +83,10 @@ public final class LogReclaimer {
         queue.addRewrite(rewrite);
     }
 
+    long getPendingBytes() {
+        return queue.getPendingBytes();
+    }
+
     /** See {@link ShardStore#measureBacklog}. */
     double measureBacklog() {
         double maxExcessBytes =

@@ -56,6 +56,7 @@ public final class Maintenance {
     private final LogReclaimer reclaimer;
     private final RewriteQueue smallRewrites;
     private final RewriteQueue largeRewrites;
+    private final FoldDebt foldDebt;
     private final BulkIndexMerger indexMerger;
 
     /** The groups whose fold or compaction waits until the disk has more time. */
@@ -74,6 +75,7 @@ public final class Maintenance {
         this.context = context;
         this.load = load;
         this.groups = groups;
+        foldDebt = new FoldDebt(context.options().checkpointBytes());
         WriteAheadLog writeAheadLog = load.writeAheadLog();
         reclaimer = new LogReclaimer(context, writeAheadLog, load, this::planLogReclaim, this::completeRewrite);
         indexMerger = new BulkIndexMerger(context);
@@ -96,10 +98,13 @@ public final class Maintenance {
         context.loop().scheduleRepeatedly(CHECK_INTERVAL, this::runPeriodicCheck);
     }
 
-    /** Besides the log's, a shortage of space is a backlog: slower writers give rewrites the time to free some. */
+    /** Besides the log's, a shortage of space and the {@link FoldDebt} are backlogs: slower writers give rewrites time. */
     public double measureBacklog() {
         double shortage = 1 - load.computeHeadroom() / SpaceMonitor.SPARE_FILE_HEADROOM;
-        return Math.max(reclaimer.measureBacklog(), Math.min(shortage, MAX_SHORTAGE_BACKLOG));
+        updateFoldDebt();
+        return Math.max(
+                reclaimer.measureBacklog(),
+                Math.min(Math.max(shortage, foldDebt.measureBacklog()), MAX_SHORTAGE_BACKLOG));
     }
 
     public LogReclaimer getReclaimer() {
@@ -108,6 +113,7 @@ public final class Maintenance {
 
     /** A group waits for its turn unplanned, because a later plan merges more runs and skips more overwritten blocks. */
     public void planPackedRewrites(RewriteTarget group) {
+        foldDebt.updateUsage(group);
         unplannedGroups.add(group);
         planWaitingGroups();
     }
@@ -125,10 +131,12 @@ public final class Maintenance {
         }
         RewritePlanner planner = group.getPlanner();
         boolean defersBulkRuns = defersBulkRuns(group);
+        boolean requiresFold = foldDebt.requiresFold(group) && group.allowsFolds() && !load.yieldsToBulkTransfer();
         for (RewriteTask task : planner.planPackedRewrites(
                 selectMovableRuns(defersBulkRuns),
-                runs -> group.allowsFolds() && (RewritePlanner.isDense(runs) || allowsScatteredFolds()),
-                prefersBandwidthToSpace() ? BUSY_MIN_COMPACTED_RUN_COUNT : RewritePlanner.MIN_COMPACTED_RUN_COUNT)) {
+                runs -> group.allowsFolds() && (RewritePlanner.isDense(runs) || allowsScatteredFolds() || requiresFold),
+                prefersBandwidthToSpace() ? BUSY_MIN_COMPACTED_RUN_COUNT : RewritePlanner.MIN_COMPACTED_RUN_COUNT,
+                requiresFold ? foldDebt.computeMaxCompactionBytes() : Long.MAX_VALUE)) {
             addRewrite(group, task);
         }
         if (defersBulkRuns) {
@@ -186,14 +194,23 @@ public final class Maintenance {
         boolean isUrgent = load.allowsFullSpeed(remainingBytes)
                 || load.computeHeadroom() < LOW_HEADROOM
                 || bulkRunBytes > MAX_BULK_CHECKPOINT_COUNT * context.options().checkpointBytes();
-        return isUrgent ? Pace.FULL_STEP : load.choosePace(queue, maxPackedRunCount);
+        updateFoldDebt();
+        return isUrgent || foldDebt.requiresStep() ? Pace.FULL_STEP : load.choosePace(queue, maxPackedRunCount);
+    }
+
+    private void updateFoldDebt() {
+        foldDebt.recordProgress(
+                load.writeAheadLog().getEndOffset(),
+                smallRewrites.getFoldedBytes() + largeRewrites.getFoldedBytes(),
+                reclaimer.getPendingBytes() + smallRewrites.getPendingBytes() + largeRewrites.getPendingBytes(),
+                !(smallRewrites.isEmpty() && largeRewrites.isEmpty()) && !load.yieldsToBulkTransfer());
     }
 
     private GarbageFiles.Policy chooseGarbagePolicy() {
         if (load.computeHeadroom() < LOW_HEADROOM) {
             return GarbageFiles.Policy.DELETE_AT_ONCE;
         }
-        return prefersBandwidthToSpace() ? GarbageFiles.Policy.REUSE_RUNS : GarbageFiles.Policy.DELETE_SLOWLY;
+        return GarbageFiles.Policy.DELETE_SLOWLY;
     }
 
     private void runPeriodicCheck() {
@@ -215,7 +232,8 @@ public final class Maintenance {
                 unplannedGroups.add(group);
             }
         }
-        if (allowsScatteredFolds()) {
+        foldDebt.removeRetiredGroups();
+        if (allowsScatteredFolds() || (foldDebt.requiresFolds() && !load.yieldsToBulkTransfer())) {
             unplannedGroups.addAll(deferredGroups);
             deferredGroups.clear();
         }

@@ -116,6 +116,15 @@ final class Rewrite {
         return outcome == null ? Math.max(0, inputBytes - cursor.getPassedBytes()) : 0;
     }
 
+    /** Returns by how much the progress of an unfinished rewrite will change the size of the group's packed runs. */
+    long estimatePackedByteChange() {
+        if (outcome != null || task instanceof RewriteTask.CopyOut) {
+            return 0;
+        }
+        long consumedBytes = task.inputs().getFirst().isPacked() ? cursor.getPassedBytes() : 0;
+        return (task instanceof RewriteTask.Fold ? 0 : writtenBytes) - consumedBytes;
+    }
+
     /** Returns the parts of the inputs that a finished slice has left. */
     List<Run> listRemainders() {
         return split.upperRuns();

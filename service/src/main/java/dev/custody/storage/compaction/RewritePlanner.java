@@ -1,5 +1,6 @@
 package dev.custody.storage.compaction;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.storage.Layers;
@@ -103,7 +104,10 @@ public final class RewritePlanner {
 
     /** Plans the folds, copy-outs and compactions of packed runs. Only those that {@code isMovable} accepts are copied. */
     List<RewriteTask> planPackedRewrites(
-            Predicate<Run> isMovable, Predicate<List<Run>> isFoldAffordable, int minCompactedCount) {
+            Predicate<Run> isMovable,
+            Predicate<List<Run>> isFoldAffordable,
+            int minCompactedCount,
+            long maxCompactedBytes) {
         List<RewriteTask> tasks = new ArrayList<>();
         List<Run> foldedRuns = listFoldableRuns(isMovable);
         if (!foldedRuns.isEmpty() && isFoldAffordable.test(foldedRuns)) {
@@ -114,7 +118,7 @@ public final class RewritePlanner {
         Predicate<Run> isMergeable = isMovable.and(run -> !waitingRuns.contains(run));
         for (LayerImage layer : tree.listImages()) {
             for (List<Run> sequence : listUnclaimedSequences(layer.runs(), isMergeable)) {
-                addCompaction(tasks, compactionPolicy.selectRuns(sequence, minCompactedCount));
+                addCompaction(tasks, compactionPolicy.selectRuns(sequence, minCompactedCount, maxCompactedBytes));
             }
             if (layer.link().parentLayerId() != Layers.EMPTY) {
                 tasks.addAll(planErasedRuns(layer.runs(), isMergeable));
@@ -139,6 +143,13 @@ public final class RewritePlanner {
 
     boolean isClaimed(Run run) {
         return claimedRuns.contains(run);
+    }
+
+    FoldDebt.Usage measureUsage() {
+        List<Run> runs = tree.listPathRuns(foldTargetSource.getAsLong()).stream()
+                .filter(Run::isPacked)
+                .toList();
+        return new FoldDebt.Usage(tree.getBase().dataBlockCount() * BLOCK_BYTES, Run.sumBytes(runs));
     }
 
     boolean hasFoldableRuns() {
@@ -235,7 +246,7 @@ public final class RewritePlanner {
             addCompaction(
                     tasks,
                     compactionPolicy
-                            .selectRuns(sequence.reversed(), MIN_COMPACTED_UNDO_RUN_COUNT)
+                            .selectRuns(sequence.reversed(), MIN_COMPACTED_UNDO_RUN_COUNT, Long.MAX_VALUE)
                             .reversed());
         }
         return tasks;

@@ -3,6 +3,7 @@ package dev.custody.storage.compaction;
 import dev.custody.runtime.flow.DutyCycle;
 import dev.custody.storage.file.OutputFiles;
 import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.layer.RewriteTask;
 import dev.custody.storage.log.WriteAheadLog;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -36,6 +37,8 @@ final class RewriteQueue {
     private final Queue<Rewrite> rewrites = new ArrayDeque<>();
     private Step lastStep = new Step(Long.MIN_VALUE, Long.MIN_VALUE, 0, 0);
     private long remainingBytes;
+    private long foldedBytes;
+    private long pendingBytes;
     private boolean running;
 
     RewriteQueue(
@@ -67,6 +70,16 @@ final class RewriteQueue {
         return remainingBytes;
     }
 
+    /** Returns all the input that this queue's folds have ever passed. */
+    long getFoldedBytes() {
+        return foldedBytes;
+    }
+
+    /** See {@link Rewrite#estimatePackedByteChange}; the sum for the unfinished rewrites. */
+    long getPendingBytes() {
+        return pendingBytes;
+    }
+
     Step getLastStep() {
         return lastStep;
     }
@@ -91,10 +104,18 @@ final class RewriteQueue {
         long startMillis = context.loop().getMonotonicMillis();
         long startLogOffset = writeAheadLog.getEndOffset();
         long previousBytes = sumRemainingBytes(candidates);
+        List<Rewrite> folds = candidates.stream()
+                .filter(rewrite -> rewrite.getTask() instanceof RewriteTask.Fold)
+                .toList();
+        long previousFoldBytes = sumRemainingBytes(folds);
         candidates.stream().filter(Rewrite::isObsolete).forEach(Rewrite::cancel);
         context.loop().runInBackground(() -> writeStep(candidates, pace), costBytes -> {
             lastStep = new Step(startMillis, context.loop().getMonotonicMillis(), startLogOffset, costBytes);
             remainingBytes -= previousBytes - sumRemainingBytes(candidates);
+            foldedBytes += previousFoldBytes - sumRemainingBytes(folds);
+            pendingBytes = candidates.stream()
+                    .mapToLong(Rewrite::estimatePackedByteChange)
+                    .sum();
             while (!rewrites.isEmpty() && rewrites.element().getOutcome() != null) {
                 onEnd.accept(rewrites.remove());
             }

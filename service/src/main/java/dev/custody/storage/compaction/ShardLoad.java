@@ -69,9 +69,13 @@ public record ShardLoad(
     }
 
     /** Work that nothing waits for leaves the disk to a resync or a seeding, unless space is short. */
+    boolean yieldsToBulkTransfer() {
+        return hasBulkTransfer() && hasSpareSpace();
+    }
+
     boolean allowsIdleStep(RewriteQueue queue) {
         long nowMillis = context.loop().getMonotonicMillis();
-        return queue.getLastStep().hasPauseEnded(nowMillis) && !(hasBulkTransfer() && hasSpareSpace());
+        return queue.getLastStep().hasPauseEnded(nowMillis) && !yieldsToBulkTransfer();
     }
 
     /** Rewrites free the space of overwritten blocks, so a shortage of it speeds them up too. */

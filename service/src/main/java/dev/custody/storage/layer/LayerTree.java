@@ -148,6 +148,13 @@ public final class LayerTree {
         return List.copyOf(getRoot().runs);
     }
 
+    /** Lists the runs from the root down to {@code layerId}, or those of the root if there is no such layer. */
+    public List<Run> listPathRuns(long layerId) {
+        return layers.getOrDefault(layerId, getRoot()).listPath().stream()
+                .flatMap(layer -> layer.runs.stream())
+                .toList();
+    }
+
     /**
      * Returns the next copy-out that brings the base closer to the content of {@code targetLayerId}, or null if there is
      * none or no such layer. Any prefix of its inputs makes a valid task too.

@@ -21,7 +21,7 @@ class CompactionPolicyTest {
         long copiedBlockCount = 0;
         for (long index = 0; index < writtenRunCount; index++) {
             runs.add(createRun(index * RUN_BLOCK_COUNT, (index + 1) * RUN_BLOCK_COUNT));
-            List<Run> inputs = POLICY.selectRuns(runs, RewritePlanner.MIN_COMPACTED_RUN_COUNT);
+            List<Run> inputs = POLICY.selectRuns(runs, RewritePlanner.MIN_COMPACTED_RUN_COUNT, Long.MAX_VALUE);
             if (!inputs.isEmpty()) {
                 Run output = createRun(
                         inputs.getFirst().startAddress(), inputs.getLast().endAddress());
@@ -41,7 +41,7 @@ class CompactionPolicyTest {
                 .mapToObj(index -> createRun(index * RUN_BLOCK_COUNT, (index + 1) * RUN_BLOCK_COUNT))
                 .toList();
 
-        assertThat(POLICY.selectRuns(runs, RewritePlanner.MIN_COMPACTED_RUN_COUNT))
+        assertThat(POLICY.selectRuns(runs, RewritePlanner.MIN_COMPACTED_RUN_COUNT, Long.MAX_VALUE))
                 .isEmpty();
     }
 
@@ -54,7 +54,7 @@ class CompactionPolicyTest {
         runs.add(createRun(1, 2));
 
         assertThat(policy.countSeries(runs)).isEqualTo(2);
-        assertThat(policy.selectRuns(runs, 2)).isEmpty();
+        assertThat(policy.selectRuns(runs, 2, Long.MAX_VALUE)).isEmpty();
     }
 
     private static Run createRun(long startAddress, long endAddress) {

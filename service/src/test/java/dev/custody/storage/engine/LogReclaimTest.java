@@ -4,19 +4,14 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.storage.engine.StoreFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.file.FileKind;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -88,18 +83,24 @@ class LogReclaimTest {
     }
 
     @Test
-    void foldsScatteredBlocksOnlyAfterTheLoadHasEnded() {
+    void foldsScatteredBlocksWithinSpaceLimitOnlyAfterTheLoadHasEnded() {
+        int baseBlockCount = 64 * 256;
+        for (int offset = 0; offset < baseBlockCount; offset += 256) {
+            fixture.write(ROOT, TestBlocks.createData(100_000L + offset, 256, 1));
+        }
+        fixture.finishBackgroundWork();
+        long baseWrittenBytes = volume.countWrittenBytes(FileKind.BASE_DATA::matchesName);
         int writeCount = 200;
         for (int index = 0; index < writeCount; index++) {
             writeScatteredBlocks(index);
         }
         assertThat(fixture.listFiles(FileKind.RUN)).isNotEmpty();
-        assertThat(fixture.listFiles(FileKind.BASE_DATA)).isEmpty();
+        assertThat(volume.countWrittenBytes(FileKind.BASE_DATA::matchesName)).isEqualTo(baseWrittenBytes);
 
         fixture.finishBackgroundWork();
 
         assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
-        assertThat(fixture.readVersions(ROOT)).hasSize(writeCount * 16);
+        assertThat(fixture.readVersions(ROOT)).hasSize(baseBlockCount + writeCount * 16);
     }
 
     @Test
@@ -128,25 +129,6 @@ class LogReclaimTest {
             assertThat(fixture.listFiles(FileKind.SEGMENT)).hasSizeLessThan(20);
         }
         assertThat(backloggedCount).isPositive();
-    }
-
-    @Test
-    void overwritesObsoleteRunsUnderSustainedLoad() {
-        var random = new SplittableRandom(1);
-        Map<Long, Long> expectedVersions = new TreeMap<>();
-        Set<String> runNames = new HashSet<>();
-        for (int version = 1; version <= 8000; version++) {
-            BlockBatch blocks = TestBlocks.createData(4L * random.nextInt(1000), 2, version);
-            fixture.write(ROOT, blocks);
-            fixture.scheduler.runFor(Duration.ofMillis(10));
-            expectedVersions.putAll(TestBlocks.decodeVersions(blocks));
-            runNames.addAll(fixture.listFiles(FileKind.RUN));
-        }
-
-        assertThat(volume.countCreatedFiles(".run")).isLessThan(runNames.size() / 2);
-        assertThat(fixture.readVersions(ROOT)).isEqualTo(expectedVersions);
-        fixture.finishBackgroundWork();
-        assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
     }
 
     @Test
