@@ -116,6 +116,10 @@ final class Rewrite {
         return outcome == null ? Math.max(0, inputBytes - cursor.getPassedBytes()) : 0;
     }
 
+    long countFoldedBytes() {
+        return task instanceof RewriteTask.Fold ? cursor.getPassedBytes() : 0;
+    }
+
     /** Returns by how much the progress of an unfinished rewrite will change the size of the group's packed runs. */
     long estimatePackedByteChange() {
         if (outcome != null || task instanceof RewriteTask.CopyOut) {
@@ -195,8 +199,7 @@ final class Rewrite {
                 split = RunSplit.splitRuns(context, task.inputs(), scan.getAddress());
                 outcome = destination.finisher().get();
             }
-            long seekCount =
-                    (task instanceof RewriteTask.Compaction ? 0 : step.extents().size()) + (isFirstBatch ? 4L : 1L);
+            long seekCount = task.countSeeks(step.extents().size()) + (isFirstBatch ? 4L : 1L);
             return (dataBlockCount + seekCount * RewriteTask.SEEK_BLOCK_COUNT) * BLOCK_BYTES;
         } catch (CorruptDataException damage) {
             outcome = new Outcome.Failed(damage);

@@ -25,7 +25,7 @@ public final class RewritePlanner {
     private static final int FREE_EXTENT_COUNT = 16;
 
     /** Undo runs are disjoint and seldom read, so they are merged only to bound their count. */
-    private static final int MIN_COMPACTED_UNDO_RUN_COUNT = 12;
+    private static final int MIN_COMPACTED_UNDO_RUN_COUNT = 24;
 
     /** A layer's undo runs are all merged once this fraction of them may be obsolete. */
     private static final int OBSOLETE_UNDO_DIVISOR = 8;

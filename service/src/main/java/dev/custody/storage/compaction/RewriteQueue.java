@@ -3,7 +3,6 @@ package dev.custody.storage.compaction;
 import dev.custody.runtime.flow.DutyCycle;
 import dev.custody.storage.file.OutputFiles;
 import dev.custody.storage.file.StorageContext;
-import dev.custody.storage.layer.RewriteTask;
 import dev.custody.storage.log.WriteAheadLog;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -104,15 +103,12 @@ final class RewriteQueue {
         long startMillis = context.loop().getMonotonicMillis();
         long startLogOffset = writeAheadLog.getEndOffset();
         long previousBytes = sumRemainingBytes(candidates);
-        List<Rewrite> folds = candidates.stream()
-                .filter(rewrite -> rewrite.getTask() instanceof RewriteTask.Fold)
-                .toList();
-        long previousFoldBytes = sumRemainingBytes(folds);
+        long previousFoldedBytes = sumFoldedBytes(candidates);
         candidates.stream().filter(Rewrite::isObsolete).forEach(Rewrite::cancel);
         context.loop().runInBackground(() -> writeStep(candidates, pace), costBytes -> {
             lastStep = new Step(startMillis, context.loop().getMonotonicMillis(), startLogOffset, costBytes);
             remainingBytes -= previousBytes - sumRemainingBytes(candidates);
-            foldedBytes += previousFoldBytes - sumRemainingBytes(folds);
+            foldedBytes += sumFoldedBytes(candidates) - previousFoldedBytes;
             pendingBytes = candidates.stream()
                     .mapToLong(Rewrite::estimatePackedByteChange)
                     .sum();
@@ -134,6 +130,10 @@ final class RewriteQueue {
         }
         OutputFiles.syncAll(context.volume(), outputs);
         return costBytes;
+    }
+
+    private static long sumFoldedBytes(List<Rewrite> rewrites) {
+        return rewrites.stream().mapToLong(Rewrite::countFoldedBytes).sum();
     }
 
     private static long sumRemainingBytes(List<Rewrite> rewrites) {

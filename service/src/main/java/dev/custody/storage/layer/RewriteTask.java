@@ -12,6 +12,9 @@ public sealed interface RewriteTask {
     /** A scattered write takes a disk about as long as this many adjacent blocks. */
     int SEEK_BLOCK_COUNT = 16;
 
+    /** A scattered read is cheaper: it may be cached, and no sync of the log waits for it. */
+    int READS_PER_SEEK = 8;
+
     List<Run> inputs();
 
     /** The task skips the addresses of these runs, which take precedence over its output. */
@@ -23,11 +26,18 @@ public sealed interface RewriteTask {
         return Stream.of(inputs(), masks(), rootRuns).flatMap(List::stream).toList();
     }
 
+    /** Returns the cost of the base's accesses for {@code extentCount} extents, in scattered writes. */
+    default long countSeeks(long extentCount) {
+        return switch (this) {
+            case Fold _ -> extentCount;
+            case CopyOut _ -> extentCount / READS_PER_SEEK;
+            case Compaction _ -> 0;
+        };
+    }
+
     /** Returns an upper bound on the disk's work, in bytes of sequential writing. */
     default long estimateCostBytes() {
-        long seekCount =
-                this instanceof Compaction ? 0 : Run.sumChanges(inputs()).extentCount();
-        return Run.sumBytes(inputs()) + seekCount * SEEK_BLOCK_COUNT * BLOCK_BYTES;
+        return Run.sumBytes(inputs()) + countSeeks(Run.sumChanges(inputs()).extentCount()) * SEEK_BLOCK_COUNT * BLOCK_BYTES;
     }
 
     /**

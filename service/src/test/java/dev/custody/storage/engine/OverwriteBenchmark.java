@@ -1,5 +1,6 @@
 package dev.custody.storage.engine;
 
+import java.util.Collections;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.storage.engine.StoreFixture.GROUP_ID;
 import static dev.custody.storage.engine.StoreFixture.ROOT;
@@ -34,7 +35,7 @@ import java.util.stream.IntStream;
 public final class OverwriteBenchmark {
     private static final int BLOCKS_PER_MIB = 256;
     private static final int WRITES_PER_SYNC = 256;
-    private static final int READ_COUNT = 400_000;
+    private static final int READS_PER_SYNC = 16;
     private static final long SECOND_NANOS = 1_000_000_000;
 
     /** The rate at which a node admits a group's writes when the backlog is one half. */
@@ -100,11 +101,9 @@ public final class OverwriteBenchmark {
         measureWrites(secondCount);
         long writingPeakBytes = peakBytes.getAndSet(0);
         long stopBytes = measureSpace();
-        measureReads();
-        addFigure("reads_per_second", measureReads());
+        LockSupport.parkNanos(Long.getLong("custody.idleSeconds", 0) * SECOND_NANOS);
         retainedVersions.forEach(this::verifyLayer);
         verifyLayer(headLayerId, versions);
-        LockSupport.parkNanos(Long.getLong("custody.idleSeconds", 0) * SECOND_NANOS);
         isFinished = true;
         sampler.join();
         double dataMib = (double) countDistinctBlocks() / BLOCKS_PER_MIB;
@@ -123,6 +122,7 @@ public final class OverwriteBenchmark {
         long initialWrittenBytes = StorageBenchmark.readIoCounter("wchar");
         long startNanos = System.nanoTime();
         int batchCount = 0;
+ List<Long> readNanos = new ArrayList<>();
         for (long nowNanos = startNanos;
                 nowNanos - startNanos < secondCount * SECOND_NANOS;
                 nowNanos = System.nanoTime()) {
@@ -131,6 +131,10 @@ public final class OverwriteBenchmark {
             if (++batchCount % (256 / divisor) == 0) {
                 takeSnapshot();
             }
+            if (batchCount == versions.length / WRITES_PER_SYNC) {
+                addFigure("first_pass_writes_per_second", (double) versions.length * SECOND_NANOS / (double) (nowNanos - startNanos));
+            }
+            readNanos.add(measureReadNanos());
             double backlog = Math.min(0.99, shard.callOnLoop(shard.getStore()::measureBacklog));
             double delaySeconds = WRITES_PER_SYNC * BLOCK_BYTES / ADMITTED_BYTES_PER_SECOND * backlog / (1 - backlog);
             LockSupport.parkNanos(nowNanos + (long) (delaySeconds * SECOND_NANOS) - System.nanoTime());
@@ -139,6 +143,8 @@ public final class OverwriteBenchmark {
         System.err.println("writes in each second: " + Arrays.toString(writeCounts));
         Arrays.sort(writeCounts);
         addFigure("writes_per_second", writeCount / secondCount);
+        Collections.sort(readNanos);
+ addFigure("reads_per_second", (double) READS_PER_SYNC * SECOND_NANOS / readNanos.get(batchCount / 2));
         addFigure("median_second", writeCounts[secondCount / 2]);
         addFigure("slowest_second", writeCounts[0]);
         addFigure(
@@ -146,12 +152,12 @@ public final class OverwriteBenchmark {
                 (double) (StorageBenchmark.readIoCounter("wchar") - initialWrittenBytes) / writeCount / BLOCK_BYTES);
     }
 
-    private double measureReads() {
+    private long measureReadNanos() {
         return shard.callOnLoop(() -> {
             long startNanos = System.nanoTime();
-            random.ints(READ_COUNT, 0, versions.length)
+            random.ints(READS_PER_SYNC, 0, versions.length)
                     .forEach(address -> verifyBlocks(headLayerId, versions, address, 1));
-            return (double) READ_COUNT * SECOND_NANOS / (double) (System.nanoTime() - startNanos);
+return System.nanoTime() - startNanos;
         });
     }
 
