@@ -83,8 +83,7 @@ final class Rewrite {
             hold.addFiles(BlockSource.listFiles(copyOut.root().runs()));
         }
         inputBytes = Run.sumBytes(task.inputs());
-        // A run's indexes take under a thirty-second of its size.
-        output = new OutputFiles(context, inputBytes + inputBytes / 32);
+        output = new OutputFiles(context);
         cursor = new MaskingCursor(context, task.inputs(), task.masks());
         scan = createScan(cursor);
         destination = createDestination();
@@ -233,13 +232,10 @@ final class Rewrite {
                         step -> writer.writeBlocks(readBlocks(step)), () -> new Outcome.Folded(writer.finishBase()));
             }
             case RewriteTask.Compaction _, RewriteTask.CopyOut _ -> {
-                AppendFile file = new AppendFile(output, FileKind.RUN);
-                RunWriter writer = new RunWriter(file);
-                yield new Destination(step -> writer.writeBlocks(readBlocks(step)), () -> {
-                    List<Run> runs = writer.finishPackedRun();
-                    runs.forEach(run -> output.trimFile(run.fileName(), file.getLength()));
-                    return new Outcome.Written(runs);
-                });
+                RunWriter writer = new RunWriter(new AppendFile(output, FileKind.RUN));
+                yield new Destination(
+                        step -> writer.writeBlocks(readBlocks(step)),
+                        () -> new Outcome.Written(writer.finishPackedRun()));
             }
         };
     }

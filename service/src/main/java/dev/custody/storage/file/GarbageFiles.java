@@ -12,7 +12,7 @@ import java.util.Queue;
 
 /**
  * Disposes of the files that no durable state, job or read needs. Freeing blocks can occupy a disk for as long as writing
- * them did, so a large file is truncated in steps, and a run is kept for reuse while the shard is busy.
+ * them did, so a large file is truncated in steps.
  */
 public final class GarbageFiles {
     private static final long STEP_BYTES = 8 << 20;
@@ -25,14 +25,11 @@ public final class GarbageFiles {
     public enum Policy {
         /** Space is short. */
         DELETE_AT_ONCE,
-        DELETE_SLOWLY,
-        /** More runs are about to be written. Other files are deleted slowly. */
-        REUSE_RUNS
+        DELETE_SLOWLY
     }
 
     private final EventLoop loop;
     private final Volume volume;
-    private final SpareRuns spareRuns;
     private final List<String> addedNames = new ArrayList<>();
     private Policy policy = Policy.DELETE_AT_ONCE;
     private boolean running;
@@ -40,34 +37,23 @@ public final class GarbageFiles {
     /** One background step at a time uses this; the event loop does so only between steps. */
     private final Queue<String> remainingNames = new ArrayDeque<>();
 
-    GarbageFiles(EventLoop loop, Volume volume, SpareRuns spareRuns) {
+    GarbageFiles(EventLoop loop, Volume volume) {
         this.loop = loop;
         this.volume = volume;
-        this.spareRuns = spareRuns;
     }
 
     void addFiles(Collection<String> names) {
         addedNames.addAll(names);
-        startIfStopped();
-    }
-
-    void setPolicy(Policy newPolicy) {
-        if (newPolicy != policy) {
-            policy = newPolicy;
-            startIfStopped();
-        }
-    }
-
-    private void startIfStopped() {
         if (!running) {
             runNextStep();
         }
     }
 
+    void setPolicy(Policy newPolicy) {
+        policy = newPolicy;
+    }
+
     private void runNextStep() {
-        if (policy != Policy.REUSE_RUNS) {
-            remainingNames.addAll(spareRuns.removeAll());
-        }
         running = !addedNames.isEmpty() || !remainingNames.isEmpty();
         if (!running) {
             return;
@@ -88,10 +74,7 @@ public final class GarbageFiles {
 
     /** Returns whether files remain for another step. */
     private boolean disposeFiles(List<String> newNames, Policy stepPolicy) {
-        for (String name : newNames) {
-            boolean isReused = stepPolicy == Policy.REUSE_RUNS && FileKind.RUN.matchesName(name);
-            remainingNames.addAll(isReused ? spareRuns.addFile(name, measureFile(name)) : List.of(name));
-        }
+        remainingNames.addAll(newNames);
         freeBytes(stepPolicy == Policy.DELETE_AT_ONCE ? Long.MAX_VALUE : STEP_BYTES);
         return !remainingNames.isEmpty();
     }

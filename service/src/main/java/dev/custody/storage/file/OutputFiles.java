@@ -9,19 +9,12 @@ import java.util.Set;
 /** Tracks the files that one background job writes, so that they are synced together. */
 public final class OutputFiles {
     private final StorageContext context;
-    private final long maxSpareBytes;
     private final List<String> createdNames = new ArrayList<>();
     private final Set<String> changedNames = new LinkedHashSet<>();
     private int syncedCreationCount;
 
     public OutputFiles(StorageContext context) {
-        this(context, 0);
-    }
-
-    /** A run may overwrite a spare file of up to {@code maxSpareBytes}, and then needs {@link #trimFile}. */
-    public OutputFiles(StorageContext context, long maxSpareBytes) {
         this.context = context;
-        this.maxSpareBytes = maxSpareBytes;
     }
 
     /** Syncs what has changed since the previous call. */
@@ -47,12 +40,7 @@ public final class OutputFiles {
     }
 
     public void createFile(String name) {
-        String spareName = FileKind.RUN.matchesName(name) ? context.spareRuns().takeFile(maxSpareBytes) : null;
-        if (spareName == null) {
-            context.volume().createFile(name);
-        } else {
-            context.volume().renameFile(spareName, name);
-        }
+        context.volume().createFile(name);
         createdNames.add(name);
         changedNames.add(name);
     }
@@ -60,11 +48,6 @@ public final class OutputFiles {
     public void write(String name, long position, ByteBuffer source) {
         context.volume().write(name, position, source);
         changedNames.add(name);
-    }
-
-    /** Frees what a reused file has beyond its new content. */
-    public void trimFile(String name, long sizeBytes) {
-        context.volume().truncateFile(name, sizeBytes);
     }
 
     public void punchHole(String name, long position, long length) {

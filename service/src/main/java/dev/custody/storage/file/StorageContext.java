@@ -15,27 +15,23 @@ public record StorageContext(
         StorageOptions options,
         BackgroundReads reads,
         FileRegistry files,
-        SpareRuns spareRuns,
         IndexCache indexCache,
         boolean mayBlock) {
-    private static final int SPARE_RUN_CHECKPOINT_COUNT = 8;
 
     public static StorageContext create(EventLoop loop, Volume volume, StorageOptions options) {
         BackgroundReads reads = new BackgroundReads(loop);
-        SpareRuns spareRuns = new SpareRuns(SPARE_RUN_CHECKPOINT_COUNT * options.checkpointBytes());
         return new StorageContext(
                 loop,
                 volume,
                 options,
                 reads,
-                new FileRegistry(volume, reads, new GarbageFiles(loop, volume, spareRuns)),
-                spareRuns,
+                new FileRegistry(volume, reads, new GarbageFiles(loop, volume)),
                 new IndexCache(options.computeIndexCacheBytes()),
                 true);
     }
 
     public StorageContext withoutBlocking() {
-        return new StorageContext(loop, volume, options, reads, files, spareRuns, indexCache, false);
+        return new StorageContext(loop, volume, options, reads, files, indexCache, false);
     }
 
     public void checkMayBlock() {

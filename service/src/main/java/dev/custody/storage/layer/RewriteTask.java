@@ -37,7 +37,8 @@ public sealed interface RewriteTask {
 
     /** Returns an upper bound on the disk's work, in bytes of sequential writing. */
     default long estimateCostBytes() {
-        return Run.sumBytes(inputs()) + countSeeks(Run.sumChanges(inputs()).extentCount()) * SEEK_BLOCK_COUNT * BLOCK_BYTES;
+        return Run.sumBytes(inputs())
+                + countSeeks(Run.sumChanges(inputs()).extentCount()) * SEEK_BLOCK_COUNT * BLOCK_BYTES;
     }
 
     /**

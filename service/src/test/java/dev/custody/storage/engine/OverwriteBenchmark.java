@@ -1,6 +1,5 @@
 package dev.custody.storage.engine;
 
-import java.util.Collections;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.storage.engine.StoreFixture.GROUP_ID;
 import static dev.custody.storage.engine.StoreFixture.ROOT;
@@ -18,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -122,7 +122,7 @@ public final class OverwriteBenchmark {
         long initialWrittenBytes = StorageBenchmark.readIoCounter("wchar");
         long startNanos = System.nanoTime();
         int batchCount = 0;
- List<Long> readNanos = new ArrayList<>();
+        List<Long> readNanos = new ArrayList<>();
         for (long nowNanos = startNanos;
                 nowNanos - startNanos < secondCount * SECOND_NANOS;
                 nowNanos = System.nanoTime()) {
@@ -132,7 +132,9 @@ public final class OverwriteBenchmark {
                 takeSnapshot();
             }
             if (batchCount == versions.length / WRITES_PER_SYNC) {
-                addFigure("first_pass_writes_per_second", (double) versions.length * SECOND_NANOS / (double) (nowNanos - startNanos));
+                addFigure(
+                        "first_pass_writes_per_second",
+                        (double) versions.length * SECOND_NANOS / (double) (nowNanos - startNanos));
             }
             readNanos.add(measureReadNanos());
             double backlog = Math.min(0.99, shard.callOnLoop(shard.getStore()::measureBacklog));
@@ -144,7 +146,7 @@ public final class OverwriteBenchmark {
         Arrays.sort(writeCounts);
         addFigure("writes_per_second", writeCount / secondCount);
         Collections.sort(readNanos);
- addFigure("reads_per_second", (double) READS_PER_SYNC * SECOND_NANOS / readNanos.get(batchCount / 2));
+        addFigure("reads_per_second", (double) READS_PER_SYNC * SECOND_NANOS / readNanos.get(batchCount / 2));
         addFigure("median_second", writeCounts[secondCount / 2]);
         addFigure("slowest_second", writeCounts[0]);
         addFigure(
@@ -157,7 +159,7 @@ public final class OverwriteBenchmark {
             long startNanos = System.nanoTime();
             random.ints(READS_PER_SYNC, 0, versions.length)
                     .forEach(address -> verifyBlocks(headLayerId, versions, address, 1));
-return System.nanoTime() - startNanos;
+            return System.nanoTime() - startNanos;
         });
     }
 

@@ -15,8 +15,7 @@ class GarbageFilesTest {
 
     private final Scheduler scheduler = new Scheduler(1);
     private final InMemoryVolume volume = new InMemoryVolume();
-    private final SpareRuns spareRuns = new SpareRuns(64 * MIB);
-    private final GarbageFiles garbage = new GarbageFiles(new SimulatedEventLoop(scheduler), volume, spareRuns);
+    private final GarbageFiles garbage = new GarbageFiles(new SimulatedEventLoop(scheduler), volume);
 
     @Test
     void truncatesLargeFileInSteps() {
@@ -38,25 +37,6 @@ class GarbageFilesTest {
         scheduler.runFor(Duration.ofSeconds(1));
 
         assertThat(volume.listFiles()).isEmpty();
-    }
-
-    @Test
-    void keepsNewestRunsWithinLimitUntilPolicyChanges() {
-        garbage.setPolicy(GarbageFiles.Policy.REUSE_RUNS);
-        discardFile("1.run", 30 * MIB);
-        discardFile("2.run", 30 * MIB);
-        discardFile("3.run", 10 * MIB);
-        discardFile("4.run", 65 * MIB);
-        discardFile("5.index", 10 * MIB);
-
-        scheduler.runFor(Duration.ofSeconds(5));
-        assertThat(volume.listFiles()).containsExactly("2.run", "3.run");
-        assertThat(spareRuns.takeFile(9 * MIB)).isNull();
-        assertThat(spareRuns.takeFile(30 * MIB)).isEqualTo("2.run");
-
-        garbage.setPolicy(GarbageFiles.Policy.DELETE_AT_ONCE);
-        scheduler.runFor(Duration.ofSeconds(1));
-        assertThat(volume.listFiles()).containsExactly("2.run");
     }
 
     private void discardFile(String name, long sizeBytes) {
