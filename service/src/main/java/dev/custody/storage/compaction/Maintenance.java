@@ -39,6 +39,9 @@ public final class Maintenance {
     /** Below 1, so that a volume that is really full ends in a refused write and not in a stall. */
     private static final double MAX_SHORTAGE_BACKLOG = 0.97;
 
+    /** From this backlog of the {@link FoldDebt} on, the rate of folds matters more than the latency of writes. */
+    private static final double LONG_STEP_BACKLOG = 0.25;
+
     /** A layer with more deltas in bulk files is rewritten in any case, so an endless catch-up has bounded space. */
     private static final int MAX_DEFERRED_SERIES_COUNT = 16;
 
@@ -195,6 +198,9 @@ public final class Maintenance {
                 || load.computeHeadroom() < LOW_HEADROOM
                 || bulkRunBytes > MAX_BULK_CHECKPOINT_COUNT * context.options().checkpointBytes();
         updateFoldDebt();
+        if (foldDebt.measureBacklog() > LONG_STEP_BACKLOG) {
+            return Pace.LONG_STEP;
+        }
         return isUrgent || foldDebt.requiresStep() ? Pace.FULL_STEP : load.choosePace(queue, maxPackedRunCount);
     }
 

@@ -10,7 +10,9 @@ enum Pace {
     /** Keeps up with the writes that create the work. */
     SHORT_STEP(256),
     /** Needs fewer syncs, for a queue that falls behind with short steps or has the disk to itself. */
-    FULL_STEP(1024);
+    FULL_STEP(1024),
+    /** For a queue that limits the writers' rate: 256 scattered blocks share a sync. */
+    LONG_STEP(4096);
 
     final int blockCount;
 
