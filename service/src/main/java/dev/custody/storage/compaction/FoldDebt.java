@@ -10,7 +10,7 @@ import java.util.Map;
  */
 final class FoldDebt {
     /** The limit is this fraction of the bases, and one checkpoint. A higher one would make folds denser and cheaper. */
-    private static final double LIMIT_FRACTION = 0.25;
+    private static final double LIMIT_FRACTION = 0.2;
 
     /** Folds start at this fraction of the limit, so that one is ready when the limit is reached. */
     private static final double START_FRACTION = 0.75;

@@ -213,7 +213,7 @@ public final class Maintenance {
     }
 
     private GarbageFiles.Policy chooseGarbagePolicy() {
-        if (load.computeHeadroom() < LOW_HEADROOM) {
+        if (load.computeHeadroom() < LOW_HEADROOM || foldDebt.requiresStep()) {
             return GarbageFiles.Policy.DELETE_AT_ONCE;
         }
         return GarbageFiles.Policy.DELETE_SLOWLY;
