@@ -31,7 +31,7 @@ public final class RewritePlanner {
     private static final int OBSOLETE_UNDO_DIVISOR = 8;
 
     /** A copy-out takes space that only the fold of its inputs returns, so it waits while the root has this many slices. */
-    private static final int MAX_UNFOLDED_SLICE_COUNT = 4;
+    private static final int MAX_UNFOLDED_SLICE_COUNT = 2;
 
     private final LayerTree tree;
     private final CompactionPolicy compactionPolicy;
