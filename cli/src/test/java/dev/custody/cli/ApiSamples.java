@@ -52,7 +52,8 @@ public final class ApiSamples {
                 List.of(),
                 null,
                 null,
-                null);
+                null,
+                0);
         return new GroupView(name, "node-1", List.of("node-1"), List.of("node-1"), 1, status);
     }
 

@@ -108,12 +108,24 @@ final class GroupCalls {
 
     /** Returns the backups of {@code firstPage} and of all later pages, oldest first. */
     List<Backup> readAllBackups(GroupReply.Detail firstPage) {
+        return joinAllPages(firstPage).backups();
+    }
+
+    GroupReply.Detail joinAllPages(GroupReply.Detail firstPage) {
         Map<String, Backup> backupsById = new LinkedHashMap<>();
+        Map<String, Long> storedBytesById = new LinkedHashMap<>();
         GroupReply.Detail page = firstPage;
         while (true) {
             page.backups().forEach(backup -> backupsById.put(backup.id(), backup));
+            storedBytesById.putAll(page.backupStoredBytes());
             if (!page.hasMoreBackups()) {
-                return List.copyOf(backupsById.values());
+                return new GroupReply.Detail(
+                        firstPage.status(),
+                        firstPage.spec(),
+                        firstPage.history(),
+                        List.copyOf(backupsById.values()),
+                        false,
+                        storedBytesById);
             }
             page = callGroup(
                     page.status().name(),

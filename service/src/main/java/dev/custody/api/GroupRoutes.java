@@ -16,6 +16,7 @@ import dev.custody.model.Placement;
 import dev.custody.security.Role;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Applying, listing and inspecting groups. */
@@ -67,16 +68,17 @@ final class GroupRoutes {
     private GroupDetail showGroup(String groupName) {
         GroupFinder.FoundGroup group = finder.findGroup(groupName, GroupCalls.QUERY_TIMEOUT);
         if (group.status() == null) {
-            return new GroupDetail(region.getName(), describeGroup(group), null, List.of());
+            return new GroupDetail(region.getName(), describeGroup(group), null, List.of(), Map.of());
         }
-        GroupReply.Detail detail = calls.readDetail(groupName);
+        GroupReply.Detail detail = calls.joinAllPages(calls.readDetail(groupName));
         return new GroupDetail(
                 region.getName(),
                 describeGroup(new GroupFinder.FoundGroup(group.placement(), detail.status())),
                 detail.spec(),
-                calls.readAllBackups(detail).stream()
+                detail.backups().stream()
                         .map(backup -> BackupView.describeBackup(backup, region.getName()))
-                        .toList());
+                        .toList(),
+                detail.backupStoredBytes());
     }
 
     private GroupHistory showHistory(String groupName) {
@@ -152,6 +154,7 @@ final class GroupRoutes {
                 status.serversNotRunning(),
                 status.forkTimeMillis(),
                 status.lastWriteTimeMillis(),
-                status.peerBranch());
+                status.peerBranch(),
+                status.storedBytes());
     }
 }

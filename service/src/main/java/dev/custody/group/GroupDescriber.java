@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a group's committed state, in replies whose size does not depend on its number of backups. */
@@ -70,14 +71,22 @@ record GroupDescriber(
                         : fork.snapshot().timeMillis(),
                 state.findLastWriteMillis(),
                 transfers.getCeilingBytesPerSecond(),
-                mirror.describeBranches(divergedSize.dataBytes()));
+                mirror.describeBranches(divergedSize.dataBytes()),
+                context.getLayers().estimateStoredBytes());
     }
 
     GroupReply.Detail buildDetail(@Nullable String afterBackupId) {
         Iterator<StoredBackup> remaining = listBackupsAfter(afterBackupId).iterator();
         List<Backup> page = new ArrayList<>();
+        Map<String, Long> storedBytes = new TreeMap<>();
+        long headLayerId = context.getCommitted().getChain().getHeadLayerId();
         for (int pageBytes = 0; pageBytes < MAX_BACKUP_PAGE_BYTES && remaining.hasNext(); ) {
-            page.add(divergence.describeBackup(remaining.next()));
+            StoredBackup backup = remaining.next();
+            page.add(divergence.describeBackup(backup));
+            storedBytes.put(
+                    backup.label().id(),
+                    context.getLayers()
+                            .estimateStoredBytes(List.of(backup.layerId(), backup.forkLayerId()), headLayerId));
             pageBytes += GroupState.CODEC.encode(page.getLast()).length;
         }
         return new GroupReply.Detail(
@@ -85,7 +94,8 @@ record GroupDescriber(
                 findSpec(),
                 context.getCommitted().listHistory(),
                 page,
-                remaining.hasNext());
+                remaining.hasNext(),
+                storedBytes);
     }
 
     private List<StoredBackup> listBackupsAfter(@Nullable String backupId) {

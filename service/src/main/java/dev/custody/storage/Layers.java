@@ -120,6 +120,12 @@ public interface Layers {
      */
     void setFoldTargetSource(LongSupplier source);
 
+    /** Estimates the size of all the blocks that this replica stores, overwritten ones included, without any I/O. */
+    long estimateStoredBytes();
+
+    /** Estimates the part of that which is stored for {@code layerIds}, and that {@code liveLayerId} does not read. */
+    long estimateStoredBytes(List<Long> layerIds, long liveLayerId);
+
     /** Estimates the changes without reading any index, in time independent of their number. */
     ChangeEstimate estimateChanges(long baseLayerId, long layerId);
 }

@@ -723,6 +723,10 @@ components:
         group: {$ref: '#/components/schemas/GroupView'}
         spec: {oneOf: [{$ref: '#/components/schemas/GroupSpec'}, {type: 'null'}]}
         backups: {type: array, items: {$ref: '#/components/schemas/BackupView'}}
+        backup_stored_bytes:
+          description: For each backup ID, the part of stored_bytes that is kept for it. Backups can share blocks
+          type: object
+          additionalProperties: {type: integer, format: int64}
     GroupDiff:
       type: object
       properties:
@@ -879,6 +883,10 @@ components:
           type: [integer, 'null']
           format: int64
         peer_branch: {oneOf: [{$ref: '#/components/schemas/PeerBranchStatus'}, {type: 'null'}]}
+        stored_bytes:
+          description: An estimate of the blocks in one replica, with backups and overwritten blocks that are not yet freed
+          type: integer
+          format: int64
     PeerBranchStatus:
       description: How much of each side of a split the other region holds. The sizes are upper bounds
       type: object

@@ -104,7 +104,8 @@ final class FakeRegion implements Region, GroupClient {
                 null,
                 null,
                 1,
-                null);
+                null,
+                0);
     }
 
     /** Each page holds one backup. */
@@ -116,7 +117,8 @@ final class FakeRegion implements Region, GroupClient {
                 group.spec,
                 List.of(),
                 group.backups.subList(startIndex, endIndex),
-                endIndex < group.backups.size());
+                endIndex < group.backups.size(),
+                Map.of());
     }
 
     private GroupReply answerRequest(Group group, GroupRequest<?> request) {

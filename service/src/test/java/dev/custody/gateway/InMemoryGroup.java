@@ -229,7 +229,8 @@ public final class InMemoryGroup {
                 null,
                 null,
                 1,
-                null);
-        return new GroupReply.Detail(status, spec, List.of(), List.of(backup), false);
+                null,
+                0);
+        return new GroupReply.Detail(status, spec, List.of(), List.of(backup), false, Map.of());
     }
 }

@@ -50,7 +50,8 @@ public record MergedGroup(
             @Nullable Long forkTimeMillis,
             @Nullable Long lastWriteTimeMillis,
             @Nullable Double peerBranchAgeSeconds,
-            @Nullable PeerBranchStatus peerBranch) {
+            @Nullable PeerBranchStatus peerBranch,
+            long storedBytes) {
         /** Returns the data that this side would have yet to send if it survived. */
         public long countUnsentBytes() {
             return peerBranch == null ? divergedDataBytes : peerBranch.remainingBytes();
@@ -143,6 +144,7 @@ public record MergedGroup(
                 status.forkTimeMillis(),
                 status.lastWriteTimeMillis(),
                 status.peerBranch() == null ? null : status.peerBranch().ageSeconds(),
-                status.peerBranch());
+                status.peerBranch(),
+                status.storedBytes());
     }
 }

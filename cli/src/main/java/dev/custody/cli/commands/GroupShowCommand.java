@@ -6,6 +6,7 @@ import static dev.custody.cli.commands.Formats.formatList;
 import static dev.custody.cli.commands.Formats.formatSeconds;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupView;
 import dev.custody.cli.ExitCode;
@@ -34,6 +35,7 @@ final class GroupShowCommand extends ClusterCommand {
             @JsonUnwrapped MergedGroup group,
             @Nullable GroupSpec spec,
             List<MergedBackup> backups,
+            Map<String, Map<String, Long>> backupStoredBytes,
             @JsonUnwrapped AttachmentReport attachments) {}
 
     @Mixin
@@ -50,12 +52,16 @@ final class GroupShowCommand extends ClusterCommand {
                 GroupTable.reportUnavailableGroups(output, regionName, List.of(groupReference.name));
             }
         });
+        Map<String, Map<String, Long>> backupStoredBytes = new LinkedHashMap<>();
+        details.responses()
+                .forEach((regionName, detail) -> backupStoredBytes.put(regionName, detail.backupStoredBytes()));
         Document document = new Document(
                 MergedGroup.mergeViews(groupReference.name, views),
                 findNewestSpec(details.responses().values()),
                 MergedBackup.mergeViews(details.responses().values().stream()
                         .flatMap(detail -> detail.backups().stream())
                         .toList()),
+                backupStoredBytes,
                 listAttachments(cluster, details));
         output.printResult(document, () -> formatText(document, details.responses()));
         return ExitCode.DONE;
@@ -129,6 +135,16 @@ final class GroupShowCommand extends ClusterCommand {
         addBranchRow(table, "Oldest unsent write", details, branch -> formatSeconds(branch.ageSeconds()));
         addStatusRow(table, "Fork snapshot", details, GroupView.Status::forkSnapshot);
         addStatusRow(table, "Running servers", details, status -> formatList(status.runningServers()));
+        addStatusRow(table, "Stored per replica", details, status -> formatBytes(status.storedBytes()));
+        details.values().stream()
+                .flatMap(detail -> detail.backups().stream())
+                .map(BackupView::id)
+                .distinct()
+                .forEach(id -> addRow(
+                        table,
+                        "Stored for " + id,
+                        details,
+                        detail -> formatBytes(detail.backupStoredBytes().get(id))));
         addRow(table, "Primary", details, detail -> detail.group().primary());
         addRow(table, "Replicas", details, detail -> formatList(detail.group().replicas()));
         addRow(table, "In sync", details, detail -> formatList(detail.group().inSyncReplicas()));

@@ -13,6 +13,7 @@ import dev.custody.cli.client.MergedGroup;
 import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.Protection;
 import dev.custody.model.WriteRestriction;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -28,7 +29,8 @@ final class StatusCommand extends ClusterCommand {
             List<ServerProblem> serversNotRunning,
             List<String> heldGroups,
             List<String> pacedGroups,
-            List<SplitSummary> splitSides) {}
+            List<SplitSummary> splitSides,
+            Map<String, Long> storedBytes) {}
 
     @Override
     int runCommand(ClusterClient cluster) {
@@ -39,6 +41,7 @@ final class StatusCommand extends ClusterCommand {
         List<MergedGroup> groups = listing.groups();
         List<ServerProblem> serverProblems = ServerProblem.listProblems(groups);
         List<SplitSummary> splitSides = SplitSummary.summarizeRegions(cluster.listRegionNames(), groups);
+        Map<String, Long> storedBytes = sumStoredBytes(groups);
         output.printResult(
                 new Document(
                         statuses.mapAllRegions(),
@@ -47,10 +50,11 @@ final class StatusCommand extends ClusterCommand {
                         serverProblems,
                         WriteRestrictionReport.listNames(groups, WriteRestriction.HELD),
                         WriteRestrictionReport.listNames(groups, WriteRestriction.PACED),
-                        splitSides),
+                        splitSides,
+                        storedBytes),
                 () -> "%s%n%s%n%s"
                         .formatted(
-                                formatRegions(statuses),
+                                formatRegions(statuses, storedBytes),
                                 GroupTable.formatSummary(groups)
                                         + splitSides.stream()
                                                 .map(SplitSummary::formatLine)
@@ -61,9 +65,20 @@ final class StatusCommand extends ClusterCommand {
         return ExitCode.DONE;
     }
 
-    private static String formatRegions(RegionResponses<RegionStatus> statuses) {
-        Table table =
-                new Table("REGION", "NODES UP", "ZOOKEEPER", "CONTROLLER", "PEER", "GROUPS", "FLAGGED", "UNAVAILABLE");
+    /** Counts one replica of each group, by region. */
+    private static Map<String, Long> sumStoredBytes(List<MergedGroup> groups) {
+        Map<String, Long> storedBytes = new LinkedHashMap<>();
+        for (MergedGroup group : groups) {
+            group.regions()
+                    .forEach((regionName, side) ->
+                            storedBytes.merge(regionName, side == null ? 0 : side.storedBytes(), Long::sum));
+        }
+        return storedBytes;
+    }
+
+    private static String formatRegions(RegionResponses<RegionStatus> statuses, Map<String, Long> storedBytes) {
+        Table table = new Table(
+                "REGION", "NODES UP", "ZOOKEEPER", "CONTROLLER", "PEER", "GROUPS", "FLAGGED", "UNAVAILABLE", "STORED");
         statuses.mapAllRegions().forEach((regionName, status) -> {
             if (status == null) {
                 table.addRow(regionName, "no answer");
@@ -76,7 +91,8 @@ final class StatusCommand extends ClusterCommand {
                         status.peerRegion(),
                         formatCounts(status.groupCountByState()),
                         status.splitGroupCount(),
-                        status.unavailableGroupCount());
+                        status.unavailableGroupCount(),
+                        Formats.formatBytes(storedBytes.getOrDefault(regionName, 0L)));
             }
         });
         return table.formatRows()

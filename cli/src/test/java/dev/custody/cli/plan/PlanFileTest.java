@@ -178,7 +178,8 @@ final class PlanFileTest {
                 List.of(),
                 0L,
                 1_000L,
-                null);
+                null,
+                0);
     }
 
     private static String mapLines(String text, UnaryOperator<String> change) {

@@ -63,6 +63,16 @@ class CustodyIT {
         JsonNode backup = operator.listBackups().required(0);
         assertDivergence(backup, MIB + 4 * KIB, 4 * KIB);
         assertThat(backup.required("id").asText()).isEqualTo(backupId);
+        JsonNode group = cluster.runCustodyJson("group", "show", "orders");
+        assertThat(group.requiredAt("/backup_stored_bytes/north")
+                        .required(backupId)
+                        .asLong())
+                .isEqualTo(MIB + 4 * KIB);
+        assertThat(group.requiredAt("/regions/north/stored_bytes").asLong()).isGreaterThanOrEqualTo(2L * MIB + 4 * KIB);
+        assertThat(cluster.runCustodyJson("status")
+                        .requiredAt("/stored_bytes/north")
+                        .asLong())
+                .isGreaterThanOrEqualTo(2L * MIB + 4 * KIB);
         JsonNode manifest = Json.MAPPER.readTree(
                 operator.exportBackup(backupId).resolve("manifest.json").toFile());
         for (JsonNode label : List.of(backup, manifest)) {

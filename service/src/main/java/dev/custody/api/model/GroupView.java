@@ -55,7 +55,8 @@ public record GroupView(
             List<ServerCondition> serversNotRunning,
             @Nullable Long forkTimeMillis,
             @Nullable Long lastWriteTimeMillis,
-            @Nullable PeerBranchStatus peerBranch) {}
+            @Nullable PeerBranchStatus peerBranch,
+            long storedBytes) {}
 
     public record Peer(boolean reachable, CustodyState state, long epoch, Protection protection) {}
 }

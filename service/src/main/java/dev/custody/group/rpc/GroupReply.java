@@ -42,6 +42,7 @@ public sealed interface GroupReply {
      * @param requestRecordCount how many records the request table has ever received
      * @param lastWriteTimeMillis null if there has been no write since the region was last standby
      * @param linkBytesPerSecond the configured ceiling of the region's sending direction
+     * @param storedBytes the blocks in the primary's replica, with backups and overwritten ones
      * @param peerBranch null unless the group is split, or this region holds a branch of its peer
      */
     @Wire(1)
@@ -72,7 +73,8 @@ public sealed interface GroupReply {
             @Wire(23) @Nullable Long forkTimeMillis,
             @Wire(24) @Nullable Long lastWriteTimeMillis,
             @Wire(25) long linkBytesPerSecond,
-            @Wire(27) @Nullable PeerBranchStatus peerBranch)
+            @Wire(27) @Nullable PeerBranchStatus peerBranch,
+            @Wire(28) long storedBytes)
             implements GroupReply {}
 
     /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first. */
@@ -82,7 +84,8 @@ public sealed interface GroupReply {
             @Wire(2) @Nullable GroupSpec spec,
             @Wire(3) List<HistoryEvent> history,
             @Wire(4) List<Backup> backups,
-            @Wire(5) boolean hasMoreBackups)
+            @Wire(5) boolean hasMoreBackups,
+            @Wire(6) Map<String, Long> backupStoredBytes)
             implements GroupReply {}
 
     /** {@code protection} is the peer's own last report, which tells a standby when a resync has finished. */

@@ -1,7 +1,5 @@
 package dev.custody.storage.engine;
 
-import static dev.custody.model.Blocks.BLOCK_BYTES;
-
 import dev.custody.model.BlockBatch;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
@@ -14,7 +12,6 @@ import dev.custody.storage.compaction.RewriteTarget;
 import dev.custody.storage.file.FileRegistry;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.layer.BlockRepair;
-import dev.custody.storage.layer.BlockSource;
 import dev.custody.storage.layer.LayerTree;
 import dev.custody.storage.layer.Memtable;
 import java.util.ArrayList;
@@ -117,7 +114,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
 
     @Override
     public long estimateCopyBytes() {
-        return BlockSource.estimateMerge(tree.listAllSources()).dataBlockCount() * BLOCK_BYTES;
+        return layers.estimateStoredBytes();
     }
 
     @Override

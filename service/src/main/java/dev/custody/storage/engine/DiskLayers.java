@@ -1,5 +1,7 @@
 package dev.custody.storage.engine;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.storage.CorruptDataException;
@@ -170,6 +172,18 @@ final class DiskLayers implements Layers {
             Consumer<CorruptDataException> onDamage) {
         List<BlockSource> sources = tree.listSources(EMPTY, layerId, memtable -> memtable.copyExtents(extents));
         group.submitRead(() -> new ExtentReader(context, sources, extents).readBlocks(layerId), onBlocks, onDamage);
+    }
+
+    @Override
+    public long estimateStoredBytes() {
+        return BlockSource.estimateMerge(tree.listAllSources()).dataBlockCount() * BLOCK_BYTES;
+    }
+
+    @Override
+    public long estimateStoredBytes(List<Long> layerIds, long liveLayerId) {
+        return BlockSource.estimateMerge(tree.listOwnSources(layerIds, liveLayerId))
+                        .dataBlockCount()
+                * BLOCK_BYTES;
     }
 
     @Override

@@ -113,6 +113,24 @@ public final class LayerTree {
         return sources;
     }
 
+    /** Lists the undo runs that restore {@code layerIds}, and their writes unless {@code liveLayerId} inherits them. */
+    public List<BlockSource> listOwnSources(List<Long> layerIds, long liveLayerId) {
+        List<Layer> livePath = getLayer(liveLayerId).listPath();
+        List<BlockSource> sources = new ArrayList<>();
+        layerIds.stream()
+                .distinct()
+                .filter(layers::containsKey)
+                .map(this::getLayer)
+                .forEach(layer -> {
+                    layer.children.forEach(child -> sources.addAll(child.undoRuns));
+                    if (!livePath.contains(layer)) {
+                        sources.addAll(layer.runs);
+                        sources.addAll(layer.memtables);
+                    }
+                });
+        return sources;
+    }
+
     /** Returns the size of the runs whose blocks are still in bulk files. */
     public long countBulkRunBytes() {
         return layers.values().stream()

@@ -135,7 +135,8 @@ final class ModelPrimaries implements GroupClient {
                         null,
                         null,
                         1,
-                        null);
+                        null,
+                        0);
             case GroupRequest.GetResyncProgress _ ->
                 new GroupReply.ResyncProgress(true, true, 0, 0, RateHistory.EMPTY, 0, 1, Reprotection.PROTECTED);
             case GroupRequest.StandDown command -> standDown(primary, command);

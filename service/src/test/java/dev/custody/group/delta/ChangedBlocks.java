@@ -140,6 +140,16 @@ final class ChangedBlocks implements Layers {
     public void setFoldTargetSource(LongSupplier source) {}
 
     @Override
+    public long estimateStoredBytes() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long estimateStoredBytes(List<Long> layerIds, long liveLayerId) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Layers markLostBlocks(Predicate<CorruptDataException.DamagedBlocks> isLost) {
         return this;
     }

@@ -126,6 +126,17 @@ class CopyOutTest {
     }
 
     @Test
+    void attributesSavedBlocksToTheBackup() {
+        foldLayer(LIVE);
+
+        long savedBlockCount = FORK_BLOCK_COUNT - 4;
+        assertThat(fixture.getLayers().estimateStoredBytes(List.of(BACKUP, ROOT), LIVE))
+                .isEqualTo((savedBlockCount + 2) * BLOCK_BYTES);
+        assertThat(fixture.getLayers().estimateStoredBytes())
+                .isEqualTo((fixture.readVersions(LIVE).size() + savedBlockCount + 2) * BLOCK_BYTES);
+    }
+
+    @Test
     void savesWholeBaseUnderErasure() {
         commit(LayerCommand.createWrite(LIVE), TestBlocks.createZeroes(0, END_ADDRESS));
 

@@ -144,7 +144,8 @@ final class HistoryBuilder {
                 List.of(),
                 null,
                 null,
-                peerBranch);
+                peerBranch,
+                0);
         addEvent(new StatusSample(GROUP, region, advanceTime(), status));
     }
 
