@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -28,6 +27,7 @@ class RunbookIT {
     private static final Path RUNBOOK = Path.of("../docs/runbook.md");
     private static final Pattern SHELL_BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
     private static final Pattern EXAMPLE_BACKUP_ID = Pattern.compile("BACKUP=(\\w+)\\.\\S+");
+    private static final String FIRST_LISTED_BACKUP_ID = "BACKUP=\\$(custody backup list $1 | sed -n '2s/ .*//p')";
     private static final int BLOCK_BYTES = 4096;
 
     /** Set it to 600 for the runbook's own incident. */
@@ -183,12 +183,7 @@ class RunbookIT {
                 .results()
                 .map(block -> block.group(1))
                 .collect(Collectors.joining());
-        Matcher example = EXAMPLE_BACKUP_ID.matcher(script);
-        if (example.find()) {
-            JsonNode backups = cluster.runCustodyJson("backup", "list", example.group(1));
-            script = example.replaceFirst(
-                    "BACKUP=" + backups.requiredAt("/backups/0/id").asText());
-        }
+        script = EXAMPLE_BACKUP_ID.matcher(script).replaceFirst(FIRST_LISTED_BACKUP_ID);
         Path configurationFile = cluster.getLocalCluster().getLayout().getClientConfigurationFile();
         return runProgram(
                 "bash",
