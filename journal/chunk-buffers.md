@@ -28,6 +28,9 @@ A batch is released when it has been sent, scrubbed or applied. Frames and bulk 
 throws, so it halts a node and cannot return another chunk's data. Reading the code found one: an inline entry for a joiner waits in
 the outbox while the others commit it. `LogSender` therefore moves such entries to the heap.
 
+The simulated network passes messages as shared objects, so at first it exercised no receiver's release, which only a planted bug showed. It
+now sends detached blocks through the real framing.
+
 ## Formats
 
 The data follows its frame, so the decoder copies each decrypted record straight into the buffer. A bulk record's padding moved

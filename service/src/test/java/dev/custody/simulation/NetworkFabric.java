@@ -202,16 +202,21 @@ public final class NetworkFabric {
 
         private void sendCopy(String nodeName, Message message, UnaryOperator<Message> wrapper) {
             sentMessageCount++;
-            Message copy = copyThroughCodec(message);
+            Message copy = copyThroughCodec(WireCodec.copyIfDetached(message));
+            if (copy.getDetachedBlocks() != null) {
+                // No receiver gets this copy, so none would recycle its buffer.
+                copy.getDetachedBlocks().moveToHeap();
+            }
             if (dropFilter.test(copy) || drawFault(lossProbability)) {
                 return;
             }
-            transmit(nodeName, wrapper.apply(copy));
+            transmit(nodeName, wrapper.apply(WireCodec.copyIfDetached(copy)));
             if (lateDuplicateFilter.test(copy)) {
-                loop.schedule(lateDuplicateDelay, () -> transmit(nodeName, wrapper.apply(copy)));
+                loop.schedule(
+                        lateDuplicateDelay, () -> transmit(nodeName, wrapper.apply(WireCodec.copyIfDetached(copy))));
             }
             if (drawFault(duplicationProbability)) {
-                transmit(nodeName, wrapper.apply(copy));
+                transmit(nodeName, wrapper.apply(WireCodec.copyIfDetached(copy)));
             }
         }
 
