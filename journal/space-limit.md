@@ -19,20 +19,20 @@ Fold beyond a fraction of the base, in slices that free their input as they go, 
 ## Results
 
 `OverwriteBenchmark DIRECTORY 512 BACKUPS 60 8` corresponds to 4 GiB with the default thresholds. The three columns ran at the same time
-on one shared disk, at a load average of 140 to 210, so only space and ratios mean anything. "Before" is the commit "Fold under
-backups by copying overwritten blocks out". Two runs each, while a copy-out could still be four slices ahead of its fold:
+on one shared disk, at a load average of 50 to 210, so only space and ratios mean anything. "Before" is the commit "Fold under
+backups by copying overwritten blocks out". Three runs each. In the first two, a copy-out could still be four slices ahead of its fold:
 
 | | Before | No backup | 30 backups |
 |---|---|---|---|
-| Peak space, MiB | 1,445; 1,673 | 831; 825 | 1,495; 1,546 |
-| Its target | 896 | 896 | 1,879; 1,922 |
-| Growth after the last write, during the verification, MiB | 141; 0 | 0; 0 | 17; 53 |
-| Writes a second | 6,900; 11,000 | 5,500; 9,300 | 5,800; 9,600 |
-| Slowest second / median | 0.36; 0.36 | 0.33; 0.41 | 0.23; 0.45 |
-| Cached reads a second, one thread | | 18,100; 18,400 | 18,300; 19,000 |
+| Peak space, MiB | 1,445; 1,673; 1,682 | 831; 825; 828 | 1,495; 1,546; 1,629 |
+| Its target | 896 | 896 | 1,879; 1,922; 1,930 |
+| Growth after the last write, during the verification, MiB | 141; 0; 0 | 0; 0; 0 | 17; 53; 1 |
+| Writes a second | 6,900; 11,000; 15,900 | 5,500; 9,300; 13,900 | 5,800; 9,600; 13,700 |
+| Slowest second / median | 0.36; 0.36; 0.41 | 0.33; 0.41; 0.32 | 0.23; 0.45; 0.52 |
+| Cached reads a second, one thread | | 18,100; 18,400; 19,600 | 18,300; 19,000; 18,200 |
 | Bytes written per byte | 2.5; 2.6 | 2.7; 2.8 | 3.3; 3.2 |
 
-The limit costs a saturating writer 16 to 20% here. Where several replicas share one disk's random writes, it will cost more.
+The limit costs a saturating writer 13 to 20% here. Where several replicas share one disk's random writes, it will cost more.
 
 ## Mistakes
 
