@@ -86,6 +86,7 @@ class LargeDiskIT {
         long resyncReadBytes = measureReadBytes() - initialReadBytes;
         Operator.awaitCondition("the backup has been compared with the fork")
                 .until(() -> operator.listBackups().at("/0/differing_bytes").asLong() == DIVERGED_BYTES);
+        cluster.awaitBackupCopies(backupId);
         waitUntilReadsStop();
         long totalReadBytes = measureReadBytes() - initialReadBytes;
         JsonNode link = cluster.runCustodyJson("local", "link", "stats");
@@ -98,9 +99,12 @@ class LargeDiskIT {
         System.out.printf(
                 "resync of 10 MiB: the survivor sent %d KiB and received %d KiB%n",
                 sentBytes / KIB, returnedBytes / KIB);
-        assertThat(totalReadBytes).isBetween(DIVERGED_BYTES, 100L * MIB);
+        assertThat(resyncReadBytes).isLessThan(100L * MIB);
+        // Each of the 6 replicas also folds the changes and copies their old blocks out. A scan of one would read 1
+        // GiB.
+        assertThat(totalReadBytes).isBetween(DIVERGED_BYTES, 220L * MIB);
         assertThat(sentBytes).isBetween(DIVERGED_BYTES, DIVERGED_BYTES + MIB);
-        assertThat(returnedBytes).isLessThan(MIB);
+        assertThat(returnedBytes).as("the backup's second copy").isBetween(DIVERGED_BYTES, DIVERGED_BYTES + MIB);
         assertContent(NORTH, "backup:" + backupId + "/disk", NORTH);
         operator.activateStandby(NORTH);
         assertContent(NORTH, EXPORT_NAME, SOUTH);

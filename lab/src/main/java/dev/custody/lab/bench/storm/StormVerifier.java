@@ -16,6 +16,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Compares the copies of each group with the model, and collects the differences. Thread-safe. */
 final class StormVerifier {
+    private static final String BACKUP_COPY = "backup copy";
+
     private final Gateways gateways;
     private final StormParameters parameters;
     private final ServerLogs logs;
@@ -50,7 +52,7 @@ final class StormVerifier {
         }
         compareBackup("backup", workload, workload.group().getLoserRegion(), backupIds.getFirst());
         if (hasCopy) {
-            compareBackup("backup copy", workload, workload.group().survivorRegion(), backupIds.getFirst());
+            compareBackup(BACKUP_COPY, workload, workload.group().survivorRegion(), backupIds.getFirst());
         }
     }
 
@@ -106,7 +108,10 @@ final class StormVerifier {
             if (mismatch != null) {
                 mismatches.add("%s %s: %s".formatted(copyName, disks.formatExportName(diskIndex), mismatch));
             }
-            diskCount.incrementAndGet();
+        }
+        // The count must not depend on which copies happened to be complete at the cut.
+        if (parameters.awaitsCopies() || !copyName.equals(BACKUP_COPY)) {
+            diskCount.addAndGet(workload.group().diskCount());
         }
     }
 
