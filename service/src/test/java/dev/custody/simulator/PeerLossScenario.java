@@ -70,6 +70,7 @@ final class PeerLossScenario {
         deployment.sites.forEach(site -> site.clients().get(groupName).resumeWriting());
 
         int earlierJobCount = active.operator().listJobs().size();
+        int earlierRemainingJobCount = remaining.operator().listJobs().size();
         startChange.accept(active);
         loseRegion();
         int jobCount = active.operator().listJobs().size();
@@ -93,7 +94,11 @@ final class PeerLossScenario {
                 && remaining.awaitStatus(groupName).deleted()) {
             recoverDeletedGroup(active, expected);
         } else {
-            checkDisksInclude(active.equals(lost) ? findRecoverySource(backups).orElse(expected) : expected);
+            checkDisksInclude(
+                    active.equals(lost)
+                            ? findRecoverySource(backups, earlierRemainingJobCount)
+                                    .orElse(expected)
+                            : expected);
         }
 
         if (findUnrefusedJob(changeJobs, JobAction.PAUSE_MIRROR) != null && active.equals(remaining)) {
@@ -113,8 +118,9 @@ final class PeerLossScenario {
     }
 
     /** The former standby may have recovered the deleted group from one of its own backups, which replaces the content. */
-    private Optional<Version> findRecoverySource(BackupCatalog backups) {
+    private Optional<Version> findRecoverySource(BackupCatalog backups, int earlierJobCount) {
         return remaining.operator().listJobs().stream()
+                .skip(earlierJobCount)
                 .filter(job -> groupName.equals(RegionRecord.getTarget(job).newGroup()) && RegionRecord.hasActed(job))
                 .map(job -> backups.getContent(RegionRecord.getTarget(job).backupId())
                         .version())
