@@ -139,7 +139,7 @@ function SideCard({ group, region, report }) {
             'Oldest unsent write': formatDuration(status.peer_branch.age_seconds),
           }),
           'Space per replica': formatBytes(status.stored_bytes),
-          'Of that, backups': formatBytes(sumBy(Object.values(report.backup_stored_bytes), (byteCount) => byteCount)),
+          'Backups, at most': formatBytes(sumBy(Object.values(report.backup_stored_bytes), (byteCount) => byteCount)),
           'Last write (UTC)': formatTime(status.last_write_time_millis),
           'Running servers': status.running_servers.join(', ') || 'None',
         }),
