@@ -70,3 +70,10 @@ one leaves the group within its RPO. `NodeBound` divides a saturated node's back
 The median error is then about 12% and 6%, mostly too low. **The worst case still misses 20% where nodes are the limit**, because the
 limit of a node is unknown while its transfers wait for another node. The sender's view failed because a full window also results from a
 queue on the link.
+
+## With writers on a slow link
+
+Two verified storms (100 groups, 650 MB, 3 MB/s of writes, 100 Mb/s) both had a worst error of 42%. In the second, sampled every 3 s on
+a loaded machine, the predicted end stayed between 63 and 71 s from a fifth on, and the last group was protected at about 61 s. So the
+worst relative error is about 2 s, in the last samples. Probably the forecast adds a follow-up delta for the largest group, whose first
+delta ends within a second or two of the RPO, and none was needed. That was not confirmed.
