@@ -41,6 +41,7 @@ record StormScore(
         @Nullable Distribution writeLatencySeconds,
         @Nullable List<Double> maxWriteLatencyBySecond,
         @Nullable List<Double> p99WriteLatencyByWindow,
+        @Nullable Distribution decisionDelayWriteLatencySeconds,
         @Nullable Distribution referenceWriteLatencySeconds,
         RecoveryAudit audit,
         @JsonUnwrapped MachineMeter.@Nullable Readings machine) {
@@ -102,6 +103,9 @@ record StormScore(
                         : record.servers()
                                 .listLatencySecondsByWindow(
                                         resync.commandNanos(), resync.endNanos(), LATENCY_WINDOW, Distribution::p99),
+                summarizeIfPresent(record.servers()
+                        .streamLatencySeconds(resync.healNanos(), resync.commandNanos())
+                        .toArray()),
                 summarizeIfPresent(record.referenceLatencySeconds()),
                 audit,
                 record.machine());

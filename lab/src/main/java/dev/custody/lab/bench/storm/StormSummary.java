@@ -116,6 +116,7 @@ final class StormSummary {
                     fencing.lastAcceptedSeconds(),
                     fencing.lastRefusedSeconds());
         }
+        addLatencyRow("Writes in the decision delay", score.decisionDelayWriteLatencySeconds());
         addLatencyRow("Writes in the storm", score.writeLatencySeconds());
         if (score.p99WriteLatencyByWindow() != null) {
             addRow(

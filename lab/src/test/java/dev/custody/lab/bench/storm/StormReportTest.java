@@ -65,8 +65,21 @@ class StormReportTest {
                         new StormTarget("write_latency_p99_ratio", 1.5, 2, true));
     }
 
+    @Test
+    void separatesLatenciesBeforeAndAfterTheCommand() {
+        var survivorLog = new WriteLog(toNanos(90, 99, 102), toNanos(95, 101, 105), null);
+        StormScore score = evaluateStorm(survivorLog, 3, 103L).score();
+
+        assertThat(score.decisionDelayWriteLatencySeconds().max()).isEqualTo(2);
+        assertThat(score.writeLatencySeconds().max()).isEqualTo(3);
+    }
+
     private StormReport evaluateStorm(int standbyWriteCount, Long fencedSeconds) {
         var survivorLog = new WriteLog(toNanos(48, 50, 102), toNanos(49, 51, 105), null);
+        return evaluateStorm(survivorLog, standbyWriteCount, fencedSeconds);
+    }
+
+    private StormReport evaluateStorm(WriteLog survivorLog, int standbyWriteCount, Long fencedSeconds) {
         var loserLog =
                 new WriteLog(toNanos(90, 101), toNanos(91, 102), fencedSeconds == null ? null : fencedSeconds * SECOND);
         var sample = new ProtectionSampler.Sample(109 * SECOND, 110 * SECOND, false, 0);
