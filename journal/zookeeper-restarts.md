@@ -37,4 +37,4 @@ The first three were rejected from ZooKeeper 3.9.6's source, without being built
 In the first run of 3 + 3 nodes, north-1's member served 1.2 s after the node's first log line, and the node was ready
 after 2.1 s. After SIGKILL of all nodes it took 1.3 s and 1.8 s. Single runs.
 
-Not tested on real processes: five members, which only `AdmissionTest` covers, and power loss.
+Later entries cover [five members](restart-without-one-machine.md) and [power loss](power-loss.md).

@@ -19,7 +19,7 @@
 #define NO_GRANT_AFTER_REVOCATION 12
 #define ASSUME_GRANT_AFTER_RESTART 13
 #define DISTRUST_RESTARTED 14
-#define COMPARE_ALL_MEMBERS 15
+#define COMPARE_TWO_COPIES 15
 #define COMPARE_TERMS_FIRST 16
 #define COUNT_ONLY_COMPLETE 17
 #define CONDITION_ON_CHECKED_EPOCH 18
@@ -379,10 +379,11 @@ inline takeOverTerm(node, newMembers) {
 #define COMPLETE_NODES \
     (RULE(COUNT_ONLY_COMPLETE) -> nodes[0].complete + 2 * nodes[1].complete + 4 * nodes[2].complete : 7)
 
+/* A member outside compared is suspected, perhaps wrongly: its named boot may be running, even as the primary. */
 inline winComparison(node, compared) {
     d_step {
-        storedTerm < MAX_TERM && verified == 0 && HAS(compared, node) &&
-            SIZE(compared & COMPLETE_NODES) >= (SIZE(compared) < 2 -> SIZE(compared) : 2) &&
+        storedTerm < MAX_TERM && (verified & compared) == 0 && HAS(compared, node) &&
+            SIZE(compared & COMPLETE_NODES) >= (SIZE(members) < 2 || !RULE(COMPARE_TWO_COPIES) -> 1 : 2) &&
             IS_NOT_BELOW(node, compared, 0) && IS_NOT_BELOW(node, compared, 1) && IS_NOT_BELOW(node, compared, 2);
         storedTerm++;
         storedPrimary = node;
@@ -497,9 +498,8 @@ end:
     :: takeOverTerm(_pid, (BIT(_pid) | BIT(NEXT)))
     :: takeOverTerm(_pid, (BIT(_pid) | BIT(PREVIOUS)))
     :: winComparison(_pid, members)
-#if !RULE(COMPARE_ALL_MEMBERS)
     :: winComparison(_pid, (members & ~BIT(NEXT)))
-#endif
+    :: winComparison(_pid, (members & ~BIT(PREVIOUS)))
     :: restartNode(_pid, 0)
     :: restartNode(_pid, 1)
     :: restartNodes(NEXT, PREVIOUS)

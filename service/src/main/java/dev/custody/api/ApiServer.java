@@ -189,7 +189,13 @@ public final class ApiServer implements AutoCloseable {
 
     private void checkStarted() {
         if (!monitor.hasStarted()) {
-            throw new ApiException(ApiError.Code.UNAVAILABLE, "node %s is starting".formatted(settings.nodeName()));
+            String reason = monitor.findQuorumWaitReason();
+            throw new ApiException(
+                    ApiError.Code.UNAVAILABLE,
+                    "node %s is starting%s"
+                            .formatted(
+                                    settings.nodeName(),
+                                    reason == null ? "" : ", and ZooKeeper has no quorum: " + reason));
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.function.BiFunction;
 final class MaintenanceRoutes {
 
     private static final String DRY_RUN = "dry_run";
+    private static final String FORCE = "force";
 
     private final Region region;
     private final Maintenance maintenance;
@@ -30,16 +31,25 @@ final class MaintenanceRoutes {
 
     List<Route> listRoutes() {
         return List.of(
-                createNodeRoute("drain", (name, dryRun) -> maintenance.setDraining(name, true, dryRun)),
-                createNodeRoute("undrain", (name, dryRun) -> maintenance.setDraining(name, false, dryRun)),
-                createNodeRoute("remove", (name, dryRun) -> maintenance.removeNode(name, dryRun)),
+                createNodeRoute(
+                        "drain", (name, call) -> maintenance.setDraining(name, true, call.getFlag(DRY_RUN)), DRY_RUN),
+                createNodeRoute(
+                        "undrain",
+                        (name, call) -> maintenance.setDraining(name, false, call.getFlag(DRY_RUN)),
+                        DRY_RUN),
+                createNodeRoute(
+                        "remove",
+                        (name, call) -> maintenance.removeNode(name, call.getFlag(FORCE), call.getFlag(DRY_RUN)),
+                        DRY_RUN,
+                        FORCE),
                 Route.createChange("/v1/groups/recover", "recover_groups", this::recoverGroups, DRY_RUN),
                 // A node that waits for a ZooKeeper quorum is not ready.
                 Route.createChange("/v1/region/recover", "recover_region", this::recoverRegion, DRY_RUN)
                         .allowWhileStarting());
     }
 
-    private static Route createNodeRoute(String action, BiFunction<String, Boolean, NodeChange> operation) {
+    private static Route createNodeRoute(
+            String action, BiFunction<String, ApiCall, NodeChange> operation, String... queryParameters) {
         return Route.createChange(
                 "/v1/nodes/{node}/" + action,
                 action + "_node",
@@ -47,10 +57,10 @@ final class MaintenanceRoutes {
                     String name =
                             ApiException.validateInput(() -> Names.checkName("node", call.getPathParameter("node")));
                     boolean dryRun = call.getFlag(DRY_RUN);
-                    NodeChange change = operation.apply(name, dryRun);
+                    NodeChange change = operation.apply(name, call);
                     return new NodeChangeView(dryRun, name, change.draining(), change.replicaCount(), change.message());
                 },
-                DRY_RUN);
+                queryParameters);
     }
 
     private GroupRecoveryView recoverGroups(ApiCall call) {

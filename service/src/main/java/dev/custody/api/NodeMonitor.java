@@ -9,6 +9,10 @@ public interface NodeMonitor {
     /** Until this is true, the region's caches may be incomplete. It never returns to false. */
     boolean hasStarted();
 
+    /** Returns what keeps a starting node's ZooKeeper ensemble from holding an election, and the remedy, or null. */
+    @Nullable
+    String findQuorumWaitReason();
+
     /** Returns false if the process is stuck, and only a restart can help. */
     boolean isHealthy();
 

@@ -16,11 +16,14 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.model.Addresses;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Names;
+import dev.custody.model.NodeId;
 import dev.custody.model.Protection;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Stall;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The region's identity, pairing, summary and nodes. */
@@ -115,6 +118,7 @@ final class RegionRoutes {
                 (int) nodeList.nodes().stream().filter(NodeList.NodeView::live).count(),
                 groups.size(),
                 groups.size() - statuses.size(),
+                listAwaitedNodes(groups, nodeList),
                 (int) statuses.stream()
                         .filter(GroupReply.Status::splitBrainRisk)
                         .count(),
@@ -125,6 +129,24 @@ final class RegionRoutes {
                 estimateSeeding(statuses),
                 Counts.countByName(statuses.stream().map(GroupReply.Status::state)),
                 Counts.countByName(statuses.stream().map(GroupReply.Status::protection)));
+    }
+
+    private static List<String> listAwaitedNodes(List<GroupFinder.FoundGroup> groups, NodeList nodeList) {
+        if (!nodeList.ensemble().hasQuorum()) {
+            return List.of();
+        }
+        Set<String> liveNames = nodeList.nodes().stream()
+                .filter(NodeList.NodeView::live)
+                .map(NodeList.NodeView::name)
+                .collect(Collectors.toSet());
+        return groups.stream()
+                .filter(group -> group.status() == null)
+                .flatMap(group -> group.placement().inSync().stream())
+                .map(NodeId::name)
+                .filter(name -> !liveNames.contains(name))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private static RegionStatus.@Nullable Seeding estimateSeeding(List<GroupReply.Status> statuses) {

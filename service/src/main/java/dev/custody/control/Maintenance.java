@@ -21,8 +21,12 @@ public interface Maintenance {
     /** Starts or ends the moving of a node's replicas to other nodes. */
     NodeChange setDraining(String nodeName, boolean draining, boolean dryRun);
 
-    /** Forgets a stopped node, whose replicas are then replaced at once. Its data directory is not touched. */
-    NodeChange removeNode(String nodeName, boolean dryRun);
+    /**
+     * Forgets a stopped node, whose replicas are then replaced at once. Its data directory is not touched.
+     *
+     * @param force removes a ZooKeeper member even if one more failure would then end the quorum
+     */
+    NodeChange removeNode(String nodeName, boolean force, boolean dryRun);
 
     /** Stops groups from waiting for {@code lostNodes}. The result omits the groups that wait for none of them. */
     List<GroupRecoveryResult> recoverGroups(

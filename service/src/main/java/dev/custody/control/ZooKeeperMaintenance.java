@@ -3,7 +3,9 @@ package dev.custody.control;
 import static dev.custody.control.RegionException.createRefusal;
 
 import dev.custody.control.ensemble.EmbeddedMember;
+import dev.custody.control.ensemble.Ensemble;
 import dev.custody.control.ensemble.EnsembleAccess;
+import dev.custody.control.ensemble.MemberReport.Phase;
 import dev.custody.control.ensemble.RecoveryPlan;
 import dev.custody.model.NodeId;
 import dev.custody.model.Outcome;
@@ -46,7 +48,7 @@ record ZooKeeperMaintenance(CuratorFramework curator, RegionCaches caches, Ensem
     }
 
     @Override
-    public NodeChange removeNode(String nodeName, boolean dryRun) {
+    public NodeChange removeNode(String nodeName, boolean force, boolean dryRun) {
         caches.synchronizeAll();
         if (caches.liveNodes().getValues().containsKey(nodeName)) {
             throw createRefusal(
@@ -57,13 +59,17 @@ record ZooKeeperMaintenance(CuratorFramework curator, RegionCaches caches, Ensem
         if (replicaCount > 0) {
             checkEnoughNodesRemain(nodeName);
         }
+        boolean isMember = ensembleAccess.ensemble().findMember(nodeName) != null;
+        if (isMember && !force) {
+            checkQuorumSurvivesFailure(nodeName);
+        }
         if (!dryRun) {
             StoreClient.tryWrite(() -> curator.delete().forPath(Znodes.NODES + "/" + nodeName));
             writeDraining(nodeName, false);
         }
         String message = "node %s leaves the region, and %d replicas are rebuilt on other nodes"
                 .formatted(nodeName, replicaCount);
-        if (ensembleAccess.ensemble().findMember(nodeName) != null) {
+        if (isMember) {
             message += "; it remains one of zookeeper_members, so start a replacement with its name and host";
         }
         return new NodeChange(nodeName, false, replicaCount, message);
@@ -155,6 +161,20 @@ record ZooKeeperMaintenance(CuratorFramework curator, RegionCaches caches, Ensem
                                 placement.inSync().stream().map(NodeId::name))
                         .anyMatch(nodeName::equals))
                 .count();
+    }
+
+    private void checkQuorumSurvivesFailure(String memberName) {
+        Ensemble ensemble = ensembleAccess.ensemble();
+        long servingCount = ensembleAccess.fetchPhases().entrySet().stream()
+                .filter(entry ->
+                        entry.getValue() == Phase.SERVING && !entry.getKey().equals(memberName))
+                .count();
+        if (servingCount <= ensemble.getQuorumSize()) {
+            throw createRefusal(
+                    "without node %s, %d of the %d zookeeper_members serve, and one more failure ends the quorum; start a replacement with its name and host, or pass --force"
+                            .formatted(
+                                    memberName, servingCount, ensemble.members().size()));
+        }
     }
 
     private void checkEnoughNodesRemain(String nodeName) {

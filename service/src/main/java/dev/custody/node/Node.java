@@ -105,7 +105,7 @@ public final class Node {
                 auditTrail,
                 monitor);
 
-        ensembleAccess.awaitQuorum();
+        ensembleAccess.awaitQuorum(monitor::setQuorumWaitReason);
         region.connect();
         directory.bindToRegion(region.getId());
         region.join();

@@ -16,17 +16,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Chooses a primary, at one version of the placement, when no boot that it names is running: for a new group, or after
- * every member has restarted. Any one disk may be old or empty, so all members report and the highest log wins.
+ * every member has restarted. Every member held every committed entry, and any one disk may be old or empty, so the
+ * highest log wins once at least two complete copies have reported.
  *
  * <p>A report proves that its node's named boot has ended, because the reporter saw the version that names that boot.
- * The old term therefore cannot commit again.
+ * The old term therefore cannot commit again, even if a member that has not reported is still its primary.
  */
 final class LogComparison {
     private static final Logger LOG = LoggerFactory.getLogger(LogComparison.class);
     private static final int RESEND_TICKS = 2;
 
-    /** How long a new group waits for its last replica. */
-    private static final int NEW_GROUP_TIMEOUT_TICKS = 12;
+    /** How long the comparison waits for the remaining participants, even if it has enough copies without them. */
+    private static final int REPORT_TIMEOUT_TICKS = 12;
 
     private record Candidate(NodeId node, LogReport report) {}
 
@@ -73,7 +74,9 @@ final class LogComparison {
         LogReport localReport = createReport();
         candidates.put(context.localNode().name(), new Candidate(context.localNode(), localReport));
         sendReports(localReport);
-        if (hasAllReports() && hasEnoughCopies() && findWinner().equals(context.localNode())) {
+        // A reporter that has failed since could win, and would never propose a term.
+        candidates.values().removeIf(candidate -> !context.detector().isAlive(candidate.node()));
+        if (hasEnoughReports() && hasEnoughCopies() && findWinner().equals(context.localNode())) {
             proposeTerm();
         }
     }
@@ -135,9 +138,19 @@ final class LogComparison {
                 .reduce(placement.term(), Math::max);
     }
 
-    private boolean hasAllReports() {
+    private boolean hasEnoughReports() {
         return candidates.size() == participants.size()
-                || (isNewGroup() && context.getTickCount() - startTick >= NEW_GROUP_TIMEOUT_TICKS);
+                || (context.getTickCount() - startTick >= REPORT_TIMEOUT_TICKS
+                        && (isNewGroup() || countIntactInSyncCopies() >= Placements.MIN_COPY_COUNT));
+    }
+
+    /** An accepted loss of data marks outdated copies complete, so those count only with an entry of a later term. */
+    private long countIntactInSyncCopies() {
+        return candidates.values().stream()
+                .map(Candidate::report)
+                .filter(report -> report.complete() && !report.damaged())
+                .filter(report -> report.lastTerm() >= placement.recoveryTerm())
+                .count();
     }
 
     private static long countCompleteCopies(Collection<Candidate> copies) {
@@ -181,11 +194,12 @@ final class LogComparison {
 
     /** Only the winner is known to hold every committed entry, unless nothing was ever committed. */
     private void proposeTerm() {
-        boolean newGroup = isNewGroup();
-        List<NodeId> inSync = candidates.values().stream()
-                .map(Candidate::node)
-                .map(node -> newGroup || node.equals(context.localNode()) ? node : NodeId.createUnverified(node.name()))
-                .toList();
-        replica.proposePlacement(Placements.replaceTerm(placement, findHighestTerm() + 1, context.localNode(), inSync));
+        NodeId winner = context.localNode();
+        List<NodeId> inSync = isNewGroup()
+                ? candidates.values().stream().map(Candidate::node).toList()
+                : participants.stream()
+                        .map(name -> name.equals(winner.name()) ? winner : NodeId.createUnverified(name))
+                        .toList();
+        replica.proposePlacement(Placements.replaceTerm(placement, findHighestTerm() + 1, winner, inSync));
     }
 }

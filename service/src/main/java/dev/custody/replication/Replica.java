@@ -120,7 +120,7 @@ final class Replica {
 
     void receiveFromPrimary(NodeId sender, PrimaryMessage message) {
         raiseTerm(message.term());
-        if (message.term() < copy.getTerm()) {
+        if (message.term() < copy.getTerm() || hasWonComparisonAfter(message.term())) {
             return;
         }
         if (role == null) {
@@ -198,6 +198,11 @@ final class Replica {
         var follower = new Follower(context, this, primaryNode, sessionId, copy.getAppliedIndex());
         role = follower;
         return follower;
+    }
+
+    /** The winner's log must stay as reported, although the primary of {@code term} may only have been suspected. */
+    private boolean hasWonComparisonAfter(long term) {
+        return comparison != null && pendingProposal != null && term < pendingProposal.term();
     }
 
     private boolean isSettled() {

@@ -205,6 +205,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/NodeName'
         - $ref: '#/components/parameters/DryRun'
+        - $ref: '#/components/parameters/ForceRemoval'
       responses:
         '200':
           description: OK
@@ -507,6 +508,11 @@ components:
     UntilMillis: {name: until_millis, in: query, description: Exclusive, schema: {type: integer, format: int64}}
     DryRun: {name: dry_run, in: query, schema: {type: boolean, default: false}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
+    ForceRemoval:
+      name: force
+      in: query
+      description: Remove a ZooKeeper member even if one more failure then ends the quorum
+      schema: {type: boolean, default: false}
     IgnoreMissing:
       name: ignore_missing
       in: query
@@ -1247,6 +1253,7 @@ components:
         live_node_count: {type: integer}
         group_count: {type: integer}
         unavailable_group_count: {type: integer}
+        awaited_nodes: {type: array, items: {type: string}, description: The in-sync nodes of unavailable groups that are down}
         split_group_count: {type: integer}
         group_count_by_stall: {type: object, additionalProperties: {type: integer}}
         seeding: {oneOf: [{$ref: '#/components/schemas/RegionStatus.Seeding'}, {type: 'null'}]}

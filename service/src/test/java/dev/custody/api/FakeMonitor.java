@@ -13,6 +13,12 @@ final class FakeMonitor implements NodeMonitor {
     volatile List<String> restartBlockers = List.of();
     volatile EnsembleHealth ensemble =
             new EnsembleHealth(null, List.of(new EnsembleHealth.Member("north-1", EnsembleHealth.MemberState.SERVING)));
+    volatile String quorumWaitReason;
+
+    @Override
+    public String findQuorumWaitReason() {
+        return quorumWaitReason;
+    }
 
     @Override
     public Double findCacheAgeSeconds() {

@@ -179,6 +179,7 @@ class GroupRoutesTest {
                         1,
                         3,
                         1,
+                        List.of("north-2"),
                         1,
                         Map.of(),
                         null,

@@ -2,6 +2,7 @@ package dev.custody.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.api.model.ApiError;
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.EnsembleHealth.Member;
 import dev.custody.api.model.EnsembleHealth.MemberState;
@@ -33,6 +34,22 @@ class RegionRoutesTest {
         assertThat(api.get("/v1/nodes", NodeList.class).ensemble().cacheAgeSeconds())
                 .isEqualTo(41.5);
         assertThat(api.get("/v1/status", RegionStatus.class).controller()).isNull();
+    }
+
+    @Test
+    void explainsWhyStartingNodeHasNoQuorum() {
+        api.monitor.started = false;
+        api.monitor.quorumWaitReason = "waiting for members [north-3]";
+
+        assertThat(api.expectError("GET", "/v1/status", "", ApiError.Code.UNAVAILABLE))
+                .isEqualTo("node north-1 is starting, and ZooKeeper has no quorum: waiting for members [north-3]");
+    }
+
+    @Test
+    void awaitsNoNodeForAvailableGroup() {
+        api.createGroups("orders");
+
+        assertThat(api.get("/v1/status", RegionStatus.class).awaitedNodes()).isEmpty();
     }
 
     @ParameterizedTest

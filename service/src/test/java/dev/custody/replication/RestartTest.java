@@ -13,9 +13,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restarts of every member, after which no disk can be trusted by itself. */
 class RestartTest extends GroupFixture {
+    /** A comparison starts after the failure timeout of 2 s, and waits 3 s for its last member. */
+    private static final int SECONDS_WITHIN_COMPARISON = 4;
+
     @Test
     void highestLogWinsOverTwoRolledBackDisks() {
         InMemoryVolume firstBackup = region.getNode("n1").getVolume().copy();
@@ -26,7 +31,7 @@ class RestartTest extends GroupFixture {
         region.getNode("n2").replaceVolume(secondBackup);
 
         startNodes("n1", "n2");
-        assertGroupStalls();
+        assertGroupStallsForSeconds(SECONDS_WITHIN_COMPARISON);
         startNodes("n3");
 
         assertGroupConvergesWith(8);
@@ -62,13 +67,120 @@ class RestartTest extends GroupFixture {
         assertEquals("n2", getPlacement().primary().name());
     }
 
+    @ParameterizedTest
+    @CsvSource({"n1, n2, n3", "n1, n3, n2", "n2, n1, n3", "n2, n3, n1", "n3, n1, n2", "n3, n2, n1"})
+    void resumesWithoutOneMemberDespiteOneRolledBackDisk(String lostNode, String rolledBackNode, String intactNode) {
+        InMemoryVolume backup = region.getNode(rolledBackNode).getVolume().copy();
+        region.commitWrites(groupId, 5);
+        cutPower("n1", "n2", "n3");
+        region.getNode(rolledBackNode).replaceVolume(backup);
+
+        startNodes(rolledBackNode, intactNode);
+        runForSeconds(6);
+
+        assertEquals(List.of(region.getNode(intactNode)), region.listPrimaries(groupId));
+        region.commitWrites(groupId, 1);
+        startNodes(lostNode);
+        assertGroupConvergesWith(9);
+    }
+
+    @Test
+    void wipedDiskDoesNotCountAsSecondCopyBesideRolledBackDisk() {
+        InMemoryVolume backup = region.getNode("n1").getVolume().copy();
+        region.commitWrites(groupId, 5);
+        cutPower("n3");
+        region.getNode("n1").replaceVolume(backup);
+        region.getNode("n2").replaceVolume(new InMemoryVolume());
+
+        startNodes("n1", "n2");
+        assertGroupStalls();
+        startNodes("n3");
+
+        assertGroupConvergesWith(8);
+    }
+
+    @Test
+    void replicaOutsideInSyncSetDoesNotCountAsSecondCopy() {
+        cutPower("n3");
+        region.commitWrites(groupId, 5);
+        cutPower("n1", "n2");
+
+        startNodes("n2", "n3");
+        assertGroupStalls();
+        startNodes("n1");
+
+        assertGroupConvergesWith(8);
+    }
+
+    @Test
+    void resumesWhenWinnerFailsAfterItsReport() {
+        cutPower("n1", "n2", "n3");
+        startNodes("n1", "n2");
+        assertGroupStallsForSeconds(SECONDS_WITHIN_COMPARISON);
+        cutPower("n1");
+
+        startNodes("n3");
+        region.commitWrites(groupId, 1);
+
+        assertEquals(List.of("n2", "n3"), listInSyncNames());
+    }
+
+    @Test
+    void restartedFollowersDeposeIsolatedPrimary() {
+        region.isolateNode("n1");
+        region.getCatalog().setConnected("n1", false);
+        cutPower("n2", "n3");
+        startNodes("n2", "n3");
+
+        region.waitUntil("n2 serves", () -> region.getNode("n2").isPrimaryOf(groupId));
+        region.commitWrites(groupId, 2);
+        region.getNode("n1").findStateMachine(groupId).readUnderLease();
+        region.getFabric().healPartitions();
+        region.getCatalog().setConnected("n1", true);
+
+        assertGroupConvergesWith(5);
+    }
+
+    @Test
+    void winnerIgnoresSuspectedPrimaryWhileItsProposalIsPending() {
+        region.isolateNode("n1");
+        region.getCatalog().setConnected("n1", false);
+        cutPower("n2", "n3");
+        startNodes("n2", "n3");
+        runForSeconds(1);
+        region.getCatalog().setConnected("n2", false);
+        region.getCatalog().setConnected("n3", false);
+        runForSeconds(6);
+        long nextIndex = history.getCommitIndex() + 1;
+
+        region.getFabric().healPartitions();
+        region.submitWrite(groupId, 0);
+        runForSeconds(3);
+
+        assertFalse(region.getNode("n2").holdsDurably(groupId, nextIndex));
+        assertTrue(region.getNode("n3").holdsDurably(groupId, nextIndex));
+    }
+
+    @Test
+    void emptyReplicasWaitForOnlyCopyAfterAcceptedLoss() {
+        cutPower("n1", "n2", "n3");
+        region.getCatalog().setReplicas(groupId, List.of("n3", "n4", "n5"));
+        recoverGroup(Set.of("n1", "n2"), true);
+
+        assertGroupStalls();
+        startNodes("n3");
+
+        assertGroupConvergesWith(3);
+    }
+
     @Test
     void operatorDropsADeadMemberFromTheWait() {
         cutPower("n1", "n2", "n3");
         startNodes("n2", "n3");
-        assertGroupStalls();
+        assertGroupStallsForSeconds(SECONDS_WITHIN_COMPARISON);
 
         assertFalse(recoverGroup(Set.of("n1"), false).risksDataLoss());
+        assertEquals(List.of("n2", "n3"), listInSyncNames());
         region.commitWrites(groupId, 1);
         startNodes("n1");
 
@@ -138,8 +250,12 @@ class RestartTest extends GroupFixture {
     }
 
     private void assertGroupStalls() {
+        assertGroupStallsForSeconds(30);
+    }
+
+    private void assertGroupStallsForSeconds(int seconds) {
         int version = getPlacement().version();
-        runForSeconds(30);
+        runForSeconds(seconds);
         assertEquals(version, getPlacement().version());
         assertEquals(List.of(), region.listPrimaries(groupId));
     }

@@ -26,11 +26,11 @@ public final class MaintenanceClient {
     }
 
     public NodeChangeView setDraining(String nodeName, boolean draining, boolean dryRun) {
-        return changeNode(nodeName, draining ? "drain" : "undrain", dryRun);
+        return changeNode(nodeName, draining ? "drain" : "undrain", "dry_run=" + dryRun);
     }
 
-    public NodeChangeView removeNode(String nodeName, boolean dryRun) {
-        return changeNode(nodeName, "remove", dryRun);
+    public NodeChangeView removeNode(String nodeName, boolean force, boolean dryRun) {
+        return changeNode(nodeName, "remove", "dry_run=%s&force=%s".formatted(dryRun, force));
     }
 
     /** Throws {@link IncompleteException} at the deadline, or if the drain is cancelled. */
@@ -72,8 +72,8 @@ public final class MaintenanceClient {
         }
     }
 
-    private NodeChangeView changeNode(String nodeName, String action, boolean dryRun) {
-        String path = "/v1/nodes/%s/%s?dry_run=%s".formatted(Names.checkName("node", nodeName), action, dryRun);
+    private NodeChangeView changeNode(String nodeName, String action, String query) {
+        String path = "/v1/nodes/%s/%s?%s".formatted(Names.checkName("node", nodeName), action, query);
         return retrier.retryRequest(() -> region.sendRequest(path, Map.of(), NodeChangeView.class));
     }
 }

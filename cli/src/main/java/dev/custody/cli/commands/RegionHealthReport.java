@@ -41,6 +41,13 @@ final class RegionHealthReport {
 
     static String formatRegion(RegionStatus status) {
         var text = new StringBuilder(formatEnsemble(status.region(), status.ensemble()));
+        if (!status.awaitedNodes().isEmpty()) {
+            text.append(
+                    ("Unavailable groups in %s wait for %s. Start those nodes or, if they are permanently lost, run:%n"
+                                    + "  custody group recover --all --region %1$s --lost %2$s --accept-data-loss%n"
+                                    + "Add any node that has lost its disk to --lost.%n")
+                            .formatted(status.region(), String.join(",", status.awaitedNodes())));
+        }
         status.groupCountByStall()
                 .forEach((kind, groupCount) -> text.append("Stalled in %s: the %s of %s. See: custody group list%n"
                         .formatted(status.region(), kind + "s", formatCount(groupCount, "group"))));

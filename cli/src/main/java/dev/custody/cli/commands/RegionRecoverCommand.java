@@ -35,8 +35,9 @@ final class RegionRecoverCommand extends MaintenanceCommand {
         }
         output.printResult(
                 result,
-                () -> "region %s %s. A group that still waits for a lost node needs `custody group recover`"
-                        .formatted(regionName, changeOptions.noWait ? "is recovering" : "has a quorum"));
+                () ->
+                        "region %s %s. Groups with two in-sync copies resume by themselves; for any other, see `custody status`"
+                                .formatted(regionName, changeOptions.noWait ? "is recovering" : "has a quorum"));
         return ExitCode.DONE;
     }
 }

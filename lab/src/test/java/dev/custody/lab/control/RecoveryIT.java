@@ -30,6 +30,8 @@ class RecoveryIT {
     @Test
     void regionRestartsWithoutLostNodeOnlyOnOperatorsOrder() throws IOException {
         recoverRegion("--yes").assertExitCode(ExitCode.REFUSED);
+        assertThat(recoverGroups("--lost=north-1", "--dry-run").assertSuccess().stdout())
+                .contains("g0", "g5", "loses nothing");
         north.killNodes("north-1", "north-2", "north-3");
         north.startNodes("north-2", "north-3");
 
@@ -37,10 +39,12 @@ class RecoveryIT {
         assertThat(plan.stdout()).contains("without the data of [north-1]");
         recoverRegion().assertExitCode(ExitCode.USAGE);
         cluster.runCustody("node", "list", "--region=north").assertExitCode(ExitCode.ERROR);
+        awaitCondition()
+                .untilAsserted(() -> assertThat(cluster.runCustody("status").stderr())
+                        .contains("waiting for members [north-1]", "custody region recover --region north"));
 
         recoverRegion("--yes").assertSuccess();
         recoverGroups("--lost=north-9").assertExitCode(ExitCode.REFUSED);
-        assertThat(recoverGroups("--lost=north-1").assertSuccess().stdout()).contains("g0", "g5", "loses nothing");
 
         north.assertDisksHold("north-2", 1);
         north.writeDisks("north-3", 2);
@@ -61,6 +65,9 @@ class RecoveryIT {
 
         CommandOutput recovery = awaitCondition().until(() -> recoverRegion("--yes"), output -> output.exitCode() == 0);
         assertThat(recovery.stderr()).contains("Every change committed while [north-3] were down or behind is lost");
+        awaitCondition()
+                .untilAsserted(() -> assertThat(cluster.runCustody("status").stdout())
+                        .contains("custody group recover --all --region north --lost north-1 --accept-data-loss"));
         north.startNodes("north-1");
         CommandOutput refusal = recoverGroups("--lost=north-1,north-2").assertExitCode(ExitCode.REFUSED);
         assertThat(refusal.stdout()).contains("north-3 holds the only in-sync copy", "--accept-data-loss");

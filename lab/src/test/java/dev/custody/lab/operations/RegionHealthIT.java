@@ -6,6 +6,7 @@ import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.cli.ExitCode;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.SharedCluster;
 import dev.custody.lab.harness.TestCluster;
@@ -68,9 +69,15 @@ class RegionHealthIT {
     @Order(2)
     void reportsRemovedMemberAndThenLostQuorum() throws Exception {
         CLUSTER.getLocalCluster().killNodes(List.of("north-3"));
+        awaitCondition("the removal of north-3 needs --force")
+                .untilAsserted(() -> assertThat(CLUSTER.runCustody("node", "remove", "north-3", "--yes")
+                                .assertExitCode(ExitCode.REFUSED)
+                                .stderr())
+                        .contains("2 of the 3 zookeeper_members serve"));
         awaitCondition("north-3 is removed")
-                .until(() ->
-                        CLUSTER.runCustody("node", "remove", "north-3", "--yes").exitCode() == 0);
+                .until(() -> CLUSTER.runCustody("node", "remove", "north-3", "--yes", "--force")
+                                .exitCode()
+                        == 0);
         awaitCondition("status reports the missing member")
                 .untilAsserted(() -> assertThat(CLUSTER.runCustody("status").stdout())
                         .containsPattern("north +3/3 +2/3 ")

@@ -1,5 +1,6 @@
 package dev.custody.api.model;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The response of {@code GET /v1/status}.
  *
  * @param node the node that answered
+ * @param awaitedNodes the nodes that are down and in the in-sync set of an unavailable group; empty without a quorum
  * @param groupCountByState keyed by custody state; like {@code groupCountByProtection}, it omits unavailable groups
  */
 public record RegionStatus(
@@ -19,6 +21,7 @@ public record RegionStatus(
         int liveNodeCount,
         int groupCount,
         int unavailableGroupCount,
+        List<String> awaitedNodes,
         int splitGroupCount,
         Map<String, Integer> groupCountByStall,
         @Nullable Seeding seeding,

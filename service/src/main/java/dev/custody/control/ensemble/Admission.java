@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a restarted member may enter the ensemble. Its directory may be empty or an old copy, so it may have lost
@@ -19,11 +20,15 @@ sealed interface Admission {
     /** No member has ever logged a transaction. */
     record Bootstrap(History newest) implements Admission {}
 
-    /** All members have reported, so a leader with the newest history has every transaction that any disk holds. */
+    /** Two members of every quorum have reported, so the newest history has every commit even if one disk is old. */
     record Elect(History newest) implements Admission {}
 
     /** Like {@link Elect}, but on an operator's order, among the members that remain. */
     record Recover(History newest) implements Admission {}
+
+    default @Nullable String findWaitReason() {
+        return this instanceof Wait(String reason) ? reason : null;
+    }
 
     /** {@code reports} are those of the reachable members, this one included, all obtained since it restarted. */
     static Admission decideAdmission(Ensemble ensemble, Collection<MemberReport> reports) {
@@ -42,9 +47,8 @@ sealed interface Admission {
                         electing.stream().noneMatch(report -> report.name().equals(name)))
                 .filter(name -> orders.stream().noneMatch(excluded -> excluded.contains(name)))
                 .toList();
-        if (!awaitedNames.isEmpty() || electing.size() < ensemble.getQuorumSize()) {
-            return new Wait("waiting for members %s; if one is permanently lost, run `custody region recover`"
-                    .formatted(awaitedNames));
+        if (electing.size() < ensemble.getQuorumSize()) {
+            return createWait(ensemble, awaitedNames);
         }
         List<History> histories = electing.stream()
                 .map(report -> Objects.requireNonNull(report.history()))
@@ -52,14 +56,23 @@ sealed interface Admission {
         History newest = Collections.max(histories);
         long nonEmptyCount =
                 histories.stream().filter(history -> !history.isEmpty()).count();
-        if (!orders.isEmpty()) {
+        if (!orders.isEmpty() && awaitedNames.isEmpty()) {
             return new Recover(newest);
+        } else if (electing.size() >= ensemble.getComparisonSize() && nonEmptyCount >= ensemble.getQuorumSize()) {
+            return new Elect(newest);
+        } else if (!awaitedNames.isEmpty()) {
+            return createWait(ensemble, awaitedNames);
         } else if (nonEmptyCount == 0) {
             return new Bootstrap(newest);
-        } else if (nonEmptyCount < ensemble.getQuorumSize()) {
-            return new Wait("only %d of %d members have data, which may lack commits; run `custody region recover`"
-                    .formatted(nonEmptyCount, ensemble.members().size()));
         }
-        return new Elect(newest);
+        return new Wait(
+                "only %d of %d members have data, which may lack commits; run `custody region recover --region %s`"
+                        .formatted(nonEmptyCount, ensemble.members().size(), ensemble.region()));
+    }
+
+    private static Wait createWait(Ensemble ensemble, List<String> awaitedNames) {
+        return new Wait(
+                "waiting for members %s; start them or, if they are permanently lost, run `custody region recover --region %s`"
+                        .formatted(awaitedNames, ensemble.region()));
     }
 }

@@ -54,6 +54,7 @@ public final class EmbeddedMember implements Closeable {
     private volatile History storedHistory;
     private volatile @Nullable GuardedPeer peer;
     private volatile @Nullable RecoveryOrder recoveryOrder;
+    private volatile @Nullable String waitReason;
     private volatile boolean closed;
 
     /** Loads the database and binds the recovery port. {@code fatalHandler} learns if the server fails later. */
@@ -88,6 +89,12 @@ public final class EmbeddedMember implements Closeable {
 
     public boolean isServing() {
         return createReport().phase() == Phase.SERVING;
+    }
+
+    /** Returns null unless {@link Admission} keeps this member from starting its server. */
+    @Nullable
+    String findWaitReason() {
+        return waitReason;
     }
 
     /** Lets the reachable members elect a leader without {@code excludedMembers}, and lets empty members vote. */
@@ -136,6 +143,7 @@ public final class EmbeddedMember implements Closeable {
         String loggedReason = "";
         for (int roundCount = 0; ; roundCount++) {
             Admission admission = Admission.decideAdmission(ensemble, RecoveryPort.fetchReports(ensemble));
+            waitReason = admission.findWaitReason();
             switch (admission) {
                 case Admission.Join _ -> {
                     directory.setDatabaseAside();

@@ -13,6 +13,11 @@ public record Ensemble(@Wire(1) String region, @Wire(2) List<ZooKeeperMember> me
                 .toList();
     }
 
+    /** Five members can restart without one of them, and three cannot. */
+    public static int getDefaultMemberCount(int nodeCount) {
+        return nodeCount >= 5 ? 5 : 3;
+    }
+
     public @Nullable ZooKeeperMember findMember(String nodeName) {
         return members.stream()
                 .filter(member -> member.name().equals(nodeName))
@@ -24,8 +29,13 @@ public record Ensemble(@Wire(1) String region, @Wire(2) List<ZooKeeperMember> me
         return members.stream().map(ZooKeeperMember::name).toList();
     }
 
-    int getQuorumSize() {
+    public int getQuorumSize() {
         return members.size() / 2 + 1;
+    }
+
+    /** Returns how many members share two with every quorum, of which one may have an old disk: 3 of 3, or 4 of 5. */
+    int getComparisonSize() {
+        return Math.min(members.size(), members.size() - getQuorumSize() + 2);
     }
 
     long getServerId(ZooKeeperMember member) {

@@ -4,6 +4,7 @@ import dev.custody.control.ensemble.MemberReport.Phase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -30,12 +31,17 @@ public record EnsembleAccess(Ensemble ensemble, @Nullable EmbeddedMember localMe
         return new EnsembleAccess(ensemble, localMember);
     }
 
-    /** Blocks until a client can connect. ZooKeeper's own client would sleep for up to 2 s between attempts. */
-    public void awaitQuorum() throws InterruptedException {
+    /**
+     * Blocks until a client can connect. ZooKeeper's own client would sleep for up to 2 s between attempts.
+     *
+     * @param reasonListener receives the reason why the members hold no election, or null if there is none
+     */
+    public void awaitQuorum(Consumer<@Nullable String> reasonListener) throws InterruptedException {
         LOG.info("waiting for a ZooKeeper quorum of {}", ensemble.listNames());
-        while (localMember == null ? !hasServingMember() : !localMember.isServing()) {
+        while (!pollQuorum(reasonListener)) {
             Thread.sleep(localMember == null ? REMOTE_POLL_INTERVAL : LOCAL_POLL_INTERVAL);
         }
+        reasonListener.accept(null);
     }
 
     /** Asks all members for their state. */
@@ -49,7 +55,13 @@ public record EnsembleAccess(Ensemble ensemble, @Nullable EmbeddedMember localMe
                 .collect(Collectors.toMap(MemberReport::name, MemberReport::phase));
     }
 
-    private boolean hasServingMember() {
-        return fetchPhases().containsValue(Phase.SERVING);
+    private boolean pollQuorum(Consumer<@Nullable String> reasonListener) {
+        if (localMember != null) {
+            reasonListener.accept(localMember.findWaitReason());
+            return localMember.isServing();
+        }
+        List<MemberReport> reports = RecoveryPort.fetchReports(ensemble);
+        reasonListener.accept(Admission.decideAdmission(ensemble, reports).findWaitReason());
+        return reports.stream().anyMatch(report -> report.phase() == Phase.SERVING);
     }
 }

@@ -17,6 +17,7 @@ public final class LocalNodeMonitor implements NodeMonitor {
     private final EnsembleProbe ensembleProbe;
     private volatile boolean started;
     private volatile boolean stopping;
+    private volatile @Nullable String quorumWaitReason;
 
     /** Created by the first scrape, so that it never delays the node's start. */
     private @Nullable NodeMetrics metrics;
@@ -32,6 +33,15 @@ public final class LocalNodeMonitor implements NodeMonitor {
 
     public void markStopping() {
         stopping = true;
+    }
+
+    public void setQuorumWaitReason(@Nullable String reason) {
+        quorumWaitReason = reason;
+    }
+
+    @Override
+    public @Nullable String findQuorumWaitReason() {
+        return quorumWaitReason;
     }
 
     @Override

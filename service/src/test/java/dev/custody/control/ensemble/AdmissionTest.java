@@ -27,12 +27,18 @@ class AdmissionTest {
             5 - -,   m2, Wait
             5 S S - -, , Wait
             5 S S S -, , Join
-            5 9 9 9 -, , Wait
+            5 9 9 9 -, , Elect
+            5 9 9 0 -, , Elect
+            5 9 0 0 -, , Wait
+            0 0 0 0 -, , Wait
+            5 9 9 - -, , Wait
+            5 9 9 Y -, , Wait
+            5 9 0 0 -, m4, Recover
             5 9 9 0 0, , Elect
             5 9 0 0 0, , Wait
             5 9 9 - -, m4, Wait
             """)
-    void admitsOnlyToRunningQuorumOrAfterFullComparison(String states, String excludedMember, String expected) {
+    void admitsOnlyToRunningQuorumOrAfterSufficientComparison(String states, String excludedMember, String expected) {
         String[] memberStates = states.split(" ", -1);
         Ensemble ensemble = new Ensemble(
                 "north",

@@ -1,20 +1,14 @@
 package dev.custody.control.ensemble;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.framework.CuratorFrameworkFactory;
-import org.apache.curator.retry.RetryNTimes;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,17 +16,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** In every test, members a and b have committed /data/second while c was down, and then all have stopped. */
-class EmbeddedMemberTest {
-    /** Several times what unguarded members need for an election. */
-    private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(2);
-
+class EmbeddedMemberTest extends EnsembleFixture {
     enum Fault {
         WIPED,
         ROLLED_BACK,
         CORRUPTED
     }
-
-    private TestEnsemble ensemble;
 
     @BeforeEach
     void commitWithoutMemberC(@TempDir Path directory) throws Exception {
@@ -44,11 +33,6 @@ class EmbeddedMemberTest {
         ensemble.awaitServing();
         createZnode("a", "second");
         ensemble.stopMembers("a", "b");
-    }
-
-    @AfterEach
-    void stopEnsemble() throws IOException {
-        ensemble.close();
     }
 
     @ParameterizedTest
@@ -147,41 +131,5 @@ class EmbeddedMemberTest {
                 }
             }
         }
-    }
-
-    private void assertNotServing(String... names) {
-        await().during(OBSERVATION_PERIOD)
-                .atMost(OBSERVATION_PERIOD.multipliedBy(5))
-                .until(() -> Stream.of(names).map(ensemble::getMember).noneMatch(EmbeddedMember::isServing));
-    }
-
-    private void assertAllMembersHold(String... expectedNames) throws Exception {
-        ensemble.awaitServing();
-        for (String member : ensemble.getEnsemble().listNames()) {
-            assertThat(listZnodes(member)).as("member %s", member).containsExactlyInAnyOrder(expectedNames);
-        }
-    }
-
-    private void createZnode(String member, String name) throws Exception {
-        try (CuratorFramework client = connectClient(member)) {
-            client.create().idempotent().creatingParentsIfNeeded().forPath("/data/" + name);
-        }
-    }
-
-    private List<String> listZnodes(String member) throws Exception {
-        try (CuratorFramework client = connectClient(member)) {
-            return client.getChildren().forPath("/data");
-        }
-    }
-
-    /** Opening a session is a commit, so the member has applied all earlier ones. */
-    private CuratorFramework connectClient(String member) {
-        CuratorFramework client = CuratorFrameworkFactory.builder()
-                .connectString(new MemberSelector(ensemble.getEnsemble(), member).formatConnectString())
-                .ensembleTracker(false)
-                .retryPolicy(new RetryNTimes(5, 100))
-                .build();
-        client.start();
-        return client;
     }
 }
