@@ -6,7 +6,7 @@ settings:
 
 regions:
   north:
-    # Three or five nodes in different racks. The list cannot change later.
+    # Optional: three or five nodes in different racks, by default five if there are five. The list cannot change later.
     zookeeper_members: [north-1, north-2, north-3]
     nodes:
       - {name: north-1, host: 10.1.0.1, rack: a}

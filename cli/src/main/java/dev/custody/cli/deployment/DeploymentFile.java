@@ -1,5 +1,7 @@
 package dev.custody.cli.deployment;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.custody.model.Names;
 import java.util.HashSet;
 import java.util.List;
@@ -22,8 +24,8 @@ public record DeploymentFile(@Nullable Map<String, Object> settings, Map<String,
         regions.keySet().forEach(name -> Names.checkName("region", name));
     }
 
-    /** {@code zookeeperMembers} names the nodes that embed a member. */
-    public record Region(List<String> zookeeperMembers, List<Node> nodes) {
+    /** {@code zookeeperMembers} names the nodes that embed a member; if null, {@link EnsemblePlanner} does. */
+    public record Region(@Nullable List<String> zookeeperMembers, List<Node> nodes) {
         public Region {
             if (nodes.size() < MIN_NODE_COUNT) {
                 throw new IllegalArgumentException(
@@ -35,7 +37,7 @@ public record DeploymentFile(@Nullable Map<String, Object> settings, Map<String,
                     throw new IllegalArgumentException("node %s is listed twice".formatted(node.name()));
                 }
             }
-            for (String member : zookeeperMembers) {
+            for (String member : requireNonNullElse(zookeeperMembers, List.<String>of())) {
                 if (!names.contains(member)) {
                     throw new IllegalArgumentException(
                             "zookeeper_members names %s, which is not in nodes".formatted(member));

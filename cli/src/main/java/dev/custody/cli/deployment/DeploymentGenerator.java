@@ -1,11 +1,14 @@
 package dev.custody.cli.deployment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.custody.cli.client.ClientConfiguration;
 import dev.custody.config.TextFiles;
 import dev.custody.config.YamlFiles;
+import dev.custody.control.ensemble.ZooKeeperMember;
+import dev.custody.node.NodeConfiguration;
 import dev.custody.security.CredentialDirectory;
 import dev.custody.security.CredentialRequest;
 import dev.custody.security.Role;
@@ -15,15 +18,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Turns a {@link DeploymentFile} into the directory that docs/deployment.md describes. It contacts no node. */
 public final class DeploymentGenerator {
     private static final String OPERATOR_NAME = "admin";
     private static final String VIEWER_NAME = "monitoring";
+    private static final String NODE_FILE_NAME = "node.yaml";
 
     private final Path file;
     private final CredentialDirectory credentials;
@@ -52,11 +58,14 @@ public final class DeploymentGenerator {
         Map<String, String> namesByAddress = new HashMap<>();
         for (var region : deployment.regions().entrySet()) {
             List<DeploymentFile.Node> nodes = region.getValue().nodes();
+            EnsemblePlanner ensemble = createEnsemblePlanner(region.getKey(), region.getValue());
+            List<ZooKeeperMember> members = ensemble.planMembers();
             for (int index = 0; index < nodes.size(); index++) {
                 String pointer = "/regions/%s/nodes/%d".formatted(region.getKey(), index);
                 NodePlan plan;
                 try {
-                    plan = NodePlan.planNode(deployment, region.getKey(), region.getValue(), nodes.get(index));
+                    plan = NodePlan.planNode(deployment, region.getKey(), members, nodes.get(index));
+                    ensemble.checkMembersUnchanged(plan.configuration());
                 } catch (IllegalArgumentException problem) {
                     throw YamlFiles.createValueError(file, pointer, String.valueOf(problem.getMessage()));
                 }
@@ -74,6 +83,22 @@ public final class DeploymentGenerator {
         return plans;
     }
 
+    /** The directory of a node that is no longer listed stays behind, so the newest configuration counts. */
+    private EnsemblePlanner createEnsemblePlanner(String regionName, DeploymentFile.Region region) throws IOException {
+        Path regionDirectory = requireNonNull(credentials
+                .getNodeDirectory(regionName, region.nodes().getFirst().name())
+                .getParent());
+        try (Stream<Path> directories = Files.exists(regionDirectory) ? Files.list(regionDirectory) : Stream.empty()) {
+            List<ZooKeeperMember> previousMembers = directories
+                    .map(directory -> directory.resolve(NODE_FILE_NAME))
+                    .filter(Files::exists)
+                    .max(Comparator.comparingLong(nodeFile -> nodeFile.toFile().lastModified()))
+                    .map(nodeFile -> NodeConfiguration.load(nodeFile).zookeeperMembers())
+                    .orElse(List.of());
+            return new EnsemblePlanner(region, previousMembers, regionDirectory);
+        }
+    }
+
     private static List<CredentialRequest> listCredentialRequests(List<NodePlan> nodes) {
         List<CredentialRequest> requests = new ArrayList<>(List.of(
                 new CredentialRequest.Token(OPERATOR_NAME, Role.OPERATOR),
@@ -87,7 +112,7 @@ public final class DeploymentGenerator {
     private Path writeNode(NodePlan node) throws IOException {
         Path directory = credentials.getNodeDirectory(
                 node.configuration().region(), node.configuration().name());
-        YamlFiles.write(directory.resolve("node.yaml"), node.keys());
+        YamlFiles.write(directory.resolve(NODE_FILE_NAME), node.keys());
         TextFiles.replaceFile(
                 directory.resolve(NodePlan.TOKENS_FILE_NAME), Files.readAllBytes(credentials.getTokenListFile()));
         return directory;

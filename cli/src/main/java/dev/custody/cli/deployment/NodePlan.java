@@ -27,11 +27,10 @@ record NodePlan(String host, Map<String, Object> keys, NodeConfiguration configu
     private static final int NODE_PORT = 7101;
     private static final int LINK_PORT = 7102;
     private static final int NBD_PORT = 10809;
-    private static final int FIRST_ZOOKEEPER_PORT = 7110;
 
     /** Throws {@link IllegalArgumentException} if the node would refuse its configuration. */
     static NodePlan planNode(
-            DeploymentFile deployment, String regionName, DeploymentFile.Region region, DeploymentFile.Node node)
+            DeploymentFile deployment, String regionName, List<ZooKeeperMember> members, DeploymentFile.Node node)
             throws IOException {
         Map<String, Object> keys = new LinkedHashMap<>();
         keys.put("name", node.name());
@@ -48,7 +47,7 @@ record NodePlan(String host, Map<String, Object> keys, NodeConfiguration configu
         keys.put("nbd_port", NBD_PORT);
         keys.put("node_port", NODE_PORT);
         keys.put("link_port", LINK_PORT);
-        keys.put("zookeeper_members", listMembers(region));
+        keys.put("zookeeper_members", members);
         keys.putAll(requireNonNullElse(deployment.settings(), Map.of()));
         keys.putAll(requireNonNullElse(node.settings(), Map.of()));
         NodeConfiguration configuration = validateKeys(keys);
@@ -60,13 +59,6 @@ record NodePlan(String host, Map<String, Object> keys, NodeConfiguration configu
 
     String formatApiAddress() {
         return Addresses.formatAddress(host, configuration.apiPort());
-    }
-
-    private static List<ZooKeeperMember> listMembers(DeploymentFile.Region region) {
-        int port = FIRST_ZOOKEEPER_PORT;
-        return region.zookeeperMembers().stream()
-                .map(name -> new ZooKeeperMember(name, region.getNode(name).host(), port, port + 1, port + 2, port + 3))
-                .toList();
     }
 
     /** Applies the node's own checks, which read a file. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.custody.cli.client.ClientConfiguration;
 import dev.custody.config.YamlFiles;
+import dev.custody.control.ensemble.ZooKeeperMember;
 import dev.custody.node.Node;
 import dev.custody.node.NodeConfiguration;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +85,51 @@ class DeploymentGeneratorTest {
                 .hasMessageContaining("deployment.yaml" + expectedMessage);
 
         assertThat(directory.resolve("output")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"north-3, north-4, north-4 at 10.1.0.3:7110", "10.1.0.3, 10.1.0.9, north-3 at 10.1.0.9:7110"})
+    void refusesChangedMemberAndWritesNothing(String original, String replacement, String expectedMember)
+            throws IOException {
+        Path nodeFile = generateFiles("", "").getFirst().resolve("node.yaml");
+        String content = Files.readString(nodeFile);
+
+        assertThatThrownBy(() -> generateFiles(original, replacement))
+                .hasMessageContainingAll("zookeeper_members cannot change", "north-3 at 10.1.0.3:7110", expectedMember);
+
+        assertThat(nodeFile).hasContent(content);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # keys of the nodes x0, x1, ... that precede the example's | expected members
+            rack: a                             | x0 north-2 north-3
+            rack: a; settings: {storage: false} | x0 north-2 north-3
+            rack: a; rack: a                    | x0 x1 north-1 north-2 north-3
+            rack: a; rack: a; rack: a; rack: b  | x0 x1 x3 north-2 north-3
+            """)
+    void spreadsDefaultMembersOverRacksOfStorageNodes(String nodeKeys, String expectedMembers) throws IOException {
+        assertThat(generateDefaultMembers(nodeKeys)).containsExactlyInAnyOrder(expectedMembers.split(" ", -1));
+    }
+
+    @Test
+    void keepsThreeMembersWhenRegionGrowsToFiveNodes() throws IOException {
+        generateFiles("", "");
+
+        assertThat(generateDefaultMembers("rack: d; rack: e")).containsExactly("north-1", "north-2", "north-3");
+    }
+
+    private List<String> generateDefaultMembers(String nodeKeys) throws IOException {
+        String[] keys = nodeKeys.split(";", -1);
+        String nodes = IntStream.range(0, keys.length)
+                .mapToObj(index -> "\n      - {name: x%d, host: 10.3.0.1%d, %s}".formatted(index, index, keys[index]))
+                .collect(Collectors.joining());
+        Path nodeDirectory = generateFiles(
+                        "zookeeper_members: [north-1, north-2, north-3]\n    nodes:", "nodes:" + nodes)
+                .getFirst();
+        return NodeConfiguration.load(nodeDirectory.resolve("node.yaml")).zookeeperMembers().stream()
+                .map(ZooKeeperMember::name)
+                .toList();
     }
 
     private List<Path> generateFiles(String original, String replacement) throws IOException {

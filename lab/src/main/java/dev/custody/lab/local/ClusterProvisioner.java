@@ -2,6 +2,7 @@ package dev.custody.lab.local;
 
 import dev.custody.cli.client.ClientConfiguration;
 import dev.custody.config.YamlFiles;
+import dev.custody.control.ensemble.Ensemble;
 import dev.custody.control.ensemble.ZooKeeperMember;
 import dev.custody.lab.link.LinkConfiguration;
 import dev.custody.node.NodeConfiguration;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** Writes the files of a new local cluster. It starts no process. */
 final class ClusterProvisioner {
     private static final String LOOPBACK_HOST = "127.0.0.1";
-    private static final int ZOOKEEPER_MEMBER_COUNT = 3;
     private static final String CLIENT_NAME = "local";
     private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(365);
 
@@ -100,7 +100,7 @@ final class ClusterProvisioner {
 
     private ClientConfiguration.Region writeRegion(String region) {
         List<ZooKeeperMember> members = new ArrayList<>();
-        for (int nodeNumber = 1; nodeNumber <= ZOOKEEPER_MEMBER_COUNT; nodeNumber++) {
+        for (int nodeNumber = 1; nodeNumber <= Ensemble.getDefaultMemberCount(options.nodeCount()); nodeNumber++) {
             members.add(new ZooKeeperMember(
                     formatNodeName(region, nodeNumber),
                     LOOPBACK_HOST,

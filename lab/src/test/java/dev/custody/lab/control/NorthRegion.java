@@ -84,6 +84,10 @@ record NorthRegion(TestCluster cluster, int groupCount) {
         }
     }
 
+    void awaitReadyNode(String nodeName) {
+        awaitCondition().until(() -> getClient().isReady(getNode(nodeName).apiUrl()));
+    }
+
     /** Moves a stopped node's data directory away, and returns its new path. */
     Path detachDisk(String nodeName) throws IOException {
         Path directory = Files.createTempDirectory(cluster.getWorkingDirectory(), nodeName);
