@@ -24,7 +24,8 @@ final class BackupCopyCommand extends BulkBackupCommand {
                 .orElseThrow(() -> new CommandException(
                         ExitCode.USAGE, "the client configuration names no region other than " + targetRegion));
         if (!selectionOptions.isSingleId()) {
-            return runOnSelection(cluster.restrictToRegion(source.getRegionName()), JobAction.COPY_BACKUP);
+            return runOnSelection(
+                    cluster.restrictToRegion(source.getRegionName()), JobAction.COPY_BACKUP, FollowUp.NONE);
         }
         return runJob(source, createOrder(JobAction.COPY_BACKUP, JobTarget.selectBackup(getBackupId())), FollowUp.NONE);
     }

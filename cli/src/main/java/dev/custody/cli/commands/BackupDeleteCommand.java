@@ -28,7 +28,7 @@ final class BackupDeleteCommand extends BulkBackupCommand {
     int runCommand(ClusterClient cluster) {
         ClusterClient candidates = regionFilter.restrictClient(cluster);
         if (!selectionOptions.isSingleId()) {
-            return runOnSelection(candidates, JobAction.DELETE_BACKUP);
+            return runOnSelection(candidates, JobAction.DELETE_BACKUP, FollowUp.NONE);
         }
         String backupId = getBackupId();
         List<ApiClient> regions = listTargetRegions(candidates);

@@ -30,7 +30,7 @@ abstract class BulkBackupCommand extends BackupJobCommand {
     }
 
     /** Sends the selection to each of {@code regions}, after a dry run, so that an unknown ID or an empty match changes nothing. */
-    final int runOnSelection(ClusterClient regions, JobAction action) {
+    final int runOnSelection(ClusterClient regions, JobAction action, FollowUp followUp) {
         BackupSelection selection = selectionOptions.requireSelection();
         JobRunner.Order order = createOrder(action, selection.selectGroups(), false, JobTarget.NONE)
                 .withBackups(selection);
@@ -45,7 +45,7 @@ abstract class BulkBackupCommand extends BackupJobCommand {
                 throw new CommandException(
                         "the selection changed after it was shown; nothing was changed. Run the command again");
             }
-            int exitCode = runAndReport(answeredRegions.listRegions(), order, getDeadline(), FollowUp.NONE);
+            int exitCode = runAndReport(answeredRegions.listRegions(), order, getDeadline(), followUp);
             return exitCode == ExitCode.DONE && !previews.failures().isEmpty() ? ExitCode.INCOMPLETE : exitCode;
         });
     }
