@@ -17,6 +17,7 @@ import dev.custody.storage.LogEntry;
 import dev.custody.transport.Message;
 import dev.custody.transport.Network;
 import dev.custody.transport.WireCodec;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,6 +113,32 @@ class BulkPayloadTest extends GroupFixture {
         region.getScheduler().runFor(Duration.ofMillis(100));
         commitBulkWrites(ENTRY_COUNT, 1);
         assertThat(listInlineEntries(recorder)).hasSize(ENTRY_COUNT);
+    }
+
+    @Test
+    void sendsAnInlineEntryWhoseBufferIsReleasedBeforeTheOutboxIsFlushed() {
+        region.getNode("n2").setBacklogged(true);
+        region.commitWrites(groupId, 1);
+        var recorder = new MessageRecorder(region.getFabric());
+        long value = 1000;
+        BlockBatch expectedBlocks = CheckedStateMachine.createBlocks(value);
+        BlockBatch detachedBlocks = BlockBatch.joinParts(expectedBlocks.copyIndex(), expectedBlocks.retainData());
+        ReplicaNode primary = region.getNode("n1");
+
+        primary.findStateMachine(groupId)
+                .getLog()
+                .appendBulk(ByteBuffer.allocate(Long.BYTES).putLong(value).array(), detachedBlocks, null, false);
+        // Applying the entry can release the buffer at this point if commits do not wait for the follower.
+        primary.getLoop().execute(() -> {
+            assertThat(listInlineEntries(recorder)).isEmpty();
+            detachedBlocks.releaseData();
+        });
+        runForSeconds(1);
+
+        assertThat(listInlineEntries(recorder))
+                .extracting(entry -> entry.blocks().getBytes())
+                .containsExactly(expectedBlocks.getBytes());
+        region.waitForConvergence();
     }
 
     @Test
