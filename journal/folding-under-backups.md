@@ -30,6 +30,10 @@ branch, and a stand-down would then have had to reverse them all.
 The first overwrite of a block after a backup costs one more read and one more write, and later overwrites cost an index lookup.
 space-limit.md has the measurements. Copy-outs were first charged like scattered writes, which synced after every 60 blocks.
 
+A copy-out waits while the root has two unfolded slices. That limit first counted a run's size, which is 16 bytes for a zero extent.
+Under an erasure, the copy-outs therefore duplicated all 40 slices of a test's base before a fold freed one. Zeroes now count by their
+length, and the same test needs fewer than 5 slices. The price is that such a copy-out advances by about three slices per fold.
+
 ## Testing the tests
 
 `StoreModelTest` moves the fold target among random layers, and passed 760 seeds. `CopyOutTest` cuts the power at every change of

@@ -4,6 +4,7 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.storage.Layers;
+import dev.custody.storage.layer.BlockSource;
 import dev.custody.storage.layer.LayerImage;
 import dev.custody.storage.layer.LayerTree;
 import dev.custody.storage.layer.RewriteTask;
@@ -257,9 +258,7 @@ public final class RewritePlanner {
         RewriteTask.CopyOut candidate = findCopyOut();
         if (candidate == null
                 || claimedTasks.stream().anyMatch(RewriteTask.CopyOut.class::isInstance)
-                || Run.sumBytes(candidate.root().runs().stream()
-                                .filter(Run::holdsOwnData)
-                                .toList())
+                || countUnfoldedBytes(candidate.root().runs())
                         > MAX_UNFOLDED_SLICE_COUNT * compactionPolicy.minSliceBytes()) {
             return null;
         }
@@ -268,6 +267,13 @@ public final class RewritePlanner {
             return null;
         }
         return claimTask(new RewriteTask.CopyOut(runs, candidate.masks(), candidate.root(), candidate.isReverse()));
+    }
+
+    /** Zeroes count by their length, because the base keeps the blocks under them, which a copy-out has duplicated. */
+    private static long countUnfoldedBytes(List<Run> rootRuns) {
+        Layers.ChangeEstimate changes = BlockSource.estimateMerge(rootRuns);
+        return (changes.blockCount() - changes.dataBlockCount()) * BLOCK_BYTES
+                + Run.sumBytes(rootRuns.stream().filter(Run::holdsOwnData).toList());
     }
 
     /** Dense runs move while their blocks are in the log, so that its reclaim can fold them without another copy. */

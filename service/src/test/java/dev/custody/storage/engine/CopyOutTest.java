@@ -18,6 +18,7 @@ import dev.custody.storage.file.FileKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +147,35 @@ class CopyOutTest {
                         .listChanges(ROOT, LIVE, 0, END_ADDRESS, 10)
                         .extents())
                 .containsExactly(new Extent(0, END_ADDRESS, true));
+    }
+
+    @Test
+    void needsOnlyAFewSlicesOfSpaceToCopyOutUnderErasure() {
+        int sliceBlockCount = (int) (StorageOptions.SMALL.checkpointBytes() / BLOCK_BYTES);
+        for (int sliceIndex = 0; sliceIndex < 40; sliceIndex++) {
+            fixture.write(LIVE, TestBlocks.createData((long) sliceIndex * sliceBlockCount, sliceBlockCount, 4));
+        }
+        fixture.setFoldTarget(LIVE);
+        fixture.createLayer(NEXT, LIVE);
+        fixture.scheduler.runFor(Duration.ofMinutes(2));
+        assertThat(countSources(fixture, LIVE)).isOne();
+        var expectedVersions = fixture.readVersions(LIVE);
+        long maxBytes = volume.getAllocatedBytes() + 5L * sliceBlockCount * BLOCK_BYTES;
+
+        fixture.setFoldTarget(NEXT);
+        fixture.write(NEXT, TestBlocks.createZeroes(0, END_ADDRESS));
+        var allocatedBytes = new LongSummaryStatistics();
+        fixture.scheduler.runUntil(
+                "the fold",
+                () -> {
+                    allocatedBytes.accept(volume.getAllocatedBytes());
+                    return countSources(fixture, NEXT) == 1;
+                },
+                Duration.ofMinutes(5));
+
+        assertThat(allocatedBytes.getMax()).isLessThan(maxBytes);
+        assertThat(fixture.readVersions(LIVE)).isEqualTo(expectedVersions);
+        assertThat(fixture.readVersions(NEXT)).isEmpty();
     }
 
     @Test
