@@ -4,7 +4,8 @@ import { findRow, listSuccessTexts, openSection, saveScreenshots, waitForText } 
 import { startSuite } from './suite.js';
 
 const { cluster, testPage } = await startSuite([
-  { name: 'orders', active_region: 'south' },
+  // Without split mirroring, north gets no second copy of the backup that south stores.
+  { name: 'orders', active_region: 'south', split_mirroring: false },
   { name: 'billing', active_region: 'south' },
 ]);
 

@@ -46,7 +46,8 @@ class BackupUseIT {
                 .hasToString("[{\"offset_bytes\":0,\"length_bytes\":%d},{\"offset_bytes\":%d,\"length_bytes\":4096}]"
                         .formatted(DIVERGED_BYTES, FAR_OFFSET));
 
-        CLUSTER.awaitBackupCopies(backupId);
+        // This job ends after the automatic copy, which would repeat if north learned of its end after the deletion.
+        CLUSTER.runCustody("backup", "copy", backupId, "--to", SOUTH).assertSuccess();
         CLUSTER.runCustody("backup", "delete", backupId, "--region", SOUTH, "--yes")
                 .assertSuccess();
         long linkBytes = countBytesSentByNorth();
@@ -245,7 +246,7 @@ class BackupUseIT {
                 .assertSuccess();
     }
 
-    /** Returns the ID of north's backup. */
+    /** Returns the ID of north's backup, once both regions store it. */
     private String resolveSplit(String groupName) throws IOException {
         CLUSTER.createGroup(groupName, NORTH, "4TiB", "data");
         Operator operator = new Operator(CLUSTER, groupName);
@@ -260,7 +261,9 @@ class BackupUseIT {
         try (NbdClient disk = CLUSTER.connectExport(NORTH, exportName)) {
             disk.write(FAR_OFFSET, new byte[] {1});
         }
-        return operator.resyncGroup(NORTH);
+        String backupId = operator.resyncGroup(NORTH);
+        CLUSTER.awaitBackupCopies(backupId);
+        return backupId;
     }
 
     private static void writeRange(String region, String exportName, byte[] content, int offset, int length)

@@ -74,6 +74,7 @@ class FeaturePairsIT {
             OrderClient.waitForOrders(List.of(client), 5, Operator.TIMEOUT);
             completeCommand("backup copy --created-by plan --to south");
             completeCommand("backup verify --created-by plan");
+            completeCommand("group wait plain --for mirrored --timeout 3m");
             completeCommand("drill start plain --yes");
             applyGroups(2);
             OrderClient.waitForOrders(List.of(client), 5, Operator.TIMEOUT);

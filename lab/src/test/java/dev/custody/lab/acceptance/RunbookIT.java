@@ -58,7 +58,8 @@ class RunbookIT {
         assertThat(runSection(1).stdout()).contains("done: %d of %1$d groups protected".formatted(SPLIT_GROUP_COUNT));
         JsonNode backups = cluster.runCustodyJson("backup", "list").required("backups");
         assertThat(backups).hasSize(SPLIT_GROUP_COUNT);
-        assertThat(backups.findValuesAsText("held")).containsOnly("true");
+        // A second copy that completes during the hold command can miss the hold, so only the originals are checked.
+        assertThat(backups).allMatch(backup -> backup.required("held").asBoolean());
         fleet.checkSurvivorsAndExports(backups, getFile("lost"));
         assertThat(cluster.runCustodyJson("group", "list").findValuesAsText("protection"))
                 .containsOnly("protected");

@@ -49,6 +49,7 @@ class FlippedBitIT {
         flipLoggedBlockAndRead(south);
 
         String backupId = north.getOperator().resyncGroup(NORTH);
+        cluster.awaitBackupCopies(backupId);
         flips = flipBlocks(north, north.getPrimary(), baseOffset, runOffset);
         north.assertBackupContent(backupId);
         flips.forEach(StoredByte::awaitRepair);

@@ -84,14 +84,15 @@ class FullDiskIT {
     /** Only the followers lack the space for the survivor's changes. */
     private String resyncAfterRefusal(TestGroup loser) throws Exception {
         List<LocalNode> followers = listFollowers(loser);
-        loser.getOperator().healLink(NORTH);
         for (LocalNode follower : followers) {
             volumes.leaveFreeBytes(follower, RESERVED_BYTES + 4 * MIB);
         }
-        awaitCondition("the primary knows the followers' space")
-                .until(() -> cluster.runCustody("resync", "orders", "--stand-down", NORTH, "--dry-run")
-                                .exitCode()
-                        != 0);
+        // After an earlier heal, the peer branch could already hold the survivor's changes.
+        cluster.connectLink().healLink();
+        awaitCondition("the primary knows the followers' space and the survivor's changes")
+                .until(() -> cluster.runCustody("resync", "orders", "--stand-down", NORTH, "--dry-run", "--json")
+                        .stdout()
+                        .contains("insufficient_space"));
 
         JsonNode result = cluster.runCustody("resync", "orders", "--stand-down", NORTH, "--yes", "--json")
                 .parseJson()
@@ -150,6 +151,8 @@ class FullDiskIT {
 
     /** Another program takes every free byte of every node in the region, which then restarts. */
     private void fillCompletely(TestGroup standby, String backupId) throws Exception {
+        // A replica that left the in-sync set while its volume was full needs free space to rejoin.
+        standby.awaitInSyncReplicas();
         List<LocalNode> nodes = cluster.getLocalCluster().listNodes(NORTH);
         cluster.getLocalCluster().killNodes(nodes.stream().map(LocalNode::name).toList());
         for (LocalNode node : nodes) {

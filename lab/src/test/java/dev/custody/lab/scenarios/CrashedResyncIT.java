@@ -104,12 +104,13 @@ class CrashedResyncIT {
 
         for (KillPoint killPoint : listKillPoints()) {
             System.out.println("starting " + killPoint);
-            splitGroups();
+            // A peer branch would leave the reverse delta without data to stage.
+            splitGroups(killPoint.step().isBefore(ResyncStep.BEFORE_STAGING));
             assertEarlierRequestsDoNotAct();
             crashAndFinishResync(killPoint);
         }
 
-        splitGroups();
+        splitGroups(true);
         assertEarlierRequestsDoNotAct();
         assertOneBackupPerRequest();
         Scenario.runForEach(models, GroupModel::assertBackups);
@@ -130,10 +131,11 @@ class CrashedResyncIT {
     }
 
     /** The standby's takeover also shows that the previous reverse delta was exact. */
-    private void splitGroups() throws IOException {
+    private void splitGroups(boolean targetUsesSplitMirroring) throws IOException {
         String standby = finishedJobs.isEmpty() ? SOUTH : NORTH;
         scenario.runUntilDone(standby, JobAction.TAKEOVER, groupNames, true);
         scenario.raiseEpochs(SOUTH, groupNames);
+        REGIONS.forEach(region -> target.applyDefinition(region, targetUsesSplitMirroring));
         Scenario.runForEach(models, model -> {
             model.recordTakeover(standby);
             model.assertIdenticalRegions(getPeerRegion(standby));

@@ -49,13 +49,20 @@ final class ManagedGroup {
     /** Creates the group. The cluster needs {@link #DRIVERS}. */
     ManagedGroup(Scenario scenario) {
         this.scenario = scenario;
+        applyDefinition(NORTH, true);
+        scenario.waitUntilMirrored(NORTH, List.of(NAME));
+        model = new GroupModel(scenario, NAME);
+    }
+
+    void applyDefinition(String region, boolean splitMirroring) {
         List<GroupFile.Server> servers = List.of(
                 GroupModel.defineServer("1GiB"),
                 defineServer(ORDER_SERVER, 1, ClusterOptions.ORDER_ENTRY_DRIVER),
                 defineServer(HOLDING_SERVER, 2, "holding"));
-        scenario.applyGroups(NORTH, List.of(new GroupFile.Group(NAME, NORTH, 1, null, null, null, servers)));
-        scenario.waitUntilMirrored(NORTH, List.of(NAME));
-        model = new GroupModel(scenario, NAME);
+        scenario.applyGroups(
+                region,
+                List.of(new GroupFile.Group(
+                        NAME, NORTH, 1, null, null, null, servers, null, null, null, splitMirroring)));
     }
 
     GroupModel getModel() {

@@ -54,10 +54,9 @@ class ResizeReportIT {
         scenario.assertConverged(survivor, List.of(group));
 
         assertSize(loser, GROUP_NAME, survivorMebibytes);
-        BackupView backup = scenario.getApi(loser)
-                .findGroup(GROUP_NAME)
-                .orElseThrow()
-                .backups()
+        BackupView backup = scenario.getApi(loser).findGroup(GROUP_NAME).orElseThrow().backups().stream()
+                .filter(BackupView::isOriginal)
+                .toList()
                 .getLast();
         assertSize(loser, "backup:" + backup.id(), loserMebibytes);
     }

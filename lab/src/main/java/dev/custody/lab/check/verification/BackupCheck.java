@@ -73,9 +73,13 @@ final class BackupCheck {
                 .map(BackupImage::label)
                 .filter(label -> label.cause() == Backup.Cause.PEER_BRANCH
                         && label.requestId().isEmpty()
-                        && !record.listCompletedRequests(JobAction.DELETE_BACKUP)
-                                .isEmpty())
+                        && record.listCompletedRequests(JobAction.DELETE_BACKUP).stream()
+                                .anyMatch(deletion -> deletion.region().equals(label.region())))
                 .forEach(label -> optionalIds.add(label.id()));
+        // A requested copy ends after the automatic one, so nothing may recreate it after a deletion.
+        record.listCompletedRequests(JobAction.COPY_BACKUP).stream()
+                .filter(copy -> !copy.region().equals(stored.region()))
+                .forEach(copy -> optionalIds.remove(copy.targetBackupId()));
         optionalIds.retainAll(stored.backupIds());
         expectedIds.addAll(optionalIds);
         if (!expectedIds.equals(new HashSet<>(stored.backupIds()))) {

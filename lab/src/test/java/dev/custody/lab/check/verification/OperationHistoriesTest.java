@@ -96,6 +96,16 @@ class OperationHistoriesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"false,", "true, KEPT_BACKUP"})
+    void reportsCopyThatIsStoredAfterItsDeletion(boolean isStored, Promise expectedPromise) {
+        history.completeRequest(NORTH, JobAction.COPY_BACKUP, BACKUP_ID, 2);
+        history.completeRequest(SOUTH, JobAction.DELETE_BACKUP, BACKUP_ID, 2);
+        history.addEvent(new Event.StoredBackups(GROUP, SOUTH, isStored ? List.of(BACKUP_ID) : List.of()));
+
+        assertViolation(finishHistory(), expectedPromise);
+    }
+
+    @ParameterizedTest
     @CsvSource({"1024, 0,", "512, 0, CLEAN_RESIZE", "1024, 1, CLEAN_RESIZE"})
     void checksSizeAndContentOfGrownDisk(long attachedBytes, long nonZeroBytes, Promise expectedPromise) {
         history.addEvent(new Event.Resize(GROUP, SOUTH, 1024, attachedBytes, nonZeroBytes));
