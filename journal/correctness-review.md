@@ -220,3 +220,41 @@ had closed those sockets before its count.
 The port now uses the same `ConnectionLimit` as the others, and the test opens 2,500 connections to it instead of 600. The first guess was
 right for the recovery port (103 descriptors for a limit of 64), whose listener now waits for each close. The bulk loops took three
 descriptors for each core without a bound, and are now part of `DescriptorBudget`.
+
+## Tests changed for peer branches, folding under backups and base compression
+
+A reader who wrote none of these changes compared the tests, oracles and planted bugs of 8b90e8b8 and eb605563.
+
+| Test | Verdict |
+|---|---|
+| `NetworkFabric` | As strict. Only batched messages get the new delay |
+| `HostLimitsIT`, `GroupModel`, `RetainedBackupsTest`, `StoreModelTest`, `StormVerifier`, `LinkSchedulingTest` | Stricter. The last has its old workload back |
+| `Operator`, `CustodyChecks`, `ContinuityChecks`, `RequestOracle`, `Site` | By design. Originals are still counted exactly; `awaitSecondCopies` and `BranchOracle` check the rest. `Site` does not check the audit event of an automatic `keep_branch` |
+| `PeerLossScenario`, branch deltas | By design. It trusts the takeover's message to say whether a delta reached the disks |
+| `PeerLossScenario`, a recovered older backup | **Was weaker:** a recovery from before the scenario also lowered the expected version. Those are now skipped |
+| `BackupCheck` | **Was weaker:** a copy could survive its deletion, and a deletion in either region excused a branch backup. A requested copy is exact again, and the deletion must be in the branch's source region |
+| `FullVolumeTest`, `LogReclaimTest`, `GarbageFilesTest` | By design. A fold needs space for one slice, starts at the space limit, and reuses no run |
+| `CompactionPolicyTest` | By design. The bound of 48 runs above a backup is gone, because such a layer is folded; a split's layer keeps the bound of 320 |
+| `BaseCompressionIT` | The same byte limit with every block changed, but only on a slow link. An identical rewrite on a fast link is now sent |
+| `StormTest` | The old cases are unchanged. Two new limits were fitted to results: a protected delta may lose 1.4 s to background flows on a full link (first 5%, 0.3 s), and 2 s on busy nodes. Without the pause of background flows it loses 1.8 and 8.5 s. They detect regressions, and do not show that branches use only idle link time |
+| `LargeDiskIT` | By design; see below |
+| `FlappingLinkIT`, `StormIT`, `TrimmedDataTest`, `BackupFixture`, the scenarios and console tests without split mirroring | As strict, but with a setting that is not the default. `FlappingLinkIT` and `StormIT` also run with the default |
+| `BackupUseIT`, `BulkBackupsIT`, `RunbookIT`, `bulk-backups.test.js` | By design: each backup has two copies |
+| Planted bugs | The ported ones plant the same faults. Two went with their code. `branch-reaches-live-disks` replaces `delta-accepted-by-active-region`; no patch now removes a standby's epoch check |
+
+`LargeDiskIT` changes 10 MiB on each side. The nodes read 10.5 MiB until the group is protected, and 188 MiB in all (measured). The design
+predicts 190: 20 to send, 20 to compare the backup, 60 for six replicas to fold, 60 to copy the old blocks out, and 30 to move the second
+copy out of the log. The reads were not attributed by measurement. The old limit of 100 MiB still applies until protection.
+
+Branches and copies also changed the meaning of assertions that nobody had edited:
+
+| Test | Problem | Correction |
+|---|---|---|
+| `CrashedResyncIT` | The branch could deliver the survivor's data before the kill in the reverse delta | The target group has no branch at those steps, and has one at the earlier steps |
+| `FullDiskIT` | The link healed before the volumes were filled, so a branch could prevent `insufficient_space` | It fills them first |
+| `FullDiskIT.fillCompletely` | A replica that had left the in-sync set cannot rejoin on a full volume | It waits for the replicas first. That this caused the one known failure is unproven |
+| `outage.test.js` | It expects no backup in north, which gets the second copy | No split mirroring for that group |
+| `ResizeReportIT` | The last backup could be the copy of the peer's | It selects originals |
+| `FeaturePairsIT` | Protection no longer implies that the last write has reached the drill's snapshot | It waits until the group is mirrored |
+| `BackupUseIT`, `FlippedBitIT` | Deletions, byte counts and flipped bits overlapped the automatic copy | They wait for it |
+| `RunbookIT` | A copy that completes during `backup hold` can miss the hold | It checks the originals, as it did before there were copies |
