@@ -223,7 +223,7 @@ descriptors for each core without a bound, and are now part of `DescriptorBudget
 
 ## Tests changed for peer branches, folding under backups and base compression
 
-A reader who wrote none of these changes compared the tests, oracles and planted bugs of 8b90e8b8 and eb605563.
+A reader who wrote none of these changes compared the tests, oracles and planted bugs of 8b90e8b8 and 148aaedf.
 
 | Test | Verdict |
 |---|---|
@@ -240,6 +240,8 @@ A reader who wrote none of these changes compared the tests, oracles and planted
 | `LargeDiskIT` | By design; see below |
 | `FlappingLinkIT`, `StormIT`, `TrimmedDataTest`, `BackupFixture`, the scenarios and console tests without split mirroring | As strict, but with a setting that is not the default. `FlappingLinkIT` and `StormIT` also run with the default |
 | `BackupUseIT`, `BulkBackupsIT`, `RunbookIT`, `bulk-backups.test.js` | By design: each backup has two copies |
+| `RestartTest.highestLogWinsOverTwoRolledBackDisks` | **Weaker, as is the guarantee.** The intact node returns after 4 s instead of 30. Two old disks that it does not join in time now resume without the acknowledged writes |
+| `AdmissionTest`, `RecoveryIT`, `RegionHealthIT` | By design: four of five members elect, and two complete copies resume |
 | Planted bugs | The ported ones plant the same faults. Two went with their code. `branch-reaches-live-disks` replaces `delta-accepted-by-active-region`; no patch now removes a standby's epoch check |
 
 `LargeDiskIT` changes 10 MiB on each side. The nodes read 10.5 MiB until the group is protected, and 188 MiB in all (measured). The design
@@ -252,7 +254,7 @@ Branches and copies also changed the meaning of assertions that nobody had edite
 |---|---|---|
 | `CrashedResyncIT` | The branch could deliver the survivor's data before the kill in the reverse delta | The target group has no branch at those steps, and has one at the earlier steps |
 | `FullDiskIT` | The link healed before the volumes were filled, so a branch could prevent `insufficient_space` | It fills them first |
-| `FullDiskIT.fillCompletely` | A replica that had left the in-sync set cannot rejoin on a full volume | It waits for the replicas first. That this caused the one known failure is unproven |
+| `FullDiskIT.fillCompletely` | A replica that had left the in-sync set cannot rejoin on a full volume | It waits for the replicas first. In a failed run, the preceding step had evicted that replica, and its rebuild ended seconds before the restart |
 | `outage.test.js` | It expects no backup in north, which gets the second copy | No split mirroring for that group |
 | `ResizeReportIT` | The last backup could be the copy of the peer's | It selects originals |
 | `FeaturePairsIT` | Protection no longer implies that the last write has reached the drill's snapshot | It waits until the group is mirrored |
