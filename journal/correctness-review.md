@@ -242,7 +242,7 @@ A reader who wrote none of these changes compared the tests, oracles and planted
 | `BackupUseIT`, `BulkBackupsIT`, `RunbookIT`, `bulk-backups.test.js` | By design: each backup has two copies |
 | `RestartTest.highestLogWinsOverTwoRolledBackDisks` | **Weaker, as is the guarantee.** The intact node returns after 4 s instead of 30. Two old disks that it does not join in time now resume without the acknowledged writes |
 | `AdmissionTest`, `RecoveryIT`, `RegionHealthIT` | By design: four of five members elect, and two complete copies resume |
-| Planted bugs | The ported ones plant the same faults. Two went with their code. `branch-reaches-live-disks` replaces `delta-accepted-by-active-region`; no patch now removes a standby's epoch check |
+| Planted bugs | The ported ones plant the same faults. Two went with their code. `branch-reaches-live-disks` replaces `delta-accepted-by-active-region`. `SimulationTest` and the branch tests do not catch the removal of a standby's epoch check alone |
 
 `LargeDiskIT` changes 10 MiB on each side. The nodes read 10.5 MiB until the group is protected, and 188 MiB in all (measured). The design
 predicts 190: 20 to send, 20 to compare the backup, 60 for six replicas to fold, 60 to copy the old blocks out, and 30 to move the second
@@ -253,6 +253,7 @@ Branches and copies also changed the meaning of assertions that nobody had edite
 | Test | Problem | Correction |
 |---|---|---|
 | `CrashedResyncIT` | The branch could deliver the survivor's data before the kill in the reverse delta | The target group has no branch at those steps, and has one at the earlier steps |
+| `CheckIT` with `--operations` | It could read only the automatic copy, delete the original, and then report that backup's writes as lost | It also reads the original before that deletion |
 | `FullDiskIT` | The link healed before the volumes were filled, so a branch could prevent `insufficient_space` | It fills them first |
 | `FullDiskIT.fillCompletely` | A replica that had left the in-sync set cannot rejoin on a full volume | It waits for the replicas first. In a failed run, the preceding step had evicted that replica, and its rebuild ended seconds before the restart |
 | `outage.test.js` | It expects no backup in north, which gets the second copy | No split mirroring for that group |

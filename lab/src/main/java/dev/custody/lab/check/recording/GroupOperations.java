@@ -140,6 +140,15 @@ final class GroupOperations {
         if (random.nextBoolean()) {
             return;
         }
+        if (!backup.isOriginal()) {
+            // An automatic copy exists before the history has an image of its original, which may be the one deleted.
+            for (BackupView original :
+                    context.readDetail(group, backup.region()).backups()) {
+                if (original.id().equals(backup.id())) {
+                    context.recordBackupImage(original, random);
+                }
+            }
+        }
         List<String> regions = context.client.listRegionNames();
         jobs.runAttempts(regions.stream()
                 .map(region -> jobs.createRequest(
