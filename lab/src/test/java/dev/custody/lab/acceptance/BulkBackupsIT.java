@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.cli.ExitCode;
 import dev.custody.lab.harness.CommandOutput;
+import dev.custody.lab.harness.Operator;
+import dev.custody.lab.harness.Payloads;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.nbd.NbdClient;
@@ -44,6 +46,33 @@ class BulkBackupsIT {
         checkCopyAndVerification();
         checkResumableExport();
         checkDeletion();
+        checkDeletionDuringCopy();
+    }
+
+    /** North's last write needs 5 s on the slowed link, so the copy is running when the command starts. */
+    private void checkDeletionDuringCopy() throws IOException {
+        cluster.createGroup("early", NORTH, "1MiB", "data");
+        runCommand("takeover early --region south --force").assertSuccess();
+        try (NbdClient disk = cluster.connectExport(NORTH, "early/data")) {
+            disk.write(0, Payloads.createPayload(1, BLOCK_BYTES));
+            Operator.awaitCondition("south's branch holds the write")
+                    .until(() -> cluster.getGroupStatus("early")
+                                    .at("/regions/south/peer_branch/held_bytes")
+                                    .asLong()
+                            > 0);
+            runCommand("local link set --link-rate 1600kbit").assertSuccess();
+            disk.write(0, Payloads.createPayload(2, 1 << 20));
+        }
+        runCommand("resync early --stand-down north --until stood-down --yes --request-id third")
+                .assertSuccess();
+
+        runCommand("backup delete --created-by third --yes").assertSuccess();
+
+        assertThat(cluster.getGroupStatus("early")
+                        .at("/regions/south/peer_branch")
+                        .isNull())
+                .isTrue();
+        assertThat(listBackups("early")).isEmpty();
     }
 
     private void checkRetryIgnoresLaterBackups() throws IOException {
