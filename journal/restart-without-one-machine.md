@@ -46,3 +46,11 @@ These were found by reading.
 The ensemble's members are still fixed. `deployment generate` used to write a changed list, with which old and new members
 ignore each other; it now compares with the files that it wrote before. `node remove` of a member printed one clause about a
 replacement; it now needs `--force` when one more failure would end the quorum.
+
+## The wait for the third copy
+
+The first version waited 3 s, and a local region of five nodes served again after 16 s. It also needed the 30 s stall of the fault test
+`highestLogWinsOverTwoRolledBackDisks` cut to 4 s, which its second reader refused: 0.1.0 kept the acknowledged writes in that case,
+and machines that regain power together rarely boot within 3 s of each other. The test is restored, and the wait is 40 s.
+**That misses the target of serving within 30 s.** No wait meets both, since two old disks and an absent third look exactly like two
+current disks and a destroyed third. Two old disks are outside the failure model, and still go undetected if the third is later than that.

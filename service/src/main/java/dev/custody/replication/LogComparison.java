@@ -26,8 +26,11 @@ final class LogComparison {
     private static final Logger LOG = LoggerFactory.getLogger(LogComparison.class);
     private static final int RESEND_TICKS = 2;
 
-    /** How long the comparison waits for the remaining participants, even if it has enough copies without them. */
-    private static final int REPORT_TIMEOUT_TICKS = 12;
+    /** How long a new group waits for its remaining replicas. */
+    private static final int NEW_GROUP_TIMEOUT_TICKS = 12;
+
+    /** How long two complete copies wait for the third, whose machine may boot later, and which alone can show that both are old. */
+    private static final int LAST_COPY_TIMEOUT_TICKS = 160;
 
     private record Candidate(NodeId node, LogReport report) {}
 
@@ -139,9 +142,12 @@ final class LogComparison {
     }
 
     private boolean hasEnoughReports() {
+        long elapsedTicks = context.getTickCount() - startTick;
         return candidates.size() == participants.size()
-                || (context.getTickCount() - startTick >= REPORT_TIMEOUT_TICKS
-                        && (isNewGroup() || countIntactInSyncCopies() >= Placements.MIN_COPY_COUNT));
+                || (isNewGroup()
+                        ? elapsedTicks >= NEW_GROUP_TIMEOUT_TICKS
+                        : elapsedTicks >= LAST_COPY_TIMEOUT_TICKS
+                                && countIntactInSyncCopies() >= Placements.MIN_COPY_COUNT);
     }
 
     /** An accepted loss of data marks outdated copies complete, so those count only with an entry of a later term. */

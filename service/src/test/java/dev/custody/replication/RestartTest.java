@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restarts of every member, after which no disk can be trusted by itself. */
 class RestartTest extends GroupFixture {
-    /** A comparison starts after the failure timeout of 2 s, and waits 3 s for its last member. */
-    private static final int SECONDS_WITHIN_COMPARISON = 4;
+    /** A comparison starts after the failure timeout of 2 s, and waits 40 s for its last member. */
+    private static final int SECONDS_WITHIN_COMPARISON = 41;
 
     @Test
     void highestLogWinsOverTwoRolledBackDisks() {
@@ -31,7 +31,7 @@ class RestartTest extends GroupFixture {
         region.getNode("n2").replaceVolume(secondBackup);
 
         startNodes("n1", "n2");
-        assertGroupStallsForSeconds(SECONDS_WITHIN_COMPARISON);
+        assertGroupStalls();
         startNodes("n3");
 
         assertGroupConvergesWith(8);
@@ -76,7 +76,7 @@ class RestartTest extends GroupFixture {
         region.getNode(rolledBackNode).replaceVolume(backup);
 
         startNodes(rolledBackNode, intactNode);
-        runForSeconds(6);
+        runForSeconds(SECONDS_WITHIN_COMPARISON + 2);
 
         assertEquals(List.of(region.getNode(intactNode)), region.listPrimaries(groupId));
         region.commitWrites(groupId, 1);
@@ -150,7 +150,7 @@ class RestartTest extends GroupFixture {
         runForSeconds(1);
         region.getCatalog().setConnected("n2", false);
         region.getCatalog().setConnected("n3", false);
-        runForSeconds(6);
+        runForSeconds(SECONDS_WITHIN_COMPARISON + 2);
         long nextIndex = history.getCommitIndex() + 1;
 
         region.getFabric().healPartitions();
@@ -177,7 +177,7 @@ class RestartTest extends GroupFixture {
     void operatorDropsADeadMemberFromTheWait() {
         cutPower("n1", "n2", "n3");
         startNodes("n2", "n3");
-        assertGroupStallsForSeconds(SECONDS_WITHIN_COMPARISON);
+        assertGroupStalls();
 
         assertFalse(recoverGroup(Set.of("n1"), false).risksDataLoss());
         assertEquals(List.of("n2", "n3"), listInSyncNames());

@@ -45,6 +45,7 @@ class RecoveryIT {
 
         recoverRegion("--yes").assertSuccess();
         recoverGroups("--lost=north-9").assertExitCode(ExitCode.REFUSED);
+        assertThat(recoverGroups("--lost=north-1").assertSuccess().stdout()).contains("g0", "g5", "loses nothing");
 
         north.assertDisksHold("north-2", 1);
         north.writeDisks("north-3", 2);
