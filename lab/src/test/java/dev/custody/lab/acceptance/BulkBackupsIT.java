@@ -9,7 +9,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.cli.ExitCode;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.Operator;
-import dev.custody.lab.harness.Payloads;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.nbd.NbdClient;
@@ -108,7 +107,7 @@ class BulkBackupsIT {
                                 .parseJson()
                                 .findValuesAsText("action"))
                         .filteredOn("hold_backup"::equals)
-                        .hasSize(2));
+                        .hasSize(4));
     }
 
     private void checkCopyAndVerification() throws IOException {
