@@ -8,12 +8,16 @@ import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class BaseCompressionIT {
-    private static final int DATA_BYTES = 16 << 20;
+    private static final int REQUEST_BYTES = 16 << 20;
+
+    /** The first window of a few MiB crosses uncompressed, because only that shows the link to be the limit. */
+    private static final int DATA_BYTES = 4 * REQUEST_BYTES;
 
     /** Changes every block, at varying offsets. */
     private static final int CHANGE_STRIDE_BYTES = 4_001;
@@ -32,12 +36,17 @@ class BaseCompressionIT {
         for (int offset = 0; offset < DATA_BYTES; offset += CHANGE_STRIDE_BYTES) {
             data[offset]++;
         }
-        assertThat(mirrorData(data)).isLessThan(DATA_BYTES / 5);
+        long sentBytes = mirrorData(data);
+        System.out.printf("a delta of %d KiB took %d KiB%n", DATA_BYTES >> 10, sentBytes >> 10);
+        assertThat(sentBytes).isLessThan(DATA_BYTES / 5);
 
         cluster.runCustody("takeover", "orders", "--region=south", "--force", "--yes")
                 .assertSuccess();
         try (NbdClient disk = cluster.connectExport(SOUTH, "orders/data")) {
-            assertThat(disk.read(0, DATA_BYTES)).isEqualTo(data);
+            for (int offset = 0; offset < DATA_BYTES; offset += REQUEST_BYTES) {
+                assertThat(disk.read(offset, REQUEST_BYTES))
+                        .isEqualTo(Arrays.copyOfRange(data, offset, offset + REQUEST_BYTES));
+            }
         }
     }
 
@@ -45,7 +54,9 @@ class BaseCompressionIT {
     private long mirrorData(byte[] data) throws IOException {
         long initialBytes = cluster.connectLink().getStatus().northToSouthBytes();
         try (NbdClient disk = cluster.connectExport(NORTH, "orders/data")) {
-            disk.write(0, data);
+            for (int offset = 0; offset < DATA_BYTES; offset += REQUEST_BYTES) {
+                disk.write(offset, Arrays.copyOfRange(data, offset, offset + REQUEST_BYTES));
+            }
         }
         cluster.runCustody("group", "wait", "orders", "--for=mirrored").assertSuccess();
         return cluster.connectLink().getStatus().northToSouthBytes() - initialBytes;
