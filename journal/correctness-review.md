@@ -240,7 +240,7 @@ A reader who wrote none of these changes compared the tests, oracles and planted
 | `LargeDiskIT` | By design; see below |
 | `FlappingLinkIT`, `StormIT`, `TrimmedDataTest`, `BackupFixture`, the scenarios and console tests without split mirroring | As strict, but with a setting that is not the default. `FlappingLinkIT` and `StormIT` also run with the default |
 | `BackupUseIT`, `BulkBackupsIT`, `RunbookIT`, `bulk-backups.test.js` | By design: each backup has two copies |
-| `RestartTest.highestLogWinsOverTwoRolledBackDisks` | **Weaker, as is the guarantee.** The intact node returns after 4 s instead of 30. Two old disks that it does not join in time now resume without the acknowledged writes |
+| `RestartTest.highestLogWinsOverTwoRolledBackDisks` | Refused: its stall was cut from 30 s to 4. It is restored, and the wait for the third copy is now 40 s (`restart-without-one-machine.md`) |
 | `AdmissionTest`, `RecoveryIT`, `RegionHealthIT` | By design: four of five members elect, and two complete copies resume |
 | Planted bugs | The ported ones plant the same faults. Two went with their code. `branch-reaches-live-disks` replaces `delta-accepted-by-active-region`. `SimulationTest` and the branch tests do not catch the removal of a standby's epoch check alone |
 

@@ -117,6 +117,7 @@ class FlappingLinkIT {
 
         if (splitMirroring) {
             resyncPartitions(FINAL_LOSER_BY_PARTITION);
+            stopLoads();
         } else {
             resyncAllIncrementally(FINAL_LOSER_BY_PARTITION);
         }
