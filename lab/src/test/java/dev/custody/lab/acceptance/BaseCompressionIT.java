@@ -14,10 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class BaseCompressionIT {
-    private static final int REQUEST_BYTES = 16 << 20;
+    /** Far above the few MiB of plain chunks that are sent before the link is known to be saturated. */
+    private static final int DATA_BYTES = 64 << 20;
 
-    /** The first window of a few MiB crosses uncompressed, because only that shows the link to be the limit. */
-    private static final int DATA_BYTES = 4 * REQUEST_BYTES;
+    private static final int REQUEST_BYTES = 16 << 20;
 
     /** Changes every block, at varying offsets. */
     private static final int CHANGE_STRIDE_BYTES = 4_001;
@@ -53,11 +53,14 @@ class BaseCompressionIT {
     /** Returns the bytes that crossed the link. */
     private long mirrorData(byte[] data) throws IOException {
         long initialBytes = cluster.connectLink().getStatus().northToSouthBytes();
+        // The pause puts all the writes into one delta.
+        cluster.runCustody("mirror", "pause", "orders").assertSuccess();
         try (NbdClient disk = cluster.connectExport(NORTH, "orders/data")) {
             for (int offset = 0; offset < DATA_BYTES; offset += REQUEST_BYTES) {
                 disk.write(offset, Arrays.copyOfRange(data, offset, offset + REQUEST_BYTES));
             }
         }
+        cluster.runCustody("mirror", "resume", "orders").assertSuccess();
         cluster.runCustody("group", "wait", "orders", "--for=mirrored").assertSuccess();
         return cluster.connectLink().getStatus().northToSouthBytes() - initialBytes;
     }
