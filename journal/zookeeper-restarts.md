@@ -38,3 +38,9 @@ In the first run of 3 + 3 nodes, north-1's member served 1.2 s after the node's 
 after 2.1 s. After SIGKILL of all nodes it took 1.3 s and 1.8 s. Single runs.
 
 Later entries cover [five members](restart-without-one-machine.md) and [power loss](power-loss.md).
+
+## An interrupt during a snapshot
+
+`FiveMemberRestartTest` once ended its JVM with exit code 10, which ZooKeeper uses for a failed snapshot. The run had no log. By reading,
+`QuorumPeer.shutdown` interrupts the thread that may be saving one, and the directory's sync used an interruptible `FileChannel`.
+`DurableSnapLogTest` reproduces that failure of `save`. The sync now uses an `AsynchronousFileChannel`, which ignores interrupts.

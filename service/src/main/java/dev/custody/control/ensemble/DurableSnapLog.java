@@ -2,7 +2,7 @@ package dev.custody.control.ensemble;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
@@ -35,8 +35,9 @@ final class DurableSnapLog extends FileTxnSnapLog {
         syncDirectory(getDataLogDir().toPath());
     }
 
+    /** A stopping server interrupts its thread, which would close a {@code FileChannel}. ZooKeeper exits the process if a snapshot fails. */
     private static void syncDirectory(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
+        try (var channel = AsynchronousFileChannel.open(path)) {
             channel.force(true);
         }
     }
