@@ -139,3 +139,80 @@ retransmitted 9% of its bytes.
 
 During one group's resync, the standby's primary lost power and its unsynced writes after 9 s, the whole region after 24 s, and
 the whole region again just after `protected`. It then took over during a cut, and all disks and the backup matched the model.
+
+## Peer branches, on 3 + 3 and 32 + 32 machines
+
+The machines had 4 vCPUs each, with TLS, 80 ms and 10 Gb/s between the regions. Traffic went through tunnels on their own cores, and in
+every storm the worst of them lost 0.6 to 1.8 cores to its host. All figures are measured, except the link limits and node bounds.
+
+### Power loss under the history checker
+
+Each recording on 3 + 3 machines had five link cuts and nine power losses: one of each node, one of each region, and one of both regions.
+Eleven of the 18 followed a heal by 2 to 6 s. [power-loss.md](power-loss.md) says what such a fault drops, and what it cannot show.
+
+| `custody check record` | Build | Writes | Reads | Stand-downs | Backups | Largest delta | Violations, halts |
+|---|---|---|---|---|---|---|---|
+| `--branches --duration 250s --seed 21` | bc8f6c4b | 120,043 | 74,585 | 173 | 262 | 5 MB | 0, 0 |
+| `--disk-size 32MiB --groups 2 --duration 225s --seed 22` | 1f4e0975 | 9,719 | 10,275 | 26 | 26 | 226 MB | 0, 0 |
+
+The second recording printed nothing for its last 3 minutes, which looked like a hang. It was reading the backups in both regions.
+The power losses were scheduled by time, and we did not confirm that one hit a chunk between its entry node and the log.
+
+### 600 groups, 30 GB, by decision delay
+
+```sh
+custody bench storm --config client.yaml --groups 600 --mirrored-bytes 0B --survivor-bytes 30GB --loser-bytes 2GB \
+    --link-rate 10gbit --rtt 80ms --partition-count 16 OPTIONS ...
+custody bench probe --topologies scatter --dir /var/tmp --replicas ...
+```
+
+| Run | Build | `OPTIONS` |
+|---|---|---|
+| 1 | 6678a07e | `--decision-delay 0s` |
+| 2 | 6678a07e | `--decision-delay 0s --no-split-mirroring` |
+| 3 | 6678a07e | `--decision-delay 50s --survivor both --write-rate 10MB --loser-write-interval 250ms --await-copies` |
+| 4 | d4649afa | `--decision-delay 18s` |
+| 5 | d4649afa | As run 1, with a follower of the largest group capped at 270 Mb/s. [It failed](#a-slow-replica-interrupted-the-resync). |
+| 6 | d4649afa | As run 1 |
+
+All but run 5 were verified, and no node halted. Times are in seconds. The probe ran after each storm, into three replicas that included the busiest.
+
+| Run | Measured delay | Stand-down | Median, mean, last from the command | From the heal | Link limit | Node bound |
+|---|---|---|---|---|---|---|
+| 1 | 3.7 | 8.6 | 1.9, 3.3, 42.4 | 5.5, 7.0, 46.1 | 24.0 | 38.5 (6.08 GB, 158 MB/s) |
+| 6 | 3.8 | 2.5 | 1.9, 3.2, 43.4 | 5.6, 6.9, 47.2 | 24.0 | 29.8 (6.08 GB, 204 MB/s) |
+| 2 | 1.2 | 0.7 | 2.4, 4.5, 58.1 | 3.6, 5.7, 59.4 | 24.0 | 32.3 (6.08 GB, 188 MB/s) |
+| 4 | 18.0 | 1.3 | 1.1, 1.3, 30.1 | 19.1, 19.3, 48.1 | 24.0 | 40.0 (6.19 GB, 155 MB/s) |
+| 3 | 50.0 | 0.8 | 0.85, 0.88, 1.07 | 50.9, 50.9, 51.1 | 13.8 | 29.1 (5.32 GB, 183 MB/s) |
+
+- **After the long delay the resync took 1.07 s,** against a target of 5 s, and the last backup was in both regions at 4.2 s. The last fence
+  preceded 0.8 s. The delay was 1.3 times the bound of run 1, but 1.7 times this run's own. The largest group's nodes had received its branch about 36 s
+  into their traffic, so 1.3 times, or 38 s, would have been marginal.
+- **Half the delay missed its target** of 24 s. The delay was 0.45 of the bound. The largest group's source averaged 78 MB/s, where the probe
+  got 165 between the same machines. For the first half of that time its replicas also received other groups.
+- **At a delay of 0, branches did not delay the last group.** One reference run, with other sources, cannot establish a gain, nor a difference of 3%.
+  The last group took 1.8 times the link limit, and 1.10 and 1.46 times the node bound.
+- **They did delay the stand-down,** from 0.7 s to 2.5 and 8.6 s, and the detection of the split from 1.2 to 3.7 s. On one machine,
+  [pausing branches during stand-downs](peer-branches.md#what-went-wrong) had removed the former. The cause here was not found.
+- The node bound is imprecise. The probe into the same three replicas gave 158, 188, 204 and 232 MB/s. Into the last group's replicas of runs 1, 2 and 6, it gave 103, 109 and 138.
+- In run 1, replicas were reported as slow 11 times and payloads fell back to direct delivery 8 times, without an injected fault. Run 2 had one such
+  event, and runs 3, 4 and 6 none. One of the slow replicas belonged to the last group. It received about 40 MB/s from then on, so that group was probably
+  `protected` with two standby copies.
+
+### A slow replica interrupted the resync
+
+In run 5 the cap applied from the heal. Peer branches filled that node's input at 34 MB/s, and for the next 25 s it and its
+peers logged 180 times that heartbeats were unanswered. Both regions showed every split only after 10.4 s. Nine tenths of the groups were sealed
+4 to 5 s after the command, and the last after 13 s. Two groups ended as `interrupted before anything changed`, with the advice to repeat the command.
+The benchmark does not repeat that outcome, so the run has no score and was not verified. Payloads fell back to direct delivery 17 times.
+
+No replica was reported as slow. That detector runs only during a resync, and branches precede it. We suspect that
+heartbeats queue behind bulk data from many senders, whose windows are independent. The same cap had cost one group on 3 + 3 machines little.
+This is not fixed, and the run was not repeated, with or without branches.
+
+### Other observations
+
+- At one heal, a node closed 123 link connections in 60 ms because 312 were in their handshakes. That is the limit with 20,000 descriptors; the
+  systemd unit's gives 1,024. A node of 32 has about 290 established ones.
+- A machine was lost after run 5, with its log of that run. Run 6 used a replacement.
+- Verification took 100 to 205 s, set by the load host with the largest group. It was 77 s on an earlier build; the difference was not examined.
