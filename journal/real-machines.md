@@ -153,7 +153,7 @@ Eleven of the 18 followed a heal by 2 to 6 s. [power-loss.md](power-loss.md) say
 | `custody check record` | Build | Writes | Reads | Stand-downs | Backups | Largest delta | Violations, halts |
 |---|---|---|---|---|---|---|---|
 | `--branches --duration 250s --seed 21` | bc8f6c4b | 120,043 | 74,585 | 173 | 262 | 5 MB | 0, 0 |
-| `--disk-size 32MiB --groups 2 --duration 225s --seed 22` | 1f4e0975 | 9,719 | 10,275 | 26 | 26 | 226 MB | 0, 0 |
+| `--disk-size 32MiB --groups 2 --duration 225s --seed 22` | 1f4e0975 | 9,719 | 10,275 | 26 | 26 | At most 226 MB (the status reports an upper bound) | 0, 0 |
 
 The second recording printed nothing for its last 3 minutes, which looked like a hang. It was reading the backups in both regions.
 The power losses were scheduled by time, and we did not confirm that one hit a chunk between its entry node and the log.
