@@ -49,6 +49,20 @@ Measured on a quiet machine with data in memory. The link limit is 15.1 s. Times
 
 After the long delay, the last backup was in both regions at 3.8 s. At a delay of 0, writers' p99 was 23 to 37 ms, against 18 to 26 ms.
 
+## Writers' latency while branches flow
+
+From the heal to the command, writers' p99 was 36, 37 and 49 ms, against 10.5, 7.2 and 11.7 ms without branches. The data was on tmpfs,
+so no disk is the cause. One further pair, with `--survivor-bytes 600MB --write-rate 3MB --survivor north --decision-delay 12s`
+and no writers on the losing side, gave the p99 of each second:
+
+| | Whole delay, ms | Each second after the heal, ms |
+|---|---|---|
+| Branches | 20.7 | 58, 9, 9, 7, 11, 11, 8, 6, 5, 5, 6, 4 |
+| None | 7.0 | 11, 9, 4, 3, 6, 3, 4, 3, 2, 4, 4, 5 |
+
+Most of the miss is in the first second, when 1,200 branches start. The later seconds' median is 7 ms against 4, so spreading the starts
+would probably not reach the target of 25% by itself. That was not tried, and the first second was not profiled.
+
 ## What went wrong
 
 - The first version paused branches only while resync chunks arrived. With a delay of 0, the stand-down of 600 groups (3 GB) then took

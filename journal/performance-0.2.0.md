@@ -14,6 +14,8 @@ rows overlapped; a shared machine can only have lengthened their times.
 | Short pgbench at 10 Gb/s; QEMU at 400 Mb/s | 8124be71 | Each other. The build without the base ran alone |
 | Custody at 400 Mb/s | 8124be71 | The run with a delay overlapped the loading of the one without |
 | Ceph, QEMU and Custody without a cap | 8124be71 | Nothing |
+| 600 groups at 10 Gb/s, sustained writes, p99 by second | 058ff091 | Nothing |
+| One group of 5 GB | See [chunk buffers](chunk-buffers.md) | Nothing |
 
 The build without the base always takes the first branch of `ChunkEncoder.encodeBlocks`.
 
@@ -22,6 +24,12 @@ The build without the base always takes the first branch of `ChunkEncoder.encode
 - At 10 Gb/s, short pgbench takes 27% longer with the base, by medians. The link carried 28% of the changed bytes, against 51 to 58%, so the
   base was used although the link was far from full. Probably the window's ramp counts as saturation, and the hold of 4 s then outlasts the transfer.
 - The job's estimate had a worst error of 48, 57 and 79% after half the delay, 35 to 42% after 12 s, and 18 to 43% without branches.
+- At 10 Gb/s with TLS, 80 ms and servers writing 20 MB/s, the stand-down takes 3.1 to 4.3 s. At 400 Mb/s it takes about 0.5 s. No run without branches isolates the cause.
+
+## Runs without a result
+
+All four storms with `--installation` of 0.1.0 failed in their verification: the client sends the query parameter `empty` to
+`/v1/backups/query`, which 0.1.0 refuses. One run of the 5 GB group on 058ff091 reached the time limit of the whole set during its verification.
 
 ## Superseded figures
 
@@ -89,3 +97,26 @@ three on the losing side and one on the other, and Custody three. The CPU time o
 | Disk reads, surviving region | 417 MB/s | 78 MB/s | 20 MB/s |
 | Cores (0.1.0, no TLS), losing and surviving region | 7.9 and 3.3 | 1.5 and 0.6 | 0.4 and 0.2 |
 | Space for the deltas, beside the backups: 2 TB; 120 TB | 2 TB; 120 TB | 0.4 TB; 23 TB | 0.1 TB; 5.6 TB |
+
+### Real machines
+
+The link had 10 Gb/s and 80 ms. All traffic went through tunnels on the machines' own cores, which limited one pair of machines to
+between 20 and 180 MB/s. The data is incompressible, and every storm ran [on the deployment](../docs/storm-benchmark.md#on-a-deployment) and was verified.
+
+```sh
+OPTIONS="--mirrored-bytes 0B --link-rate 10gbit --rtt 80ms --config client.yaml ..."
+custody bench storm --groups 600 --survivor-bytes 30GB --loser-bytes 2GB $OPTIONS    # 32 + 32 nodes
+custody bench storm --groups 1 --survivor-bytes 2GB --loser-bytes 100MB $OPTIONS     # 3 + 3 nodes, cold page cache
+```
+
+| Seconds until protected (times the link limit) | Link limit | Target | 0.1.0 | 0.2.0 |
+|---|---|---|---|---|
+| Median of 600 groups | | 2 | **6.5** | **2.9** |
+| Mean group | 2.0 | 4.3 | **8.9** (4.5) | **5.2** (2.6) |
+| Last group | 24.0 | 71.5 | **81.7** (3.4) | 65.1 (2.7) |
+| The same, with a follower of the largest group destroyed after 14 s | 24.0 | 86.4 | | 69.9 (2.9) |
+| One group of 2 GB | 1.6 | 19.0 | **55.4** (35) | **46.7** (29), **30.2** (19) |
+
+**These machines' networks, not the link, bound the last group.** The busiest replica stores 8.1 GB, and [the probe](../docs/storm-benchmark.md#the-node-bound)
+reached 128 MB/s there, for a node bound of 63 s. That is lenient, since the node received up to 200 MB/s from several sources.
+One group gets 35 to 53% of the probe's 124 MB/s. The probe's source sends to all three replicas; through one, as Custody sends, it gets 58 to 76.
