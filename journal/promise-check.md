@@ -98,3 +98,61 @@ staging budget of 48 MiB, and the history does not say which deltas took the bul
 
 In seed 9316, both remaining standby nodes fell back to direct delivery 2 s after the kill, each because the other had rejected a
 session. No run paused, isolated, wiped or rolled back a node during a delta of that size.
+
+## Peer branches, second copies and the bulk path
+
+A reviewer who had written neither the service nor the checker listed the new promises. The checker names 26, as
+[Guarantees](../docs/guarantees.md) does. A history does not say which code ran, so three runs (marked *) also counted method calls with
+the JDK's `jdk.MethodTiming` event. The counts are lower bounds, because a killed node reports none.
+
+| Promise | Checked as | Reached | Not checked here |
+|---|---|---|---|
+| A branch changes no disk, is crash-consistent, has an honest age, and is adopted only from live history | `NO_SILENT_OVERWRITE`, `CRASH_CONSISTENCY`, `HONEST_BRANCH_AGE`, `EXACT_ADOPTION` | 35 to 54 kept branches with `--branches`, and none without | A discard for space, a replaced region, `split_mirroring: false`, and that branches slow no writer |
+| A stand-down's backup gets an identical second copy | `SECOND_COPY`, `KEPT_BACKUP` | Every run | That a copy is complete when first listed, since most are read at the end. That it inherits a hold |
+| Folding changes no backup | `KEPT_BACKUP`, `EXACT_BACKUP` | 42 to 168 copy-outs, 6 to 80 folds | The space limit, `stored_bytes`, and rewrites of several slices |
+| A delta against the base is exact | The data promises | At most 290 chunks with `--branches`, and 24 with large disks | A damaged or different base |
+| A delta may enter at all three replicas | The data promises | Barely: seed 14208 had 62 shared payloads and 5,397 decompressions, because the checker's data compresses | The removal of a slow replica, which no log shows |
+| Pooled buffers change no data | The data promises | 751 to 3,740 buffers | Leaks, and the pool's limit |
+| Shared heartbeats still detect failures | `FRESH_READ`, `TRANSPARENT_FAILOVER`, `RECOVERY` | 1,635 to 3,840 messages | One stalled shard, an idle cluster, and the time to detect |
+
+Each seed ran once, on 32 shared cores at load averages up to 155. No run violated a promise, and no node's log has a halt. Commit
+25e18b3c differs from d4649afa only in how ZooKeeper's directory is synced; `--operations --groups 16` was not repeated on it.
+
+| Commit | Seed | Options | Seconds | Acknowledged writes | Backups read |
+|---|---|---|---|---|---|
+| eb605563 | 14101 | | 157 | 52,586 | 65 |
+| eb605563 | 14102* | `--branches` | 207 | 73,301 | 166 |
+| eb605563 | 14103* | `--disk-size 32MiB --groups 2 --faults kill,pause` | 96 | 5,901 | 8 |
+| d4649afa | 14201 | `--operations --groups 16` | 265 | 221,229 | 117 |
+| d4649afa | 14202 | `--branches` | 140 | 70,439 | 111 |
+| d4649afa | 14203 | | 121 | 49,128 | 45 |
+| d4649afa | 14204 | `--disk-size 32MiB --groups 2 --faults kill,pause` | 66 | 7,581 | 6 |
+| d4649afa | 14205 | `--audit-rpo --strict-rpo --faults kill,region_kill` | 107 | 6,769 | 16 |
+| d4649afa | 14206 | `--operations --groups 12 --faults isolate,isolate,pause --tls` | 102 | 52,122 | 44 |
+| d4649afa | 14207 | `--audit-rpo --faults kill,pause` | 67 | 6,522 | 16 |
+| d4649afa | 14208* | `--disk-size 32MiB --groups 2 --faults wipe,rollback` | 111 | 7,812 | 11 |
+| 25e18b3c | 14301 | `--branches` | 124 | 85,119 | 120 |
+| 25e18b3c | 14302 | `--operations --groups 12 --faults isolate,isolate,pause --tls` | 99 | 50,272 | 33 |
+| 25e18b3c | 14303 | | 143 | 67,588 | 55 |
+| 25e18b3c | 14304 | `--audit-rpo --faults kill,pause` | 68 | 7,037 | 16 |
+| 25e18b3c | 14305 | `--audit-rpo --strict-rpo --faults kill,region_kill` | 115 | 6,921 | 16 |
+| 25e18b3c | 14306 | `--disk-size 32MiB --groups 2 --faults kill,pause` | 56 | 4,650 | 5 |
+
+### Checks outside the checker
+
+The 14 reproductions of 0.1.0's faults of data, answers and halts all passed on d4649afa. Seven ran on eb605563 too, and passed.
+
+| Check | Result |
+|---|---|
+| Five splits with 160 MiB of random data. A receiving primary or follower is paused, wiped or killed 41 to 95 MiB into the branch or resync | The standby and both copies of each backup were exact, at the end also from a second replica. One run on each of eb605563 and d4649afa |
+| `resync` of 30 groups, and at once `backup delete` | On eb605563 it exited with 0, and 16 groups got a new `peer_branch` backup. On d4649afa it waits for the copies, and left none |
+| The same with `backup hold` | Every copy was held, on both commits |
+| The survivor is lost during a resync | The reproduction passed without reaching that state, because the branch had already delivered the data. With 200 MiB and a link slowed before the heal, the takeover served the fork and named the backup, whose restore was done |
+| Space after `group delete --purge`, with a backup in both regions | 0 MiB on all six nodes after 31 s |
+
+### Findings that remain
+
+- `backup export` writes zeroes for a block that the original has lost, and exits with 1, although the second copy has that block. Its
+  warning does not mention the copy; `backup verify` shows it.
+- `largest_unprotected_delta_bytes` was taken for a delta's size. It is the status's `remaining_bytes`, an upper bound, which reached
+  41 MB for a group of 6.3 MB and 304 MB for one of 101 MB.
