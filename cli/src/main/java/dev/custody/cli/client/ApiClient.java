@@ -150,7 +150,7 @@ public final class ApiClient {
 
     public BackupList queryBackups(GroupSelection selection, @Nullable String createdBy, boolean onlyEmpty) {
         return sendRequest(
-                "/v1/backups/query?ignore_missing=true&empty=" + onlyEmpty
+                "/v1/backups/query?ignore_missing=true" + (onlyEmpty ? "&empty=true" : "")
                         + (createdBy == null ? "" : "&created_by=" + Names.checkId("request", createdBy)),
                 selection,
                 BackupList.class);
