@@ -156,3 +156,6 @@ The 14 reproductions of 0.1.0's faults of data, answers and halts all passed on 
   warning does not mention the copy; `backup verify` shows it.
 - `largest_unprotected_delta_bytes` was taken for a delta's size. It is the status's `remaining_bytes`, an upper bound, which reached
   41 MB for a group of 6.3 MB and 304 MB for one of 101 MB.
+
+The missing run, `--operations --groups 16 --seed 80731`, was then made on the service code of 25e18b3c by one of its authors. It
+passed, with 108,770 acknowledged writes.
