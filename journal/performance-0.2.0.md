@@ -120,3 +120,9 @@ custody bench storm --groups 1 --survivor-bytes 2GB --loser-bytes 100MB $OPTIONS
 **These machines' networks, not the link, bound the last group.** The busiest replica stores 8.1 GB, and [the probe](../docs/storm-benchmark.md#the-node-bound)
 reached 128 MB/s there, for a node bound of 63 s. That is lenient, since the node received up to 200 MB/s from several sources.
 One group gets 35 to 53% of the probe's 124 MB/s. The probe's source sends to all three replicas; through one, as Custody sends, it gets 58 to 76.
+
+## 600 of 4,000 groups at 1.6 Gb/s, alternating with 0.1.0
+
+Three verified runs each on a noisy host, 25e18b3c against c8096d8, in seconds from the command. Last group: 11.09, 10.01, 11.48 against
+11.51, 15.12, 13.47. **Mean group: 4.20, 4.63, 5.10 against 2.43, 2.66, 4.24.** Stand-down: 3.91, 4.64, 5.55 against 1.48, 0.78, 5.13.
+Branches had flowed for 2.7 to 6.1 s, and are the probable cause of the slower stand-down.
