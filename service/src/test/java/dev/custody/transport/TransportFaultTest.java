@@ -61,8 +61,8 @@ final class TransportFaultTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
         # peerVersion | peerOldestCompatible | expectedMessage
-        2 | 2 | it has protocol version 2, and this node has version 3; upgrade that node to version 3
-        5 | 4 | it has protocol version 5, and this node has version 3; upgrade this node to version 4
+        3 | 3 | it has protocol version 3, and this node has version 4; upgrade that node to version 4
+        6 | 5 | it has protocol version 6, and this node has version 4; upgrade this node to version 5
         """)
     void refusesIncompatibleProtocolVersion(int peerVersion, int peerOldestCompatible, String expectedMessage)
             throws IOException {
