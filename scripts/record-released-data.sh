@@ -40,7 +40,9 @@ groups=(resolved copying split staged)
 "$launcher" local up --dir "$cluster"
 echo groups: >../groups.yaml
 for group in "${groups[@]}"; do
-  echo "- {name: $group, active_region: north, labels: {tier: gold}, servers: [{name: db, disks: [{name: data, size: 32MiB}]}]}" >>../groups.yaml
+  # The two transfers that are interrupted below must not cross the link before their commands.
+  split_mirroring=$([[ $group == copying || $group == staged ]] && echo false || echo true)
+  echo "- {name: $group, active_region: north, split_mirroring: $split_mirroring, labels: {tier: gold}, servers: [{name: db, disks: [{name: data, size: 32MiB}]}]}" >>../groups.yaml
 done
 "$launcher" group apply -f ../groups.yaml
 "$launcher" group wait --all --for protected
@@ -63,7 +65,7 @@ write_blocks south staged 4096 12288
 "$launcher" group wait --all --for split
 "$launcher" resync resolved copying --stand-down north --yes --request-id first-resync --json >../resync.json
 read -r copying_backup resolved_backup < <(read_json "*sorted(row['backup_id'] for row in document['results'])" <../resync.json)
-"$launcher" backup copy "$resolved_backup" --to south
+until [[ $("$launcher" backup list resolved --json | read_json "len(document['backups'][0]['copies'])") == 2 ]]; do :; done
 "$launcher" backup hold "$resolved_backup"
 "$launcher" backup restore "$resolved_backup" --as-group restored --region north --yes
 "$launcher" group wait restored --for protected
@@ -73,6 +75,9 @@ cp resolved.north restored.north
 sleep 90
 write_blocks north restored 512 64
 write_blocks north split 3000 64
+until [[ $("$launcher" group list split --json |
+  read_json "all(region['peer_branch_age_seconds'] == 0 for region in document['groups'][0]['regions'].values())") == True ]]; do :; done
+cp split.north split.branch
 "$launcher" local link set --dir "$cluster" --link-rate 8mbit
 initial_bytes=$(read_sent_bytes)
 "$launcher" resync staged --stand-down north --until stood-down --yes --request-id staged-resync

@@ -47,6 +47,13 @@ class ReleasedDataIT {
         assertThat(cluster.runCustodyJson("backup", "list", "copying", "--region", SOUTH)
                         .required("backups"))
                 .isEmpty();
+        // Release 0.1.0 had no peer branches.
+        if (Files.exists(getExpectedImage("split.branch"))) {
+            String backupId = cluster.runCustodyJson("backup", "keep-branch", "split", "--region", SOUTH, "--yes")
+                    .requiredAt("/results/0/backup_id")
+                    .asText();
+            assertContent(SOUTH, "backup:%s/data".formatted(backupId), "split.branch");
+        }
 
         long initialBytes = cluster.connectLink().getStatus().southToNorthBytes();
         cluster.connectLink().healLink();
@@ -108,9 +115,12 @@ class ReleasedDataIT {
         assertContent(region, "backup:%s/data".formatted(backup.required("id").asText()), group + ".north");
     }
 
+    private Path getExpectedImage(String imageName) {
+        return cluster.getWorkingDirectory().resolveSibling("expected").resolve(imageName);
+    }
+
     private void assertContent(String region, String exportName, String imageName) throws IOException {
-        byte[] expected = Files.readAllBytes(
-                cluster.getWorkingDirectory().resolveSibling("expected").resolve(imageName));
+        byte[] expected = Files.readAllBytes(getExpectedImage(imageName));
         try (NbdClient client = cluster.connectExport(region, exportName)) {
             assertThat(Arrays.mismatch(client.read(0, (int) client.getSizeBytes()), expected))
                     .as("first differing offset of %s in %s", exportName, region)
