@@ -3,6 +3,7 @@ package dev.custody.lab.bench;
 import dev.custody.cli.ExitCode;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.LocalCluster;
+import dev.custody.lab.local.PortBlock;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
@@ -23,9 +24,9 @@ public final class Installation {
         return launcher != null;
     }
 
-    public LocalCluster createCluster(Path directory, ClusterOptions clusterOptions) throws IOException {
+    public LocalCluster createCluster(Path directory, ClusterOptions clusterOptions, PortBlock ports) throws IOException {
         if (launcher == null) {
-            return LocalCluster.create(directory, clusterOptions);
+            return LocalCluster.create(directory, clusterOptions, ports);
         }
         if (!clusterOptions.nodeJvmOptions().isEmpty()) {
             throw new IllegalArgumentException("--node-jvm-option cannot be combined with --installation");

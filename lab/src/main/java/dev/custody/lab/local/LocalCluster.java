@@ -43,12 +43,10 @@ public final class LocalCluster {
     }
 
     /** Creates a cluster and returns when its regions are ready and paired. A failure leaves no process running. */
-    public static LocalCluster create(Path directory, ClusterOptions options) throws IOException {
+    public static LocalCluster create(Path directory, ClusterOptions options, PortBlock ports) throws IOException {
         LocalCluster cluster = new LocalCluster(directory);
-        try (PortBlock ports = PortBlock.reserveBlock()) {
-            new ClusterProvisioner(cluster.layout, options, ports).writeClusterFiles();
-            cluster.startAllProcesses();
-        }
+        new ClusterProvisioner(cluster.layout, options, ports).writeClusterFiles();
+        cluster.startAllProcesses();
         return cluster;
     }
 

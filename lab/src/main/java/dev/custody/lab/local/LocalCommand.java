@@ -45,7 +45,9 @@ public final class LocalCommand {
             cluster.updateLinkSettings(
                     linkOptions.applyTo(cluster.connectLink().getStatus().toSettings()));
         } else {
-            cluster = LocalCluster.create(directoryOption.directory, options);
+            try (PortBlock ports = PortBlock.reserveBlock()) {
+                cluster = LocalCluster.create(directoryOption.directory, options, ports);
+            }
         }
         ClusterState state = cluster.readState();
         output.printResult(

@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
  * takes the port of a node that is down.
  *
  * <p>A block is only chosen if all its ports are free. This object binds the first one, which excludes a concurrent
- * allocation. Keep it open until a long-lived process, the link emulator, has bound the first allocated port: a later
- * search stops there, and never probes the port of a node that is about to restart.
+ * allocation. Keep it open for as long as the cluster may start again. Once it is closed, only the running link
+ * emulator, which binds the first allocated port, keeps a later search from probing or taking the others.
  */
 public final class PortBlock implements Closeable {
     private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");

@@ -9,28 +9,33 @@ import java.util.Comparator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A new {@link LocalCluster} whose processes end when this object is closed or the JVM exits, as on Ctrl-C. */
+/**
+ * A new {@link LocalCluster} whose processes end when this object is closed or the JVM exits, as on Ctrl-C. Its ports stay
+ * reserved until then, also while its processes are stopped.
+ */
 public final class ScopedCluster implements Closeable {
     /** Creates and starts a cluster in a directory. A failure must leave no process running. */
     @FunctionalInterface
     public interface ClusterFactory {
-        LocalCluster createCluster(Path directory) throws IOException;
+        LocalCluster createCluster(Path directory, PortBlock ports) throws IOException;
     }
 
     private final Path directory;
+    private final PortBlock ports;
     private final Thread shutdownHook = new Thread(this::closeOnExit, "cluster-shutdown");
     private final boolean keepFiles;
     private boolean keepLogs;
     private @Nullable LocalCluster cluster;
 
-    private ScopedCluster(Path directory, boolean keepFiles) {
+    private ScopedCluster(Path directory, boolean keepFiles) throws IOException {
+        this.ports = PortBlock.reserveBlock();
         this.directory = directory;
         this.keepFiles = keepFiles;
     }
 
     /** Starts a cluster in {@code directory}, whose files stay, or if it is null in a temporary one that is deleted. */
     public static ScopedCluster start(@Nullable Path directory, ClusterOptions options) throws IOException {
-        return start(directory, clusterDirectory -> LocalCluster.create(clusterDirectory, options));
+        return start(directory, (clusterDirectory, ports) -> LocalCluster.create(clusterDirectory, options, ports));
     }
 
     public static ScopedCluster start(@Nullable Path directory, ClusterFactory factory) throws IOException {
@@ -74,7 +79,7 @@ public final class ScopedCluster implements Closeable {
 
     /** Holds the monitor, so that a shutdown during the start waits for it and then stops every process. */
     private synchronized void createCluster(ClusterFactory factory) throws IOException {
-        cluster = factory.createCluster(directory);
+        cluster = factory.createCluster(directory, ports);
     }
 
     private synchronized void stopCluster() throws IOException {
@@ -82,6 +87,7 @@ public final class ScopedCluster implements Closeable {
             cluster.stopAllProcesses();
             cluster = null;
         }
+        ports.close();
         if (!keepFiles) {
             deleteRecursively(keepLogs ? new ClusterLayout(directory).getDataRootDirectory() : directory);
         }

@@ -52,6 +52,7 @@ class LocalClusterIT {
             assertThat(process.isAlive()).as("%s is alive", process).isFalse();
         }
         assertThat(stoppedState.findValues("pid")).hasSize(6).allMatch(JsonNode::isNull);
+        assertPortsStayReserved();
         assertFailedStartLeavesNoProcess();
 
         JsonNode restartedState = cluster.runCustodyJson("local", "up", "--link-rate=1gbit");
@@ -62,6 +63,15 @@ class LocalClusterIT {
             assertThat(disk.read(0, data.length)).isEqualTo(data);
         }
         assertNodesLearnOnlyOfFasterLink();
+    }
+
+    private void assertPortsStayReserved() throws IOException {
+        int firstPort = cluster.getLocalCluster().readState().linkControlUrl().getPort();
+        for (int attempt = 0; attempt < 1_000; attempt++) {
+            try (PortBlock block = PortBlock.reserveBlock()) {
+                assertThat(block.allocatePort()).isNotEqualTo(firstPort);
+            }
+        }
     }
 
     private void assertNodesLearnOnlyOfFasterLink() throws IOException {
