@@ -118,11 +118,19 @@ final class GroupReplica implements StateMachine {
 
     private void notifyFailpoints(GroupCommand committed) {
         if (committed instanceof GroupCommand.BeginStandDown) {
-            Failpoint.AFTER_POINT_OF_NO_RETURN.notifyHandler(groupId);
+            notifyOnPrimary(Failpoint.AFTER_POINT_OF_NO_RETURN);
         } else if (committed instanceof GroupCommand.Seal) {
-            Failpoint.AFTER_SEAL.notifyHandler(groupId);
+            notifyOnPrimary(Failpoint.AFTER_SEAL);
         } else if (committed instanceof GroupCommand.StageChunk chunk) {
-            (chunk.completed() == null ? Failpoint.AFTER_STAGING : Failpoint.AFTER_DELTA_COMMIT).notifyHandler(groupId);
+            notifyOnPrimary(chunk.completed() == null ? Failpoint.AFTER_STAGING : Failpoint.AFTER_DELTA_COMMIT);
+        }
+    }
+
+    /** A follower can apply an entry first. The placement also names a new primary that does not serve yet. */
+    private void notifyOnPrimary(Failpoint failpoint) {
+        Placement placement = shard.context().catalog().findPlacement(groupId);
+        if (placement != null && shard.context().regionNetwork().getLocalNode().equals(placement.primary())) {
+            failpoint.notifyHandler(groupId);
         }
     }
 

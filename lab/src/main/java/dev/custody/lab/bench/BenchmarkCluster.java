@@ -66,8 +66,8 @@ public final class BenchmarkCluster {
         output.printProgress("starting %d+%1$d nodes".formatted(options.nodeCount()));
         try (ScopedCluster scope = ScopedCluster.start(
                 directory,
-                (clusterDirectory, ports) ->
-                        installation.createCluster(clusterDirectory, options.withNodeJvmOptions(nodeJvmOptions), ports))) {
+                (clusterDirectory, ports) -> installation.createCluster(
+                        clusterDirectory, options.withNodeJvmOptions(nodeJvmOptions), ports))) {
             return runKeepingLogs(scope, output, scenario, isVerified);
         }
     }

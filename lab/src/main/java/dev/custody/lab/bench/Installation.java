@@ -24,7 +24,8 @@ public final class Installation {
         return launcher != null;
     }
 
-    public LocalCluster createCluster(Path directory, ClusterOptions clusterOptions, PortBlock ports) throws IOException {
+    public LocalCluster createCluster(Path directory, ClusterOptions clusterOptions, PortBlock ports)
+            throws IOException {
         if (launcher == null) {
             return LocalCluster.create(directory, clusterOptions, ports);
         }

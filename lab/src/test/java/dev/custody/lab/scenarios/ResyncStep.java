@@ -55,8 +55,8 @@ enum ResyncStep {
     }
 
     /**
-     * Holds the step on {@code controller} or, because the primary can move, on whichever node of north takes it first.
-     * Followers apply an entry only after the primary has. Returns null for the step that has no failpoint.
+     * Holds the step on {@code controller} or, because the primary can move, on whichever node of north takes it as
+     * primary. Returns null for the step that has no failpoint.
      */
     @Nullable
     FailpointHold holdStep(Scenario scenario, String controller, Target target) throws IOException {

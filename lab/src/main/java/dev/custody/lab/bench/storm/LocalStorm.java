@@ -74,7 +74,9 @@ final class LocalStorm {
         var clusterOptions = new ClusterOptions(parameters.nodeCount(), loadingLink, Map.of()).withTls(options.tls);
         output.printProgress("starting %d+%1$d nodes".formatted(parameters.nodeCount()));
         try (ScopedCluster scope = ScopedCluster.start(
-                directory, (clusterDirectory, ports) -> options.installation.createCluster(clusterDirectory, clusterOptions, ports))) {
+                directory,
+                (clusterDirectory, ports) ->
+                        options.installation.createCluster(clusterDirectory, clusterOptions, ports))) {
             return BenchmarkCluster.runKeepingLogs(scope, output, this::measureStorm, StormReport::verified)
                     .printReport(output);
         }
