@@ -1,14 +1,14 @@
 package dev.custody.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Blocks;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,30 +22,16 @@ public final class DiskHandle {
     private final GroupCaller group;
     private final Attachment attachment;
     private final @Nullable DiskWriter writer;
-    private final Map<Query<?>, GroupCaller.Call> queries = new LinkedHashMap<>();
+    private final long attachNumber;
     private final List<Runnable> revocationListeners = new ArrayList<>();
     private @Nullable DiskError revocation;
 
-    /** A request that changes nothing, and how to answer it with an error. */
-    private static final class Query<R> {
-        private final Function<DiskError, R> toFailure;
-        private final Consumer<R> callback;
-
-        Query(Function<DiskError, R> toFailure, Consumer<R> callback) {
-            this.toFailure = toFailure;
-            this.callback = callback;
-        }
-
-        void reportFailure(DiskError error) {
-            callback.accept(toFailure.apply(error));
-        }
-    }
-
-    /** {@code writer} is null for a read-only disk. */
-    DiskHandle(GroupCaller group, Attachment attachment, @Nullable DiskWriter writer) {
+    /** {@code writer} is null for a read-only disk. {@code attachNumber} rises with each attach to the gateway. */
+    DiskHandle(GroupCaller group, Attachment attachment, @Nullable DiskWriter writer, long attachNumber) {
         this.group = group;
         this.attachment = attachment;
         this.writer = writer;
+        this.attachNumber = attachNumber;
     }
 
     public UUID getGroupId() {
@@ -64,7 +50,7 @@ public final class DiskHandle {
         return writer == null;
     }
 
-    /** Returns whether the region has lost custody, another gateway has become the writer, or the handle is closed. */
+    /** Returns whether the region has lost custody, another connection has become the writer, or the handle is closed. */
     public boolean isRevoked() {
         return revocation != null;
     }
@@ -83,16 +69,16 @@ public final class DiskHandle {
         sendQuery(
                 new GroupRequest.Read(attachment, offset, length),
                 length > Blocks.MAX_REQUEST_BYTES ? DiskError.OUT_OF_RANGE : findRequestError(offset, length),
-                GroupReply.Data::error,
-                new Query<>(error -> new GroupReply.Data(error, new byte[0]), callback));
+                error -> new GroupReply.Data(error, new byte[0]),
+                callback);
     }
 
     public void listAllocation(long offset, long length, Consumer<GroupReply.Allocation> callback) {
         sendQuery(
                 new GroupRequest.ListAllocation(attachment, offset, length),
                 findRequestError(offset, length),
-                GroupReply.Allocation::error,
-                new Query<>(error -> new GroupReply.Allocation(error, List.of(), offset), callback));
+                error -> new GroupReply.Allocation(error, List.of(), offset),
+                callback);
     }
 
     /** Takes ownership of {@code data}. */
@@ -104,7 +90,10 @@ public final class DiskHandle {
         submitWrite(new PendingWrite(this, offset, length, null, callback));
     }
 
-    /** Fails the requests that can still be withdrawn. Writes that were sent complete as usual. */
+    /**
+     * Fails the writes that were not sent. Sent requests complete as usual, reads too: they take memory on the primary
+     * until it answers, so their callers must go on counting them.
+     */
     public void closeHandle() {
         revokeHandle(DiskError.NOT_ACTIVE);
     }
@@ -113,16 +102,21 @@ public final class DiskHandle {
         return attachment;
     }
 
+    long getAttachNumber() {
+        return attachNumber;
+    }
+
+    /** Fails {@code write} with the reason for which this handle was revoked. */
+    void rejectWrite(PendingWrite write) {
+        DiskError reason = requireNonNull(revocation);
+        group.loop().execute(() -> write.callback().accept(reason));
+    }
+
     void revokeHandle(DiskError reason) {
         if (revocation != null) {
             return;
         }
         revocation = reason;
-        queries.forEach((query, call) -> {
-            call.cancelCall();
-            group.loop().execute(() -> query.reportFailure(reason));
-        });
-        queries.clear();
         if (writer != null) {
             writer.removeHandle(this, reason);
         }
@@ -142,19 +136,18 @@ public final class DiskHandle {
     private <R extends GroupReply> void sendQuery(
             GroupRequest<R> request,
             @Nullable DiskError localError,
-            Function<R, @Nullable DiskError> getError,
-            Query<R> query) {
+            Function<DiskError, R> toFailure,
+            Consumer<R> callback) {
         if (localError != null) {
-            group.loop().execute(() -> query.reportFailure(localError));
+            group.loop().execute(() -> callback.accept(toFailure.apply(localError)));
             return;
         }
-        queries.put(query, group.callUntilAnswered(request, reply -> {
-            queries.remove(query);
-            if (getError.apply(reply) == DiskError.NOT_ACTIVE) {
+        group.callUntilAnswered(request, reply -> {
+            if (reply.error() == DiskError.NOT_ACTIVE) {
                 revokeHandle(DiskError.NOT_ACTIVE);
             }
-            query.callback.accept(reply);
-        }));
+            callback.accept(revocation == null ? reply : toFailure.apply(revocation));
+        });
     }
 
     private @Nullable DiskError findRequestError(long offset, long length) {

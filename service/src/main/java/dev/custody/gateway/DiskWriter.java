@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Orders the writes of all of a gateway's handles on one disk, through one session that opens at the first write. Once
  * another gateway has replaced that session, the handles are revoked and nothing is resent. A handle that attached before
  * another gateway's last write is revoked at its next write, because its client may have moved to that gateway.
+ * {@link ConnectionOrder} does the same among this writer's own handles.
  */
 final class DiskWriter {
     private final GroupCaller group;
@@ -22,6 +23,7 @@ final class DiskWriter {
     private final Consumer<DiskWriter> onFinished;
     private final Set<DiskHandle> handles = new LinkedHashSet<>();
     private final List<PendingWrite> unsentWrites = new ArrayList<>();
+    private final ConnectionOrder connectionOrder = new ConnectionOrder(this::enqueueWrite);
     private @Nullable WriterSession session;
     private long lastSeenSessionId;
 
@@ -61,6 +63,10 @@ final class DiskWriter {
     }
 
     void submitWrite(PendingWrite write) {
+        connectionOrder.submitWrite(write);
+    }
+
+    private void enqueueWrite(PendingWrite write) {
         if (session != null && session.findError() == null) {
             sendWrite(session, write);
             return;
@@ -102,7 +108,7 @@ final class DiskWriter {
                 lastSeenSessionId = reply.currentSessionId();
                 openFirstSession();
             } else {
-                finishProposal(handle.getAttachment(), reply);
+                finishProposal(handle, reply);
             }
         });
     }
@@ -113,18 +119,35 @@ final class DiskWriter {
             finishIfUnused();
             return;
         }
-        List<PendingWrite> failedWrites = session.listFailedWrites();
+        List<PendingWrite> abandonedWrites = session.listAbandonedWrites();
         if (finished || error == DiskError.WRITER_FENCED || error == DiskError.NOT_ACTIVE) {
-            failWrites(failedWrites, error);
+            failWrites(abandonedWrites, error);
             revokeHandles(error);
             return;
         }
         // A delayed copy of a failed write could still succeed. Report the failures only once its session is fenced.
-        Attachment attachment = session.getAttachment();
-        proposeSession(attachment, session.getId(), reply -> {
-            failWrites(failedWrites, error);
-            finishProposal(attachment, reply);
+        DiskHandle handle = abandonedWrites.getFirst().handle();
+        proposeSession(handle.getAttachment(), session.getId(), reply -> {
+            failOrRequeueWrites(abandonedWrites, error);
+            finishProposal(handle, reply);
         });
+    }
+
+    /** {@code error} is that of the first write. The others were only cancelled, and precede the unsent ones. */
+    private void failOrRequeueWrites(List<PendingWrite> abandonedWrites, DiskError error) {
+        failWrites(abandonedWrites.subList(0, 1), error);
+        List<PendingWrite> requeuedWrites = new ArrayList<>();
+        for (PendingWrite write : abandonedWrites.subList(1, abandonedWrites.size())) {
+            if (write.handle().isRevoked()) {
+                write.handle().rejectWrite(write);
+            } else if (error == DiskError.NO_SPACE && write.data() != null) {
+                // Each would otherwise end another session, and resend all that follow it.
+                failWrites(List.of(write), error);
+            } else {
+                requeuedWrites.add(write);
+            }
+        }
+        unsentWrites.addAll(0, requeuedWrites);
     }
 
     private void proposeSession(
@@ -134,7 +157,15 @@ final class DiskWriter {
                 new GroupRequest.OpenWriter(attachment, gatewayId, proposedSessionId, expectedSessionId), onReply);
     }
 
-    private void finishProposal(Attachment attachment, GroupReply.WriterOpened reply) {
+    /** {@code handle} is the one on whose behalf the session was proposed. */
+    private void finishProposal(DiskHandle handle, GroupReply.WriterOpened reply) {
+        if (reply.error() == DiskError.NOT_OWNER) {
+            session = null;
+            lastSeenSessionId = reply.currentSessionId();
+            handle.revokeHandle(DiskError.NOT_OWNER);
+            openFirstSession();
+            return;
+        }
         boolean opened = reply.currentSessionId() == proposedSessionId;
         proposedSessionId = 0;
         if (reply.error() != null) {
@@ -142,10 +173,10 @@ final class DiskWriter {
         } else if (!opened) {
             revokeHandles(DiskError.WRITER_FENCED);
         } else {
-            session = new WriterSession(group, attachment, reply, this::handleSessionIdle);
+            session = new WriterSession(group, reply, this::handleSessionIdle);
             List<PendingWrite> writes = List.copyOf(unsentWrites);
             unsentWrites.clear();
-            writes.forEach(this::submitWrite);
+            writes.forEach(this::enqueueWrite);
             finishIfUnused();
         }
     }

@@ -35,6 +35,7 @@ public final class Gateway {
     private final long gatewayId;
 
     private final Map<WriterKey, DiskWriter> writers = new HashMap<>();
+    private long attachCount;
 
     /** A handle from an earlier custody, from before a recovery or of a fenced instance must not fail the writes of a current one. */
     private record WriterKey(
@@ -112,7 +113,7 @@ public final class Gateway {
             return;
         }
         if (attachment.backupId() != null) {
-            callback.accept(new AttachResult.Attached(new DiskHandle(group, attachment, null)));
+            callback.accept(new AttachResult.Attached(new DiskHandle(group, attachment, null, ++attachCount)));
             return;
         }
         var key = new WriterKey(
@@ -130,7 +131,7 @@ public final class Gateway {
                 ^ (export.instanceId() == null ? 0 : export.instanceId().getLeastSignificantBits());
         DiskWriter writer = writers.computeIfAbsent(
                 key, _ -> new DiskWriter(group, writerGatewayId, finished -> writers.remove(key, finished)));
-        var handle = new DiskHandle(group, attachment, writer);
+        var handle = new DiskHandle(group, attachment, writer, ++attachCount);
         writer.addHandle(handle, reply.writerSessionId());
         callback.accept(new AttachResult.Attached(handle));
     }

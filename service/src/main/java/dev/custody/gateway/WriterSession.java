@@ -4,7 +4,6 @@ import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,31 +15,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriterSession {
     private final GroupCaller group;
-    private final Attachment attachment;
     private final GroupReply.WriterOpened opening;
     private final Runnable onIdle;
     private final NavigableMap<Long, SentWrite> sentWrites = new TreeMap<>();
-    private final List<PendingWrite> failedWrites = new ArrayList<>();
+    private final NavigableMap<Long, PendingWrite> abandonedWrites = new TreeMap<>();
     private long nextSequence = 1;
     private @Nullable DiskError error;
 
     private record SentWrite(PendingWrite write, GroupCaller.Call call) {}
 
     /** {@code onIdle} runs whenever the last write in flight has been answered. */
-    WriterSession(GroupCaller group, Attachment attachment, GroupReply.WriterOpened opening, Runnable onIdle) {
+    WriterSession(GroupCaller group, GroupReply.WriterOpened opening, Runnable onIdle) {
         this.group = group;
-        this.attachment = attachment;
         this.opening = opening;
         this.onIdle = onIdle;
     }
 
     long getId() {
         return opening.currentSessionId();
-    }
-
-    /** Returns the attachment with which the session was opened. */
-    Attachment getAttachment() {
-        return attachment;
     }
 
     boolean wasOpenedBy(long logIndex) {
@@ -61,9 +53,9 @@ final class WriterSession {
         return error;
     }
 
-    /** Returns the writes that failed or were cancelled. Their callbacks have not run. */
-    List<PendingWrite> listFailedWrites() {
-        return List.copyOf(failedWrites);
+    /** Returns the earliest failed write and all later ones, in order. Their callbacks have not run. */
+    List<PendingWrite> listAbandonedWrites() {
+        return List.copyOf(abandonedWrites.values());
     }
 
     void sendWrite(PendingWrite write) {
@@ -80,10 +72,10 @@ final class WriterSession {
         } else {
             error = writeError;
             NavigableMap<Long, SentWrite> abandoned = sentWrites.tailMap(sequence, true);
-            for (SentWrite sent : abandoned.values()) {
+            abandoned.forEach((abandonedSequence, sent) -> {
                 sent.call().cancelCall();
-                failedWrites.add(sent.write());
-            }
+                abandonedWrites.put(abandonedSequence, sent.write());
+            });
             abandoned.clear();
         }
         if (sentWrites.isEmpty()) {

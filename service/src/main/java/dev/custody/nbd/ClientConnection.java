@@ -42,11 +42,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return channel;
     }
 
-    /** Counts the bytes that have reached this node and are not parsed. The channel must be open. */
-    long countUnparsedBytes() {
-        return (long) input.readableBytes() + ReceiveQueue.countUnreadBytes(channel);
-    }
-
     boolean hasFinalRequest() {
         return phase != null && phase.hasFinalRequest(input);
     }

@@ -90,7 +90,7 @@ final class CommandExecutor {
             case READ_ONLY -> Protocol.EPERM;
             case OUT_OF_RANGE -> needsSpace ? Protocol.ENOSPC : Protocol.EINVAL;
             case NO_SPACE -> Protocol.ENOSPC;
-            case NOT_ACTIVE, WRITER_FENCED, STALE_ATTACHMENT -> Protocol.ESHUTDOWN;
+            case NOT_ACTIVE, WRITER_FENCED, NOT_OWNER, STALE_ATTACHMENT -> Protocol.ESHUTDOWN;
             case UNKNOWN_DISK, UNKNOWN_BACKUP, UNKNOWN_SNAPSHOT, CORRUPT_DATA -> Protocol.EIO;
         };
         String message = "%s: offset=%s, length=%d, disk size=%d"

@@ -4,22 +4,25 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of one shard's requests, from the arrival of a header until its reply has been sent.
  *
- * <p>Requests to a stalled or throttled group keep their memory, so the limits are per group. A group's deep queues may
- * take half of what all others leave free, and a quarter of the budget is open only to clients that hold nothing.
+ * <p>Requests to a stalled or throttled group keep their memory, so every limit is a share of what remains free. Within
+ * a group, clients that hold nothing are served in order of arrival, and before any deep queue is refilled.
  */
 final class MemoryBudget {
-    static final long SHARD_LIMIT_BYTES = 128 << 20;
-    private static final long DEEP_QUEUE_LIMIT_BYTES = SHARD_LIMIT_BYTES * 3 / 4;
-    /** Limits the first requests of many connections. It exceeds the 32 MiB that a group's deep queues can reach. */
-    private static final long GROUP_LIMIT_BYTES = 48 << 20;
+    /** A group that holds nothing may take half of what is free below this. */
+    private static final long SHARD_LIMIT_BYTES = 160 << 20;
+
+    /** With a client's first request, its group may hold a third of what other groups leave free below this. */
+    private static final long FIRST_REQUEST_LIMIT_BYTES = 128 << 20;
+
+    /** The same, with a client's further requests. */
+    private static final long DEEP_QUEUE_LIMIT_BYTES = 96 << 20;
 
     /** A connection that uses the budget. */
     interface Client {
@@ -32,74 +35,104 @@ final class MemoryBudget {
         void closeIfStalled();
     }
 
-    /** The memory of one group or of the whole shard, and the clients that its limit has refused. */
-    private static final class Account {
-        final Set<Client> waitingClients = new LinkedHashSet<>();
-        long heldBytes;
-
-        void releaseBytes(long byteCount) {
-            heldBytes -= byteCount;
-            if (!waitingClients.isEmpty()) {
-                waitingClients.forEach(Client::scheduleRetry);
-                waitingClients.clear();
-            }
-        }
-    }
-
     private final Map<Client, Long> heldBytesByClient = new LinkedHashMap<>();
-    /** The groups that hold memory. */
-    private final Map<UUID, Account> groups = new HashMap<>();
+    private final Map<UUID, Long> heldBytesByGroup = new HashMap<>();
+    private long shardBytes;
 
-    private final Account shard = new Account();
+    /** The refused clients that hold nothing, in order of arrival, with the size of their requests. */
+    private final Map<UUID, Map<Client, Long>> waitersByGroup = new HashMap<>();
 
     /** A refused client that holds memory retries when it releases some; any other is told when to retry. */
     boolean tryReserve(Client client, long byteCount) {
-        Account group = groups.get(client.getGroupId());
-        long newShardBytes = shard.heldBytes + byteCount;
-        if (group != null && heldBytesByClient.containsKey(client)) {
-            if (group.heldBytes + byteCount > (DEEP_QUEUE_LIMIT_BYTES - newShardBytes) / 2) {
+        UUID groupId = client.getGroupId();
+        Client nextWaiter = findNextWaiter(groupId);
+        if (heldBytesByClient.containsKey(client)) {
+            if (nextWaiter != null || !fitsShare(groupId, byteCount, DEEP_QUEUE_LIMIT_BYTES)) {
                 return false;
             }
-        } else if (group != null && group.heldBytes + byteCount > GROUP_LIMIT_BYTES) {
-            group.waitingClients.add(client);
-            return false;
-        } else if (newShardBytes > SHARD_LIMIT_BYTES) {
-            shard.waitingClients.add(client);
+        } else if ((nextWaiter != null && !nextWaiter.equals(client)) || !fitsFirstRequest(groupId, byteCount)) {
+            waitersByGroup.computeIfAbsent(groupId, _ -> new LinkedHashMap<>()).put(client, byteCount);
             return false;
         }
-        heldBytesByClient.merge(client, byteCount, Long::sum);
-        groups.computeIfAbsent(client.getGroupId(), _ -> new Account()).heldBytes += byteCount;
-        shard.heldBytes = newShardBytes;
+        addBytes(client, byteCount);
+        cancelRetry(client);
         return true;
     }
 
     void releaseBytes(Client client, long byteCount) {
-        heldBytesByClient.computeIfPresent(client, (_, held) -> held == byteCount ? null : held - byteCount);
-        groups.computeIfPresent(client.getGroupId(), (_, group) -> {
-            group.releaseBytes(byteCount);
-            return group.heldBytes == 0 ? null : group;
-        });
-        shard.releaseBytes(byteCount);
+        addBytes(client, -byteCount);
     }
 
     void cancelRetry(Client client) {
-        shard.waitingClients.remove(client);
-        Account group = groups.get(client.getGroupId());
-        if (group != null) {
-            group.waitingClients.remove(client);
-        }
+        waitersByGroup.computeIfPresent(client.getGroupId(), (_, waiters) -> {
+            waiters.remove(client);
+            return waiters.isEmpty() ? null : waiters;
+        });
+        wakeNextWaiter(client.getGroupId());
     }
 
     /** A paused client keeps its connection unless others are waiting for the memory that it holds. */
     void evictStalledClients() {
+        boolean isShardExhausted = waitersByGroup.entrySet().stream()
+                .anyMatch(entry ->
+                        entry.getValue().values().stream().anyMatch(size -> !fitsEmptyGroup(entry.getKey(), size)));
         heldBytesByClient.keySet().stream()
-                .filter(this::blocksOtherClients)
+                .filter(holder -> isShardExhausted || waitersByGroup.containsKey(holder.getGroupId()))
                 .toList()
                 .forEach(Client::closeIfStalled);
     }
 
-    private boolean blocksOtherClients(Client holder) {
-        Account group = requireNonNull(groups.get(holder.getGroupId()));
-        return !shard.waitingClients.isEmpty() || !group.waitingClients.isEmpty();
+    /** Growth can unblock a waiter too, because the larger one before it may then lose its turn. */
+    private void addBytes(Client client, long byteCount) {
+        heldBytesByClient.merge(client, byteCount, MemoryBudget::sumOrRemove);
+        heldBytesByGroup.merge(client.getGroupId(), byteCount, MemoryBudget::sumOrRemove);
+        shardBytes += byteCount;
+        waitersByGroup.keySet().forEach(this::wakeNextWaiter);
+    }
+
+    private static @Nullable Long sumOrRemove(long heldBytes, long addedBytes) {
+        return heldBytes + addedBytes == 0 ? null : heldBytes + addedBytes;
+    }
+
+    private void wakeNextWaiter(UUID groupId) {
+        Client waiter = findNextWaiter(groupId);
+        if (waiter != null
+                && fitsFirstRequest(groupId, requireNonNull(getWaiters(groupId).get(waiter)))) {
+            waiter.scheduleRetry();
+        }
+    }
+
+    /** A request that other groups leave no room for has no turn, because those groups may be stalled. */
+    private @Nullable Client findNextWaiter(UUID groupId) {
+        for (Map.Entry<Client, Long> waiter : getWaiters(groupId).entrySet()) {
+            if (fitsEmptyGroup(groupId, waiter.getValue())) {
+                return waiter.getKey();
+            }
+        }
+        return null;
+    }
+
+    private Map<Client, Long> getWaiters(UUID groupId) {
+        return waitersByGroup.getOrDefault(groupId, Map.of());
+    }
+
+    private boolean fitsFirstRequest(UUID groupId, long byteCount) {
+        return heldBytesByGroup.containsKey(groupId)
+                ? fitsShare(groupId, byteCount, FIRST_REQUEST_LIMIT_BYTES)
+                : fitsEmptyGroup(groupId, byteCount);
+    }
+
+    /** Returns whether the request would fit if its group held nothing. */
+    private boolean fitsEmptyGroup(UUID groupId, long byteCount) {
+        return 2 * byteCount <= SHARD_LIMIT_BYTES - (shardBytes - getGroupBytes(groupId));
+    }
+
+    private boolean fitsShare(UUID groupId, long byteCount, long limitBytes) {
+        long groupBytes = getGroupBytes(groupId);
+        return 3 * (groupBytes + byteCount) <= limitBytes - (shardBytes - groupBytes);
+    }
+
+    private long getGroupBytes(UUID groupId) {
+        return heldBytesByGroup.getOrDefault(groupId, 0L);
     }
 }

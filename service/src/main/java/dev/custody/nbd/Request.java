@@ -29,10 +29,6 @@ record Request(int flags, int command, long cookie, long offset, long length) {
         return command == Protocol.CMD_WRITE ? length : 0;
     }
 
-    boolean changesDisk() {
-        return command == Protocol.CMD_WRITE || command == Protocol.CMD_TRIM || command == Protocol.CMD_WRITE_ZEROES;
-    }
-
     boolean isOversized() {
         return transfersData() && length > Blocks.MAX_REQUEST_BYTES;
     }

@@ -28,8 +28,6 @@ final class Transmission implements Phase, MemoryBudget.Client {
     private final CommandExecutor executor;
     private final CoalescedTask flushTask;
     private final CoalescedTask retryTask;
-    private final WritableConnections writableConnections;
-    private final WriteBarrier barrier;
 
     /** The write whose payload is arriving. */
     private @Nullable Request incompleteWrite;
@@ -39,8 +37,6 @@ final class Transmission implements Phase, MemoryBudget.Client {
     private int activeRequestCount;
     private int unsentReplyCount;
     private boolean waitingForMemory;
-    private boolean isBarrierPollScheduled;
-    private long parsedBytes;
 
     /** Rises whenever input is parsed or a reply advances. */
     private long progressCount;
@@ -59,8 +55,6 @@ final class Transmission implements Phase, MemoryBudget.Client {
         executor = new CommandExecutor(disk, features, channel.alloc());
         flushTask = new CoalescedTask(loop, channel::flush);
         retryTask = new CoalescedTask(loop, connection::processInput);
-        writableConnections = shard.writableConnections();
-        barrier = writableConnections.addConnection(disk, this);
     }
 
     void startPhase() {
@@ -78,10 +72,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
         if (draining) {
             return Step.PAUSE;
         }
-        int startIndex = input.readerIndex();
-        Step step = incompleteWrite == null ? parseHeader(input) : parsePayload(incompleteWrite, input);
-        parsedBytes += input.readerIndex() - startIndex;
-        return step;
+        return incompleteWrite == null ? parseHeader(input) : parsePayload(incompleteWrite, input);
     }
 
     /**
@@ -98,7 +89,6 @@ final class Transmission implements Phase, MemoryBudget.Client {
 
     @Override
     public void handleClose() {
-        writableConnections.removeConnection(disk, this);
         startDraining();
     }
 
@@ -115,36 +105,10 @@ final class Transmission implements Phase, MemoryBudget.Client {
     @Override
     public void closeIfStalled() {
         if (progressCount == progressCountAtStallCheck && (incompleteWrite != null || unsentReplyCount > 0)) {
-            closeAsStalled("others need its memory");
+            LOG.warn("closing the stalled NBD connection from {}: others need its memory", channel.remoteAddress());
+            channel.close();
         }
         progressCountAtStallCheck = progressCount;
-    }
-
-    void closeAsStalled(String reason) {
-        LOG.warn("closing the stalled NBD connection from {}: {}", channel.remoteAddress(), reason);
-        channel.close();
-    }
-
-    /** Returns whether this node holds any part of a request that may still be passed to the disk. */
-    boolean hasUnsubmittedInput() {
-        return channel.isOpen() && !draining && (incompleteWrite != null || countUnparsedBytes() > 0);
-    }
-
-    long countUnparsedBytes() {
-        return connection.countUnparsedBytes();
-    }
-
-    long getParsedBytes() {
-        return parsedBytes;
-    }
-
-    long getProgressCount() {
-        return progressCount;
-    }
-
-    /** Returns whether the parser needs more input, or a reply is waiting for the client to read. */
-    boolean isWaitingForClient() {
-        return channel.config().isAutoRead() || unsentReplyCount > 0;
     }
 
     private Step parseHeader(ByteBuf input) {
@@ -154,10 +118,6 @@ final class Transmission implements Phase, MemoryBudget.Client {
         Request request = Request.decodeHeader(input, input.readerIndex());
         if (request == null || request.command() == Protocol.CMD_DISC) {
             startDraining();
-            return Step.PAUSE;
-        }
-        if (request.changesDisk() && !barrier.allowsWrites()) {
-            scheduleBarrierPoll();
             return Step.PAUSE;
         }
         waitingForMemory = !budget.tryReserve(this, request.getMemoryBytes());
@@ -178,18 +138,6 @@ final class Transmission implements Phase, MemoryBudget.Client {
             receivedPayloadBytes = 0;
         }
         return Step.CONTINUE;
-    }
-
-    private void scheduleBarrierPoll() {
-        if (isBarrierPollScheduled) {
-            return;
-        }
-        isBarrierPollScheduled = true;
-        loop.schedule(WriteBarrier.POLL_INTERVAL, () -> {
-            isBarrierPollScheduled = false;
-            barrier.closeStalledConnection();
-            connection.processInput();
-        });
     }
 
     private Step parsePayload(Request request, ByteBuf input) {

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class GatewayTest {
@@ -77,10 +78,10 @@ final class GatewayTest {
     void sharesOneSessionAmongHandlesAndOpensItAtTheFirstWrite() {
         DiskHandle early = first.attachDisk(EXPORT_NAME);
         assertThat(group.getSessionId()).isZero();
-        first.attachAndWrite(1);
+        assertThat(first.writeByte(early, 0, 1)).isNull();
         long sessionId = group.getSessionId();
 
-        assertThat(first.writeByte(early, 1, 2)).isNull();
+        assertThat(first.writeByte(first.attachDisk(EXPORT_NAME), 1, 2)).isNull();
         assertThat(first.writeByte(first.attachDisk(EXPORT_NAME + "@1"), 2, 3)).isNull();
 
         assertThat(group.getSessionId()).isEqualTo(sessionId);
@@ -283,16 +284,86 @@ final class GatewayTest {
     }
 
     @Test
-    void cancelsTheReadsOfAClosedHandle() {
+    void failsTheReadOfAClosedHandleOnlyOnceThePrimaryHasAnswered() {
         DiskHandle handle = first.attachDisk(EXPORT_NAME);
         List<GroupReply.Data> replies = new ArrayList<>();
         handle.readData(0, 1, replies::add);
 
         handle.closeHandle();
         runTasks();
+        assertThat(replies).isEmpty();
+        first.deliverCalls();
 
-        assertThat(first.client.pollCall().future()).isCancelled();
         assertThat(replies).singleElement().matches(reply -> reply.error() != null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsAnOlderHandlesWriteThatFollowsANewerHandlesWrite(boolean isNewerWriteAnswered) {
+        DiskHandle older = first.attachAndWrite(1);
+        DiskHandle newer = first.attachDisk(EXPORT_NAME);
+        CompletableFuture<DiskError> newerWrite = startWrite(newer, 0, 2);
+        if (isNewerWriteAnswered) {
+            first.deliverCalls();
+            newer.closeHandle();
+        }
+
+        assertThat(first.writeByte(older, 0, 3)).isEqualTo(DiskError.STALE_ATTACHMENT);
+
+        assertThat(newerWrite.resultNow()).isNull();
+        assertThat(older.isStale()).isTrue();
+        assertThat(group.readContent(0, 1)).containsExactly(2);
+    }
+
+    @Test
+    void failsOnlyTheWriteToADamagedBlockAndKeepsTheOrderOfTheOthers() {
+        DiskHandle older = first.attachAndWrite(1);
+        DiskHandle newer = first.attachDisk(EXPORT_NAME);
+        group.setDamagedOffset(5);
+
+        CompletableFuture<DiskError> damaged = startWrite(older, 5, 2);
+        List<CompletableFuture<DiskError>> others =
+                List.of(startWrite(older, 0, 3), startWrite(older, 1, 4), startWrite(newer, 1, 5));
+        first.deliverCalls();
+
+        assertThat(damaged.resultNow()).isEqualTo(DiskError.CORRUPT_DATA);
+        assertThat(others).allMatch(write -> write.resultNow() == null);
+        assertThat(group.readContent(0, 2)).containsExactly(3, 5);
+    }
+
+    @Test
+    void appliesZeroesThatFollowAWriteWithoutSpace() {
+        DiskHandle handle = first.attachAndWrite(1);
+        group.setFull(true);
+
+        CompletableFuture<DiskError> write = startWrite(handle, 1, 2);
+        var zeroes = new CompletableFuture<DiskError>();
+        handle.writeZeroes(0, 1, zeroes::complete);
+        first.deliverCalls();
+
+        assertThat(write.resultNow()).isEqualTo(DiskError.NO_SPACE);
+        assertThat(zeroes.resultNow()).isNull();
+        assertThat(group.readContent(0, 2)).containsOnly(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void revokesOnlyTheHandleOfAServerThatDoesNotOwnTheDisk(boolean hasSession, boolean isToolOlder) {
+        DiskHandle tool = isToolOlder ? first.attachDisk(EXPORT_NAME) : null;
+        DiskHandle server = first.attachDisk(EXPORT_NAME + "@1");
+        tool = isToolOlder ? tool : first.attachDisk(EXPORT_NAME);
+        if (hasSession) {
+            assertThat(first.writeByte(isToolOlder ? tool : server, 0, 1)).isNull();
+        }
+        group.assignOwner();
+
+        CompletableFuture<DiskError> serverWrite = startWrite(server, 1, 2);
+        assertThat(first.writeByte(tool, 2, 3)).isNull();
+
+        assertThat(serverWrite.resultNow()).isEqualTo(DiskError.NOT_OWNER);
+        assertThat(server.isRevoked()).isTrue();
+        assertThat(tool.isRevoked()).isFalse();
+        assertThat(group.readContent(1, 2)).containsExactly(0, 3);
     }
 
     @Test

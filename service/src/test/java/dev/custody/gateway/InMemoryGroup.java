@@ -38,6 +38,8 @@ public final class InMemoryGroup {
     private long logIndex;
     private long fenceIndex;
     private boolean full;
+    private boolean owned;
+    private long damagedOffset = -1;
 
     public InMemoryGroup(int sizeBytes) {
         content = new byte[sizeBytes];
@@ -92,6 +94,16 @@ public final class InMemoryGroup {
         this.full = full;
     }
 
+    /** Makes a managed server the disk's owner, so that attachments with an epoch can no longer write. */
+    public synchronized void assignOwner() {
+        owned = true;
+    }
+
+    /** Makes every write at {@code offset} fail, like a partial write of a lost block. */
+    public synchronized void setDamagedOffset(long offset) {
+        damagedOffset = offset;
+    }
+
     public synchronized void openSessionOfAnotherGateway() {
         var attachment = new Attachment(0, content.length, activeSinceEpoch, null, null, logIndex, 0);
         openWriter(new GroupRequest.OpenWriter(attachment, gatewayId + 1, sessionId + 1, sessionId));
@@ -123,12 +135,13 @@ public final class InMemoryGroup {
         if (attach.epoch() != null && attach.epoch() != activeSinceEpoch) {
             return new GroupReply.Attached(DiskError.NOT_ACTIVE, "not active since " + attach.epoch(), null, 0);
         }
-        var attachment = new Attachment(0, content.length, activeSinceEpoch, attach.backupId(), null, logIndex, 0);
+        var server = attach.epoch() == null ? null : new Attachment.ServerIdentity(null);
+        var attachment = new Attachment(0, content.length, activeSinceEpoch, attach.backupId(), server, logIndex, 0);
         return new GroupReply.Attached(null, "", attachment, sessionId);
     }
 
     private GroupReply.WriterOpened openWriter(GroupRequest.OpenWriter open) {
-        DiskError error = findError(open.attachment());
+        DiskError error = findWriteError(open.attachment());
         long newFenceIndex = open.gatewayId() == gatewayId ? fenceIndex : logIndex;
         if (error == null && open.attachment().logIndex() < newFenceIndex) {
             error = DiskError.STALE_ATTACHMENT;
@@ -144,14 +157,17 @@ public final class InMemoryGroup {
     }
 
     private GroupReply.Written applyWrite(GroupRequest.Write write) {
-        if (findError(write.attachment()) != null || write.sessionId() != sessionId) {
-            boolean active = findError(write.attachment()) == null;
-            return new GroupReply.Written(active ? DiskError.WRITER_FENCED : DiskError.NOT_ACTIVE);
+        DiskError error = findWriteError(write.attachment());
+        if (error != null || write.sessionId() != sessionId) {
+            return new GroupReply.Written(error == null ? DiskError.WRITER_FENCED : error);
         }
         if (write.sequence() != nextSequence) {
             return write.sequence() < nextSequence ? new GroupReply.Written(null) : null;
         }
-        if (full) {
+        if (write.offset() == damagedOffset) {
+            return new GroupReply.Written(DiskError.CORRUPT_DATA);
+        }
+        if (full && write.data() != null) {
             return new GroupReply.Written(DiskError.NO_SPACE);
         }
         nextSequence++;
@@ -176,6 +192,11 @@ public final class InMemoryGroup {
                 .filter(range -> range.offset() < endOffset && range.offset() + range.length() > list.offset())
                 .toList();
         return new GroupReply.Allocation(findError(list.attachment()), ranges, endOffset);
+    }
+
+    private DiskError findWriteError(Attachment attachment) {
+        DiskError error = findError(attachment);
+        return error == null && owned && attachment.server() != null ? DiskError.NOT_OWNER : error;
     }
 
     private DiskError findError(Attachment attachment) {

@@ -23,7 +23,7 @@ final class AbandonedConnectionTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void ordersANewConnectionAfterAWriteThatWaitsForMemory(boolean sendsDisconnect) throws IOException {
+    void rejectsAnOlderConnectionsWriteThatWaitedForMemory(boolean sendsDisconnect) throws IOException {
         RawClient abandoned = server.attachClient(EXPORT_NAME, false);
         // The unread reply holds the connection's memory, so the write stays unparsed.
         abandoned.sendBytes(encodeRequest(Protocol.CMD_READ, 0, 0, Blocks.MAX_REQUEST_BYTES), WRITE_HEADER, OLD_DATA);
@@ -34,18 +34,15 @@ final class AbandonedConnectionTest {
         assertThat(abandoned.readSimpleReply()).isZero();
 
         RawClient current = server.attachClient(EXPORT_NAME, false);
-        // One segment holds both requests, so the reply to FLUSH shows that the server has the write.
-        current.sendBytes(encodeRequest(Protocol.CMD_FLUSH, 0, 0, 0), WRITE_HEADER, NEW_DATA);
-        assertThat(current.readSimpleReply()).isZero();
+        assertThat(current.writeData(0, NEW_DATA)).isZero();
         abandoned.input.skipNBytes(Blocks.MAX_REQUEST_BYTES);
 
-        assertThat(abandoned.readSimpleReply()).isZero();
-        assertThat(current.readSimpleReply()).isZero();
+        assertThat(abandoned.isClosedByServer()).isTrue();
         assertThat(current.readData(0, 2)).isEqualTo(NEW_DATA);
     }
 
     @Test
-    void closesAConnectionWhoseIncompleteWriteBlocksANewOne() throws IOException {
+    void rejectsAnOlderConnectionsWriteThatCompletesLater() throws IOException {
         RawClient abandoned = server.attachClient(EXPORT_NAME, false);
         abandoned.sendBytes(WRITE_HEADER, new byte[] {1});
 
@@ -71,14 +68,26 @@ final class AbandonedConnectionTest {
     }
 
     @Test
-    void keepsAllConnectionsOfAMultiConnectionClientWritable() throws IOException {
-        RawClient first = server.attachClient(EXPORT_NAME, false);
-        assertThat(first.writeData(0, OLD_DATA)).isZero();
-        RawClient second = server.attachClient(EXPORT_NAME, false);
+    void rejectsAnOlderConnectionsWriteThatArrivesAfterANewerOneWasAcknowledged() throws IOException {
+        RawClient abandoned = server.attachClient(EXPORT_NAME, false);
+        assertThat(abandoned.writeData(0, OLD_DATA)).isZero();
+        RawClient current = server.attachClient(EXPORT_NAME, false);
+        assertThat(current.writeData(0, NEW_DATA)).isZero();
+        assertThat(abandoned.readData(0, 2)).isEqualTo(NEW_DATA);
 
-        assertThat(second.writeData(0, OLD_DATA)).isZero();
-        assertThat(first.writeData(0, NEW_DATA)).isZero();
+        abandoned.sendBytes(WRITE_HEADER, OLD_DATA);
 
-        assertThat(second.readData(0, 2)).isEqualTo(NEW_DATA);
+        assertThat(abandoned.isClosedByServer()).isTrue();
+        assertThat(current.readData(0, 2)).isEqualTo(NEW_DATA);
+    }
+
+    @Test
+    void offersSeveralConnectionsOnlyOnAReadOnlyExport() {
+        var features = new Features(true, false);
+
+        assertThat(features.getTransmissionFlags(false) & Protocol.FLAG_CAN_MULTI_CONN)
+                .isZero();
+        assertThat(features.getTransmissionFlags(true) & Protocol.FLAG_CAN_MULTI_CONN)
+                .isNotZero();
     }
 }

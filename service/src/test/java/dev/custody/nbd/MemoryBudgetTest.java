@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MemoryBudgetTest {
     private static final long MIB = 1 << 20;
@@ -61,18 +63,21 @@ final class MemoryBudgetTest {
                 Stream.generate(RecordingClient::new).limit(200).toList();
         stalledClients.forEach(client -> client.groupId = stalledGroupId);
 
-        assertThat(stalledClients.stream().mapToInt(this::fillQueue).sum()).isEqualTo(48);
-        assertThat(fillQueue(clients.getFirst())).isEqualTo(16);
+        assertThat(stalledClients.stream().mapToInt(this::fillQueue).sum()).isEqualTo(42);
+        assertThat(fillQueue(clients.getFirst())).isEqualTo(18);
 
         budget.evictStalledClients();
         budget.releaseBytes(clients.getFirst(), MIB);
         assertThat(clients.getFirst().stallCheckCount)
                 .as("another group's paused client is kept")
                 .isZero();
-        assertThat(stalledClients.getLast().retryCount).isZero();
+        assertThat(stalledClients).allMatch(client -> client.retryCount == 0);
 
+        budget.releaseBytes(clients.getFirst(), 17 * MIB);
         budget.releaseBytes(stalledClients.getFirst(), MIB);
-        assertThat(stalledClients.getLast().retryCount).isOne();
+        assertThat(stalledClients.stream().filter(client -> client.retryCount > 0))
+                .as("the first client that was refused")
+                .containsExactly(stalledClients.get(11));
     }
 
     @Test
@@ -81,13 +86,13 @@ final class MemoryBudgetTest {
         budget.evictStalledClients();
         assertThat(clients).allMatch(client -> client.stallCheckCount == 0);
 
-        assertThat(budget.tryReserve(clients.get(4), 1)).isFalse();
+        assertThat(budget.tryReserve(clients.get(4), 32 * MIB)).isFalse();
         budget.evictStalledClients();
         budget.releaseBytes(clients.get(0), 32 * MIB);
 
         assertThat(clients).map(client -> client.stallCheckCount).containsExactly(1, 1, 1, 1, 0);
         assertThat(clients.get(4).retryCount).isEqualTo(1);
-        assertThat(budget.tryReserve(clients.get(4), 1)).isTrue();
+        assertThat(budget.tryReserve(clients.get(4), 32 * MIB)).isTrue();
     }
 
     @Test
@@ -103,6 +108,47 @@ final class MemoryBudgetTest {
 
             assertThat(data.length).isEqualTo(Blocks.MAX_REQUEST_BYTES);
         }
+    }
+
+    @Test
+    void servesALargeRequestBeforeAnotherClientRefillsItsQueue() {
+        RecordingClient copier = clients.get(0);
+        RecordingClient writer = clients.get(1);
+        writer.groupId = copier.groupId;
+        int queueDepth = fillQueue(copier);
+        assertThat(budget.tryReserve(writer, 32 * MIB)).isFalse();
+
+        for (int index = 0; index < queueDepth; index++) {
+            budget.releaseBytes(copier, MIB);
+            fillQueue(copier);
+        }
+
+        assertThat(writer.retryCount).isPositive();
+        assertThat(budget.tryReserve(writer, 32 * MIB)).isTrue();
+        assertThat(copier.retryCount).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 8, 16, 24, 32})
+    void leavesSixMebibytesBesideFourStalledGroupsWithManyConnections(int requestMebibytes) {
+        for (int groupIndex = 0; groupIndex < 4; groupIndex++) {
+            UUID stalledGroupId = UUID.randomUUID();
+            Stream.generate(RecordingClient::new).limit(200).forEach(client -> {
+                client.groupId = stalledGroupId;
+                budget.tryReserve(client, requestMebibytes * MIB);
+            });
+        }
+
+        assertThat(budget.tryReserve(clients.getFirst(), 6 * MIB)).isTrue();
+    }
+
+    @Test
+    void servesASmallRequestWhileALargeOneOfItsGroupWaitsForOtherGroups() {
+        Stream.generate(RecordingClient::new).limit(4).forEach(client -> budget.tryReserve(client, 32 * MIB));
+        clients.get(1).groupId = clients.get(0).groupId;
+
+        assertThat(budget.tryReserve(clients.get(0), 32 * MIB)).isFalse();
+        assertThat(budget.tryReserve(clients.get(1), MIB)).isTrue();
     }
 
     /** Returns how many requests of 1 MiB the client may start. */

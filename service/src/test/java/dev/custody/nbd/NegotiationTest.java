@@ -35,7 +35,7 @@ final class NegotiationTest {
                 encodeRequest(Protocol.CMD_FLUSH, 0, 0, 0));
 
         assertThat(client.input.readLong()).isEqualTo(TestServer.DISK_BYTES);
-        assertThat(client.input.readUnsignedShort()).isEqualTo(0x96d);
+        assertThat(client.input.readUnsignedShort()).isEqualTo(0x86d);
         assertThat(client.input.readNBytes(paddingBytes)).isEqualTo(new byte[paddingBytes]);
         assertThat(client.readSimpleReply()).isZero();
     }

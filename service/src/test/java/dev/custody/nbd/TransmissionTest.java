@@ -200,4 +200,23 @@ final class TransmissionTest {
             client.input.skipNBytes(requestBytes);
         }
     }
+
+    @Test
+    void countsTheReadOfAClosedConnectionUntilThePrimaryAnswers() throws IOException {
+        List<RawClient> clients = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            clients.add(server.attachClient(EXPORT_NAME, false));
+        }
+        server.setStalled(true);
+
+        for (RawClient client : clients) {
+            client.sendBytes(encodeRequest(Protocol.CMD_READ, 0, 0, Blocks.MAX_REQUEST_BYTES));
+            client.close();
+        }
+
+        await().during(Duration.ofMillis(200)).until(() -> server.countStalledCalls() == 1);
+        server.setStalled(false);
+        assertThat(server.attachClient(EXPORT_NAME, false).readData(0, Blocks.MAX_REQUEST_BYTES).length)
+                .isEqualTo(Blocks.MAX_REQUEST_BYTES);
+    }
 }

@@ -88,10 +88,11 @@ final class LateWriteTest {
     }
 
     @Test
-    void acceptsAnIdleConnectionsWriteIfOnlyItsOwnGatewayHasWrittenSinceItAttached() {
+    void acceptsAnIdleConnectionsWriteIfOnlyAnOlderOneOfItsGatewayHasWrittenSinceItAttached() {
         assertThat(new Connection(1).writeByte(1)).isNull();
+        var older = new Connection(0);
         var idle = new Connection(0);
-        assertThat(new Connection(0).writeByte(2)).isNull();
+        assertThat(older.writeByte(2)).isNull();
         assertThat(new Connection(1).readByte()).isEqualTo(2);
         primary.crash();
 

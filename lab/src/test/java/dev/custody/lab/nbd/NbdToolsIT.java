@@ -68,7 +68,7 @@ class NbdToolsIT {
         for (LocalNode node : List.of(primary, otherNode)) {
             String url = node.nbdUrl() + "/" + EXPORT_NAME;
             assertThat(runTool("nbdinfo", "--list", node.nbdUrl().toString()))
-                    .contains("export=\"" + EXPORT_NAME + "\"", "can_multi_conn: true", "base:allocation");
+                    .contains("export=\"" + EXPORT_NAME + "\"", "can_multi_conn: false", "base:allocation");
             checkImageCopy(url, node.name().hashCode());
             checkUnalignedWritesAndHoles(url);
             assertThat(runTool("/usr/bin/python3", "-m", "nbd", "-u", url, "-c", INVALID_REQUESTS_SCRIPT)

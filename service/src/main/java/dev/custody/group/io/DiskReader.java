@@ -107,7 +107,7 @@ public final class DiskReader {
                 context.getRecoveryTerm());
         if (request.instanceId() != null && state.getOwners().isFenced(attachment)) {
             return refuseAttach(
-                    DiskError.WRITER_FENCED,
+                    DiskError.NOT_OWNER,
                     "server instance %s does not own disk %s of group %s"
                             .formatted(request.instanceId(), disk.name(), context.getGroupName()));
         }

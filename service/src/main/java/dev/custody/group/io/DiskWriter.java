@@ -156,9 +156,13 @@ public final class DiskWriter {
         }
         GroupState state = context.getProposed();
         DiskError error = DiskReader.checkAccess(state, attachment, offset, length);
-        boolean isFenced = attachment.recoveryTerm() != context.getRecoveryTerm()
-                || state.getOwners().isFenced(attachment);
-        return error == null && isFenced ? DiskError.WRITER_FENCED : error;
+        if (error != null) {
+            return error;
+        }
+        if (attachment.recoveryTerm() != context.getRecoveryTerm()) {
+            return DiskError.WRITER_FENCED;
+        }
+        return state.getOwners().isFenced(attachment) ? DiskError.NOT_OWNER : null;
     }
 
     private @Nullable DiskError checkWrite(GroupRequest.Write request, WriterState writer) {

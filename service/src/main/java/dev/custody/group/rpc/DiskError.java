@@ -14,7 +14,7 @@ public enum DiskError {
     /** The region is not active, or has not been continuously active since the attachment's epoch. */
     @Wire(4)
     NOT_ACTIVE,
-    /** Another writer session has replaced this one, or another server owns the disk. */
+    /** Another writer session has replaced this one, or the group was recovered after the attach. */
     @Wire(5)
     WRITER_FENCED,
     @Wire(6)
@@ -25,7 +25,10 @@ public enum DiskError {
     NO_SPACE,
     @Wire(9)
     CORRUPT_DATA,
-    /** Another gateway has written the disk since the attachment was granted. */
+    /** Another gateway, or a newer connection of the same one, has written the disk since the attachment was granted. */
     @Wire(10)
-    STALE_ATTACHMENT
+    STALE_ATTACHMENT,
+    /** The attachment is a server's, and that server instance does not own the disk. */
+    @Wire(11)
+    NOT_OWNER
 }

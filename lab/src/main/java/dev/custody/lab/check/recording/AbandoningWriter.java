@@ -100,8 +100,6 @@ final class AbandoningWriter {
         if (writer.isEmpty()) {
             return;
         }
-        // Until another node writes, the older connections of this node stay writable.
-        responsiveConnections.remove(writer.get());
         if (random.nextBoolean()) {
             // The gateway of an old connection may now become the writer again.
             writer = writeNextValue(export);

@@ -90,7 +90,7 @@ public final class HistoryChecker {
         BackupCheck.checkBackups(record);
         new BranchCheck(record, lineage, start).checkBranches();
         new OperationCheck(record, lineage, lagCheck).checkOperations();
-        LateWriteCheck.checkReconnections(record, start.faultsRecorded());
+        LateWriteCheck.checkReconnections(record);
         if (start.faultsRecorded()) {
             lagCheck.checkAcknowledgements(faults, start.strictRpo());
             ReleaseCheck.checkReleases(record, faults);

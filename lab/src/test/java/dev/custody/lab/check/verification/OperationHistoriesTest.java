@@ -135,7 +135,7 @@ class OperationHistoriesTest {
         "true, south-1, true, 7, NO_LATE_WRITE",
         "false, south-2, true, 7, NO_LATE_WRITE",
         "false, south-1, false, 7, NO_LATE_WRITE",
-        "false, south-1, true, 7,"
+        "false, south-1, true, 7, NO_LATE_WRITE"
     })
     void checksValueAfterAbandonedWrite(
             boolean isLocalCluster, String oldGateway, boolean held, int readValue, Promise expectedPromise) {
