@@ -227,7 +227,10 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         }
         lag.advance(nowMillis);
         stallDetector.sampleProgress(nowMillis);
-        servers.advance(nowMillis, mirror.isPeerReachable());
+        // A restore in place checks for clients after its servers have stopped, and they must not restart meanwhile.
+        if (!clientCheck.defersAttaches()) {
+            servers.advance(nowMillis, mirror.isPeerReachable());
+        }
         failoverSource.advance();
         failoverTarget.advance();
         commands.advance();

@@ -1,16 +1,20 @@
 package dev.custody.servers;
 
 import dev.custody.group.primary.ServerSupervisor.OwnerLog;
+import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.group.state.DiskOwners.Owner;
 import dev.custody.model.ServerSpec;
 import dev.custody.servers.ServerMessage.ServerReport;
 import dev.custody.servers.ServerMessage.StartRequest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Collectors;
 
 /**
@@ -18,19 +22,22 @@ import java.util.stream.Collectors;
  * disk; the wait before it only lets the earlier instance flush and exit.
  */
 final class DiskAssigner {
-    private final List<ServerSpec> servers;
+    private final Map<String, ServerSpec> serversByName = new HashMap<>();
     private final OwnerLog ownerLog;
     private final Map<String, HostSession> sessions;
 
     /** By server name. A request from before the server's last assignment is a duplicate, or is outdated. */
     private final Map<String, Long> assignmentLogIndexes = new HashMap<>();
 
+    /** The table from which the last removal was proposed. The next one waits until that has changed. */
+    private long removalTableLogIndex = -1;
+
     /** The disks that still have an owner, although their server is now managed externally. */
     private final Set<String> unmanagedDiskNames;
 
     /** {@code sessions} is a live view, which includes the hosts of all owners. */
     DiskAssigner(List<ServerSpec> servers, OwnerLog ownerLog, Map<String, HostSession> sessions) {
-        this.servers = servers;
+        servers.forEach(server -> serversByName.put(server.name(), server));
         this.ownerLog = ownerLog;
         this.sessions = sessions;
         unmanagedDiskNames = new TreeSet<>(ownerLog.getOwnerTable().owners().keySet());
@@ -39,7 +46,7 @@ final class DiskAssigner {
 
     void assignDisks() {
         if (!unmanagedDiskNames.isEmpty() && canFence(List.copyOf(unmanagedDiskNames))) {
-            ownerLog.assignDisks(List.copyOf(unmanagedDiskNames), null);
+            ownerLog.assignDisks(List.copyOf(unmanagedDiskNames), null, null);
             unmanagedDiskNames.clear();
         }
         sessions.forEach((host, session) -> {
@@ -50,14 +57,35 @@ final class DiskAssigner {
         });
     }
 
-    private void grantRequest(String host, StartRequest request, long ownersLogIndex) {
-        for (ServerSpec server : servers) {
-            if (server.name().equals(request.serverName())
-                    && ownersLogIndex >= assignmentLogIndexes.getOrDefault(server.name(), 0L)
-                    && canFence(server.listDiskNames())) {
-                long logIndex = ownerLog.assignDisks(server.listDiskNames(), new Owner(request.instanceId(), host));
-                assignmentLogIndexes.put(server.name(), logIndex);
+    /** Removes the instances that their hosts no longer have and, if {@code includesUnknownHosts}, those of removed nodes. */
+    void removeEndedInstances(boolean includesUnknownHosts) {
+        OwnerTable table = ownerLog.getOwnerTable();
+        List<UUID> endedIds = new ArrayList<>();
+        sessions.forEach((host, session) -> {
+            ServerReport report = session.getReport();
+            if (report != null && report.ownersLogIndex() >= table.logIndex()) {
+                Map<String, UUID> idsByServer = new TreeMap<>(table.getInstanceIds(host));
+                report.runningServers().forEach(idsByServer::remove);
+                report.startRequests().forEach(request -> idsByServer.remove(request.serverName()));
+                endedIds.addAll(idsByServer.values());
+            } else if (includesUnknownHosts && !session.isHostKnown()) {
+                endedIds.addAll(table.getInstanceIds(host).values());
             }
+        });
+        if (!endedIds.isEmpty() && removalTableLogIndex != table.logIndex()) {
+            removalTableLogIndex = table.logIndex();
+            ownerLog.removeInstances(endedIds);
+        }
+    }
+
+    private void grantRequest(String host, StartRequest request, long ownersLogIndex) {
+        ServerSpec server = serversByName.get(request.serverName());
+        if (server != null
+                && ownersLogIndex >= assignmentLogIndexes.getOrDefault(server.name(), 0L)
+                && canFence(server.listDiskNames())) {
+            long logIndex =
+                    ownerLog.assignDisks(server.listDiskNames(), new Owner(request.instanceId(), host), server.name());
+            assignmentLogIndexes.put(server.name(), logIndex);
         }
     }
 

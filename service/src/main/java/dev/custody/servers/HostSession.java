@@ -1,5 +1,6 @@
 package dev.custody.servers;
 
+import dev.custody.group.primary.ServerSupervisor.OwnerLog;
 import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.model.ServerCondition;
 import dev.custody.runtime.EventLoop;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +40,14 @@ final class HostSession {
     private long lastResponseMillis;
     private boolean unknownHostLogged;
 
-    HostSession(EventLoop loop, Network network, String host, ServerDirective directive) {
+    /** A higher version that the host has reported, and whether this node has since been confirmed as the primary. */
+    private @Nullable DirectiveVersion higherVersion;
+
+    private boolean isHigherVersionAbandoned;
+
+    /** {@code loggedServers} are those that may be running on the host according to the group's log. */
+    HostSession(EventLoop loop, Network network, String host, ServerDirective directive, List<String> loggedServers) {
+        inheritedServers = loggedServers;
         this.loop = loop;
         this.network = network;
         this.host = host;
@@ -48,7 +57,9 @@ final class HostSession {
 
     void inheritState(HostSession previous) {
         runningServers = previous.runningServers;
-        inheritedServers = previous.listPossiblyRunningServers();
+        inheritedServers = Stream.concat(inheritedServers.stream(), previous.listPossiblyRunningServers().stream())
+                .distinct()
+                .toList();
         unknownHostLogged = previous.unknownHostLogged;
     }
 
@@ -65,26 +76,47 @@ final class HostSession {
     /** Sends the same stage again with newer owners. The last report stays valid. */
     void updateOwners(OwnerTable table) {
         List<Assignment> assignments = directive.assignments().stream()
-                .map(assignment -> Assignment.create(assignment.server(), assignment.action(), table))
+                .map(assignment -> Assignment.create(assignment.server(), host, assignment.action(), table))
                 .toList();
-        directive = new ServerDirective(
-                directive.groupId(),
-                directive.groupName(),
-                directive.version(),
-                table.logIndex(),
-                directive.epoch(),
-                assignments,
-                directive.unlistedAction());
+        directive = copyDirective(table.logIndex(), assignments, null);
         lastSendMillis = null;
     }
 
-    void recordReport(ServerReport receivedReport) {
-        if (receivedReport.version().equals(directive.version())) {
+    /**
+     * A version above the directive's comes from a newer primary or, if this node is the primary even after the report, from
+     * a history that a restore or a replacement of the region has discarded.
+     */
+    void recordReport(ServerReport receivedReport, OwnerLog ownerLog) {
+        DirectiveVersion version = receivedReport.version();
+        if (version.equals(directive.version())) {
             report = receivedReport;
             runningServers = receivedReport.runningServers();
             inheritedServers = List.of();
             lastResponseMillis = loop.getMonotonicMillis();
+            higherVersion = null;
+            isHigherVersionAbandoned = false;
+        } else if (version.compareTo(directive.version()) > 0 && !version.equals(higherVersion)) {
+            higherVersion = version;
+            isHigherVersionAbandoned = false;
+            ownerLog.confirmTerm(() -> {
+                isHigherVersionAbandoned |= version.equals(higherVersion);
+                lastSendMillis = null;
+            });
         }
+    }
+
+    private ServerDirective copyDirective(
+            long ownersLogIndex, List<Assignment> assignments, @Nullable DirectiveVersion abandonedVersion) {
+        return new ServerDirective(
+                directive.groupId(),
+                directive.groupName(),
+                directive.version(),
+                ownersLogIndex,
+                directive.epoch(),
+                assignments,
+                directive.unlistedAction(),
+                directive.stopsGroup(),
+                abandonedVersion);
     }
 
     void sendDirectiveIfDue() {
@@ -105,7 +137,11 @@ final class HostSession {
                     host,
                     listAssignedServers());
         }
-        network.send(host, directive);
+        network.send(
+                host,
+                isHigherVersionAbandoned
+                        ? copyDirective(directive.ownersLogIndex(), directive.assignments(), higherVersion)
+                        : directive);
     }
 
     /** Returns whether the next stage must still wait for this host. */
@@ -116,7 +152,7 @@ final class HostSession {
     /** Returns whether an instance on this host may still be flushing, which a fence would cut short. */
     boolean mayBeStopping(boolean ownsDisk) {
         return isResponding(PlanExecution.STOP_RESPONSE_TIMEOUT)
-                && (report == null ? ownsDisk || !runningServers.isEmpty() : report.stopping());
+                && (report == null ? ownsDisk || !runningServers.isEmpty() || hasUnlistedServers() : report.stopping());
     }
 
     @Nullable
@@ -136,7 +172,7 @@ final class HostSession {
 
     /** Returns whether the host may run servers that the plan no longer assigns to it. */
     boolean hasUnlistedServers() {
-        return !listAssignedServers().containsAll(listPossiblyRunningServers());
+        return !Set.copyOf(listAssignedServers()).containsAll(listPossiblyRunningServers());
     }
 
     /** Omits paused servers, and all those of a host that does not answer. */
@@ -155,6 +191,10 @@ final class HostSession {
             names.addAll(listAssignedServers());
         }
         return List.copyOf(names);
+    }
+
+    List<String> listKilledServers() {
+        return report == null ? List.of() : report.killedServers();
     }
 
     private List<String> listAssignedServers() {
@@ -187,7 +227,7 @@ final class HostSession {
         return report != null && report.settled();
     }
 
-    private boolean isHostKnown() {
+    boolean isHostKnown() {
         return host.equals(network.getLocalNode().name()) || network.listNodes().contains(host);
     }
 }

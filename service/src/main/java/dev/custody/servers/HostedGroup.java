@@ -1,5 +1,6 @@
 package dev.custody.servers;
 
+import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
 import dev.custody.servers.HostedServer.Target;
 import dev.custody.servers.ServerMessage.Action;
@@ -11,7 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,12 @@ final class HostedGroup {
     private final ServerDriver driver;
     private final UUID groupId;
     private final Map<String, HostedServer> servers = new TreeMap<>();
+    private final Set<String> killedServers = new TreeSet<>();
+
+    /** One run serves all driver calls that ended together, because it visits every server. */
+    private final CoalescedTask reconcileTask;
+
+    private boolean stopsGroup;
     private DirectiveVersion version;
     private long ownersLogIndex;
 
@@ -40,6 +49,7 @@ final class HostedGroup {
         this.driver = driver;
         this.groupId = groupId;
         this.version = version;
+        reconcileTask = new CoalescedTask(loop, this::reconcileServers);
         lastContactMillis = loop.getMonotonicMillis();
     }
 
@@ -52,8 +62,17 @@ final class HostedGroup {
 
     void applyDirective(String sender, ServerDirective directive) {
         int order = directive.version().compareTo(version);
-        if (order < 0 || (order == 0 && directive.ownersLogIndex() < ownersLogIndex)) {
+        if (order < 0 && !version.equals(directive.abandonedVersion())) {
+            // A sender that is still the primary learns from this that the version is abandoned.
+            network.send(sender, createReport());
             return;
+        }
+        if (order == 0 && directive.ownersLogIndex() < ownersLogIndex) {
+            return;
+        }
+        stopsGroup = directive.stopsGroup();
+        if (!stopsGroup) {
+            killedServers.clear();
         }
         version = directive.version();
         ownersLogIndex = directive.ownersLogIndex();
@@ -82,6 +101,11 @@ final class HostedGroup {
 
     void reconcileServers() {
         servers.values().forEach(HostedServer::reconcileState);
+        servers.forEach((name, server) -> {
+            if (stopsGroup && server.isKilledOnRequest()) {
+                killedServers.add(name);
+            }
+        });
         servers.values().removeIf(HostedServer::isStoppedOnRequest);
         reportChange();
         announceUnclaimedServers();
@@ -95,7 +119,7 @@ final class HostedGroup {
         }
     }
 
-    /** A new primary knows only the hosts in the current spec, so any other host must make itself known. */
+    /** A new primary knows only the hosts in its spec and its log, so any other host must make itself known. */
     private void announceUnclaimedServers() {
         if (loop.getMonotonicMillis() - lastContactMillis >= ANNOUNCEMENT_INTERVAL_MILLIS) {
             lastContactMillis = loop.getMonotonicMillis();
@@ -127,11 +151,12 @@ final class HostedGroup {
                 servers.values().stream()
                         .map(server -> server.findCondition(host))
                         .filter(Objects::nonNull)
-                        .toList());
+                        .toList(),
+                List.copyOf(killedServers));
     }
 
     private HostedServer getServer(String groupName, String serverName) {
         return servers.computeIfAbsent(
-                serverName, _ -> new HostedServer(loop, driver, groupName, serverName, this::reconcileServers));
+                serverName, _ -> new HostedServer(loop, driver, groupName, serverName, reconcileTask::scheduleRun));
     }
 }

@@ -67,8 +67,9 @@ final class HostedServer {
 
     private @Nullable ServerSpec definition;
     private Map<String, UUID> diskOwners = Map.of();
+    private @Nullable UUID grantedInstanceId;
 
-    /** The ID of the next instance, while that waits to own its disks. */
+    /** The ID of the next instance, while that waits for its grant. */
     private @Nullable UUID nextInstanceId;
 
     /** Why the last instance ended or did not start. It stays until a later start is confirmed. */
@@ -90,6 +91,11 @@ final class HostedServer {
 
     /** Set once the instance has been asked to stop, which cannot be undone. */
     private @Nullable Long killMillis;
+
+    private boolean isStopSignalled;
+
+    /** Whether the current or last instance outlasted its stop grace. The driver call sets it. */
+    private volatile boolean isKilled;
 
     private long nextCallMillis;
     private long backoffMillis = MIN_BACKOFF_MILLIS;
@@ -123,6 +129,7 @@ final class HostedServer {
     /** A changed definition ends the backoff, and an instance that has lost a disk must stop. */
     void updateAssignment(Assignment assignment) {
         diskOwners = assignment.diskOwners();
+        grantedInstanceId = assignment.grantedInstanceId();
         if (!assignment.server().equals(definition)) {
             definition = assignment.server();
             failure = null;
@@ -157,6 +164,10 @@ final class HostedServer {
 
     boolean hasInstance() {
         return instance != null;
+    }
+
+    boolean isKilledOnRequest() {
+        return isKilled && target instanceof Target.Stop;
     }
 
     boolean isStoppedOnRequest() {
@@ -246,7 +257,8 @@ final class HostedServer {
             nextInstanceId =
                     new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
         }
-        if (isOwner(nextInstanceId, run.server().listDiskNames())) {
+        if (nextInstanceId.equals(grantedInstanceId)
+                && isOwner(nextInstanceId, run.server().listDiskNames())) {
             startInstance(nextInstanceId, run);
             nextInstanceId = null;
         }
@@ -265,6 +277,7 @@ final class HostedServer {
         instanceDiskNames = newInstance.diskNames();
         isSuperseded = false;
         isStartConfirmed = false;
+        isKilled = false;
         startMillis = loop.getMonotonicMillis();
         targetSinceMillis = startMillis;
         runDriverCall(
@@ -283,20 +296,32 @@ final class HostedServer {
         isSuperseded = isObsolete(current);
         killMillis = loop.getMonotonicMillis()
                 + driver.getStopGrace(current.driverName()).toMillis();
+        isStopSignalled = false;
+        sendStopSignal(current);
+    }
+
+    private void sendStopSignal(ServerInstance current) {
         runDriverCall(
                 () -> {
                     driver.requestStop(current);
-                    return driver.inspectInstance(current);
+                    return State.EXITING;
                 },
-                result -> recordState(current, result.orElse(state)));
+                result -> {
+                    isStopSignalled = result.isPresent();
+                    nextCallMillis = loop.getMonotonicMillis() + (isStopSignalled ? 0 : STOPPING_POLL_MILLIS);
+                });
     }
 
     private void pollInstance(ServerInstance current) {
         boolean graceEnded = killMillis != null && loop.getMonotonicMillis() >= killMillis;
+        if (killMillis != null && !graceEnded && !isStopSignalled) {
+            sendStopSignal(current);
+            return;
+        }
         runDriverCall(
                 () -> {
-                    if (graceEnded) {
-                        driver.killInstance(current);
+                    if (graceEnded && driver.killInstance(current)) {
+                        isKilled = true;
                     }
                     return driver.inspectInstance(current);
                 },
@@ -317,6 +342,9 @@ final class HostedServer {
         }
         instance = null;
         killMillis = null;
+        if (!(target instanceof Target.Stop)) {
+            isKilled = false;
+        }
         if (isObsolete(current) || nowMillis - startMillis >= MAX_BACKOFF_MILLIS) {
             backoffMillis = MIN_BACKOFF_MILLIS;
         }

@@ -4,6 +4,7 @@ import dev.custody.group.primary.ServerSupervisor.Goal;
 import dev.custody.group.primary.ServerSupervisor.OwnerLog;
 import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.group.primary.ServerSupervisor.Plan;
+import dev.custody.group.primary.StopResult;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.runtime.EventLoop;
@@ -15,11 +16,14 @@ import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The primary's side of one plan. A stage is the set of servers with one boot order, and begins when the hosts of the
@@ -37,7 +41,7 @@ final class PlanExecution {
     private final Plan plan;
     private final List<Integer> stageBootOrders;
     private final Map<String, HostSession> sessions = new TreeMap<>();
-    private final List<Consumer<List<String>>> stopCallbacks = new ArrayList<>();
+    private final List<Consumer<StopResult>> stopCallbacks = new ArrayList<>();
     private final OwnerLog ownerLog;
     private final DiskAssigner diskAssigner;
     private OwnerTable ownerTable;
@@ -49,7 +53,7 @@ final class PlanExecution {
             String region,
             Plan plan,
             OwnerLog ownerLog,
-            Consumer<List<String>> onStopped) {
+            Consumer<StopResult> onStopped) {
         this.loop = loop;
         this.network = network;
         this.region = region;
@@ -68,6 +72,7 @@ final class PlanExecution {
         }
         plan.servers().forEach(server -> getSession(getHost(server)));
         ownerTable.owners().values().forEach(owner -> getSession(owner.host()));
+        ownerTable.instanceIds().keySet().forEach(this::getSession);
     }
 
     /** Takes over the unanswered callbacks of the replaced plan, and the hosts on which it may have left servers. */
@@ -97,7 +102,7 @@ final class PlanExecution {
 
     /** A report from a host outside the plan names servers left by an earlier primary. It then gets a directive. */
     void recordReport(String host, ServerReport report) {
-        getSession(host).recordReport(report);
+        getSession(host).recordReport(report, ownerLog);
     }
 
     /** Begins every stage that can begin, sends the directives that are due, and answers a finished stop. */
@@ -113,6 +118,7 @@ final class PlanExecution {
         if (plan.goal() == Goal.RUNNING) {
             diskAssigner.assignDisks();
         }
+        diskAssigner.removeEndedInstances(plan.goal() == Goal.RUNNING);
         if (ownerLog.getOwnerTable().logIndex() != ownerTable.logIndex()) {
             ownerTable = ownerLog.getOwnerTable();
             sessions.values().forEach(session -> session.updateOwners(ownerTable));
@@ -124,11 +130,7 @@ final class PlanExecution {
     }
 
     List<String> listRunningServers() {
-        return sessions.values().stream()
-                .flatMap(session -> session.listRunningServers().stream())
-                .distinct()
-                .sorted()
-                .toList();
+        return listServers(HostSession::listRunningServers);
     }
 
     /** While the goal is {@code UNCHANGED}, a moved server keeps running on its former host. */
@@ -142,14 +144,22 @@ final class PlanExecution {
     }
 
     private void runStopCallbacks() {
-        List<String> serversNotStopped = sessions.values().stream()
-                .flatMap(session -> session.listPossiblyRunningServers().stream())
+        List<String> unstoppedNames = listServers(HostSession::listPossiblyRunningServers);
+        List<String> killedNames = new ArrayList<>(listServers(HostSession::listKilledServers));
+        killedNames.removeAll(unstoppedNames);
+        var result = new StopResult(unstoppedNames, killedNames);
+        var callbacks = List.copyOf(stopCallbacks);
+        stopCallbacks.clear();
+        callbacks.forEach(callback -> callback.accept(result));
+    }
+
+    private List<String> listServers(Function<HostSession, List<String>> listHostServers) {
+        return sessions.values().stream()
+                .map(listHostServers)
+                .flatMap(List::stream)
                 .distinct()
                 .sorted()
                 .toList();
-        var callbacks = List.copyOf(stopCallbacks);
-        stopCallbacks.clear();
-        callbacks.forEach(callback -> callback.accept(serversNotStopped));
     }
 
     private boolean isStageFinished() {
@@ -165,7 +175,22 @@ final class PlanExecution {
     }
 
     private HostSession getSession(String host) {
-        return sessions.computeIfAbsent(host, _ -> new HostSession(loop, network, host, createDirective(host)));
+        return sessions.computeIfAbsent(
+                host, _ -> new HostSession(loop, network, host, createDirective(host), listLoggedServers(host)));
+    }
+
+    /** Releases up to 0.2.0 logged an instance only as the owner of its disks, without its name. */
+    private List<String> listLoggedServers(String host) {
+        Map<String, UUID> instanceIds = ownerTable.getInstanceIds(host);
+        Set<String> assignedDiskNames = new HashSet<>();
+        listServersOnHost(host).forEach(server -> assignedDiskNames.addAll(server.listDiskNames()));
+        List<String> names = new ArrayList<>(instanceIds.keySet());
+        ownerTable.owners().forEach((diskName, owner) -> {
+            if (owner.host().equals(host) && instanceIds.isEmpty() && !assignedDiskNames.contains(diskName)) {
+                names.add("the owner of disk " + diskName);
+            }
+        });
+        return names;
     }
 
     private ServerDirective createDirective(String host) {
@@ -176,7 +201,7 @@ final class PlanExecution {
         };
         List<Assignment> assignments = listServersOnHost(host).stream()
                 .map(server -> Assignment.create(
-                        server, getStageIndex(server) <= stageIndex ? action : Action.OBSERVE, ownerTable))
+                        server, host, getStageIndex(server) <= stageIndex ? action : Action.OBSERVE, ownerTable))
                 .toList();
         return new ServerDirective(
                 plan.groupId(),
@@ -185,7 +210,9 @@ final class PlanExecution {
                 ownerTable.logIndex(),
                 plan.epoch(),
                 assignments,
-                action == Action.OBSERVE ? Action.OBSERVE : Action.STOP);
+                action == Action.OBSERVE ? Action.OBSERVE : Action.STOP,
+                plan.goal() == Goal.STOPPED,
+                null);
     }
 
     private List<ServerSpec> listServersOnHost(String host) {

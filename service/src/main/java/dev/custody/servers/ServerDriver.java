@@ -34,8 +34,9 @@ public interface ServerDriver {
 
     State inspectInstance(ServerInstance instance) throws IOException;
 
-    /** Asks the server to flush and exit, without waiting for it. */
+    /** Asks the server to flush and exit, without waiting for it. It is called again only if it throws. */
     void requestStop(ServerInstance instance) throws IOException;
 
-    void killInstance(ServerInstance instance) throws IOException;
+    /** Returns whether anything of the instance was left to kill. */
+    boolean killInstance(ServerInstance instance) throws IOException;
 }

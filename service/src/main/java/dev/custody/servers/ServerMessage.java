@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The protocol between a group's primary and the hosts of its servers. Both messages state a complete state. */
 public sealed interface ServerMessage extends Message {
@@ -25,12 +26,18 @@ public sealed interface ServerMessage extends Message {
         STOP
     }
 
-    /** {@code diskOwners} has the instance that owns each of the server's disks, by disk name. */
+    /**
+     * One server of a host.
+     *
+     * @param diskOwners the instance that owns each of the server's disks, by disk name
+     * @param grantedInstanceId the instance that may start on this host
+     */
     record Assignment(
             @Wire(1) ServerSpec server,
             @Wire(2) Action action,
-            @Wire(3) Map<String, UUID> diskOwners) {
-        static Assignment create(ServerSpec server, Action action, OwnerTable table) {
+            @Wire(3) Map<String, UUID> diskOwners,
+            @Wire(4) @Nullable UUID grantedInstanceId) {
+        static Assignment create(ServerSpec server, String host, Action action, OwnerTable table) {
             Map<String, UUID> diskOwners = new TreeMap<>();
             for (String diskName : server.listDiskNames()) {
                 Owner owner = table.owners().get(diskName);
@@ -38,7 +45,8 @@ public sealed interface ServerMessage extends Message {
                     diskOwners.put(diskName, owner.instanceId());
                 }
             }
-            return new Assignment(server, action, diskOwners);
+            return new Assignment(
+                    server, action, diskOwners, table.getInstanceIds(host).get(server.name()));
         }
     }
 
@@ -51,6 +59,8 @@ public sealed interface ServerMessage extends Message {
      * @param ownersLogIndex orders the owners in directives of one version
      * @param assignments all the group's servers on that host
      * @param unlistedAction what to do with any other server of the group, which a spec change has moved or removed
+     * @param stopsGroup whether the plan stops all the group's servers
+     * @param abandonedVersion a higher version that the host holds from a history that the region has since lost
      */
     @Wire(30)
     record ServerDirective(
@@ -60,7 +70,9 @@ public sealed interface ServerMessage extends Message {
             @Wire(7) long ownersLogIndex,
             @Wire(4) long epoch,
             @Wire(5) List<Assignment> assignments,
-            @Wire(6) Action unlistedAction)
+            @Wire(6) Action unlistedAction,
+            @Wire(8) boolean stopsGroup,
+            @Wire(9) @Nullable DirectiveVersion abandonedVersion)
             implements ServerMessage {}
 
     /**
@@ -69,6 +81,7 @@ public sealed interface ServerMessage extends Message {
      * @param settled whether every action of directive {@code version} has succeeded, failed or timed out
      * @param runningServers includes those that are starting or stopping
      * @param stopping whether an instance is shutting down, and its stop has not timed out
+     * @param killedServers those killed at the end of their stop grace, since the directives began to stop the group
      */
     @Wire(31)
     record ServerReport(
@@ -79,6 +92,7 @@ public sealed interface ServerMessage extends Message {
             @Wire(4) List<String> runningServers,
             @Wire(6) boolean stopping,
             @Wire(7) List<StartRequest> startRequests,
-            @Wire(8) List<ServerCondition> conditions)
+            @Wire(8) List<ServerCondition> conditions,
+            @Wire(9) List<String> killedServers)
             implements ServerMessage {}
 }

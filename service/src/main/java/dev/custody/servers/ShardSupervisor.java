@@ -1,6 +1,7 @@
 package dev.custody.servers;
 
 import dev.custody.group.primary.ServerSupervisor;
+import dev.custody.group.primary.StopResult;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.ServerCondition;
@@ -63,7 +64,7 @@ public final class ShardSupervisor implements ServerSupervisor {
     }
 
     @Override
-    public void applyPlan(Plan plan, OwnerLog ownerLog, Consumer<List<String>> onStopped) {
+    public void applyPlan(Plan plan, OwnerLog ownerLog, Consumer<StopResult> onStopped) {
         var execution = new PlanExecution(loop, network, region, plan, ownerLog, onStopped);
         PlanExecution previous = executions.put(plan.groupId(), execution);
         if (previous != null) {
@@ -77,6 +78,12 @@ public final class ShardSupervisor implements ServerSupervisor {
     @Override
     public void withdrawPlan(UUID groupId) {
         activeExecutions.remove(executions.remove(groupId));
+    }
+
+    @Override
+    public boolean hasHosts(UUID groupId) {
+        PlanExecution execution = executions.get(groupId);
+        return execution != null && execution.hasHosts();
     }
 
     @Override

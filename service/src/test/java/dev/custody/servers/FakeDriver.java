@@ -18,6 +18,7 @@ final class FakeDriver implements ServerDriver {
     final List<ServerInstance> instances = new ArrayList<>();
     final Set<String> serversIgnoringStop = new HashSet<>();
     final Set<String> serversIgnoringKill = new HashSet<>();
+    int failingStopCount;
     private final Scheduler scheduler;
     private final List<String> events;
 
@@ -51,7 +52,11 @@ final class FakeDriver implements ServerDriver {
     }
 
     @Override
-    public void requestStop(ServerInstance instance) {
+    public void requestStop(ServerInstance instance) throws IOException {
+        if (failingStopCount > 0) {
+            failingStopCount--;
+            throw new IOException("the monitor does not answer");
+        }
         if (!serversIgnoringStop.contains(instance.serverName())) {
             scheduler.schedule(
                     scheduler.drawDuration(Duration.ZERO, SHUTDOWN_DURATION), () -> endInstance(instance, "stop"));
@@ -59,10 +64,12 @@ final class FakeDriver implements ServerDriver {
     }
 
     @Override
-    public void killInstance(ServerInstance instance) {
+    public boolean killInstance(ServerInstance instance) {
+        boolean isRunning = instances.contains(instance);
         if (!serversIgnoringKill.contains(instance.serverName())) {
             endInstance(instance, "kill");
         }
+        return isRunning;
     }
 
     private void endInstance(ServerInstance instance, String cause) {

@@ -5,9 +5,12 @@ import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.group.state.DiskOwners.Owner;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 
 /** Commits each assignment at once. */
 final class InMemoryOwnerLog implements OwnerLog {
+    boolean isTermCurrent = true;
     private OwnerTable table = OwnerTable.EMPTY;
 
     @Override
@@ -16,10 +19,35 @@ final class InMemoryOwnerLog implements OwnerLog {
     }
 
     @Override
-    public long assignDisks(List<String> diskNames, Owner owner) {
+    public long assignDisks(List<String> diskNames, Owner owner, String serverName) {
         var owners = new HashMap<>(table.owners());
         diskNames.forEach(diskName -> owners.compute(diskName, (_, _) -> owner));
-        table = new OwnerTable(table.logIndex() + 1, owners);
+        Map<String, Map<String, UUID>> instanceIds = copyInstanceIds();
+        if (owner != null) {
+            instanceIds.computeIfAbsent(owner.host(), _ -> new HashMap<>()).put(serverName, owner.instanceId());
+        }
+        table = new OwnerTable(table.logIndex() + 1, owners, instanceIds);
         return table.logIndex();
+    }
+
+    @Override
+    public void removeInstances(List<UUID> removedIds) {
+        Map<String, Map<String, UUID>> instanceIds = copyInstanceIds();
+        instanceIds.values().forEach(idsByServer -> idsByServer.values().removeAll(removedIds));
+        instanceIds.values().removeIf(Map::isEmpty);
+        table = new OwnerTable(table.logIndex() + 1, table.owners(), instanceIds);
+    }
+
+    @Override
+    public void confirmTerm(Runnable callback) {
+        if (isTermCurrent) {
+            callback.run();
+        }
+    }
+
+    private Map<String, Map<String, UUID>> copyInstanceIds() {
+        Map<String, Map<String, UUID>> instanceIds = new HashMap<>();
+        table.instanceIds().forEach((host, idsByServer) -> instanceIds.put(host, new HashMap<>(idsByServer)));
+        return instanceIds;
     }
 }

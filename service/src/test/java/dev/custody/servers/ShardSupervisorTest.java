@@ -39,10 +39,11 @@ class ShardSupervisorTest {
 
     private final List<String> events = new ArrayList<>();
     private final List<List<String>> stopResults = new ArrayList<>();
+    private final List<String> killedNames = new ArrayList<>();
     private final Map<String, FakeDriver> drivers = new HashMap<>();
     private final Map<String, SimulatedEventLoop> loops = new HashMap<>();
     private final Map<String, ShardSupervisor> supervisors = new HashMap<>();
-    private final InMemoryOwnerLog ownerLog = new InMemoryOwnerLog();
+    private InMemoryOwnerLog ownerLog = new InMemoryOwnerLog();
     private Scheduler scheduler;
     private NetworkFabric fabric;
     private long sequence;
@@ -144,6 +145,7 @@ class ShardSupervisorTest {
         applyPlan("a", 2, 1, Goal.RUNNING, List.of(DB));
         supervisors.get("a").withdrawPlan(GROUP_ID);
         startNode("b");
+        ownerLog.isTermCurrent = false;
         applyPlan("c", 1, 1, Goal.STOPPED, List.of(DB));
 
         assertThat(events).containsExactly("start db@1");
@@ -160,6 +162,7 @@ class ShardSupervisorTest {
 
         assertThat(events).containsExactly("kill app", "stop db");
         assertThat(stopResults).containsExactly(List.of("web"));
+        assertThat(killedNames).containsExactly("app");
     }
 
     @Test
@@ -317,6 +320,67 @@ class ShardSupervisorTest {
         assertThat(listConditions()).isEmpty();
     }
 
+    @Test
+    void repeatsAStopSignalThatFailed() {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB));
+        drivers.get("b").failingStopCount = 3;
+
+        applyPlan("a", 1, 1, Goal.STOPPED, List.of(DB));
+
+        assertThat(events).containsExactly("start db@1", "stop db");
+        assertThat(killedNames).isEmpty();
+    }
+
+    @Test
+    void namesAKillOnlyInTheResultOfItsOwnStop() {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB));
+        drivers.get("b").serversIgnoringStop.add("db");
+        applyPlan("a", 1, 1, Goal.STOPPED, List.of(DB));
+        drivers.get("b").serversIgnoringStop.clear();
+
+        applyPlan("a", 1, 3, Goal.RUNNING, List.of(DB));
+        applyPlan("a", 1, 3, Goal.STOPPED, List.of(DB));
+
+        assertThat(killedNames).containsExactly("db");
+        assertThat(ownerLog.getOwnerTable().instanceIds()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"db, c", "renamed, b", "renamed, c"})
+    void startsSuccessorWithoutDisksOnlyAfterEarlierInstanceHasExited(String serverName, String host) {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(createServerWithDisks("db", "b")));
+        drivers.get("b").serversIgnoringStop.add("db");
+        supervisors.get("a").withdrawPlan(GROUP_ID);
+
+        applyPlan("c", 2, 1, Goal.RUNNING, List.of(createServerWithDisks(serverName, host)));
+
+        assertThat(events).containsExactly("start db@1", "kill db", "start %s@1".formatted(serverName));
+    }
+
+    @Test
+    void namesUnmanagedServerOfSilentHostUnderNewPrimary() {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB));
+        supervisors.get("a").withdrawPlan(GROUP_ID);
+        fabric.partitionNodes(List.of("b"), List.of("a", "c"));
+
+        applyPlan("c", 2, 1, Goal.STOPPED, List.of());
+
+        assertThat(stopResults).containsExactly(List.of("db"));
+    }
+
+    @Test
+    void obeysPrimaryWhoseTermWasRolledBack() {
+        applyPlan("a", 7, 1, Goal.RUNNING, List.of(DB));
+        NODES.forEach(this::startNode);
+        ownerLog = new InMemoryOwnerLog();
+
+        applyPlan("a", 2, 1, Goal.STOPPED, List.of(DB));
+        applyPlan("a", 2, 3, Goal.RUNNING, List.of(DB));
+
+        assertThat(events).containsExactly("start db@1", "stop db", "start db@3");
+        assertThat(stopResults).containsExactly(List.of());
+    }
+
     private void startRegion(long seed) {
         scheduler = new Scheduler(seed);
         fabric = new NetworkFabric(scheduler);
@@ -352,7 +416,10 @@ class ShardSupervisorTest {
 
     private void submitPlan(String primary, long term, long epoch, Goal goal, List<ServerSpec> servers) {
         var plan = new Plan(GROUP_ID, "orders", term, ++sequence, epoch, goal, servers, "c");
-        supervisors.get(primary).applyPlan(plan, ownerLog, stopResults::add);
+        supervisors.get(primary).applyPlan(plan, ownerLog, result -> {
+            stopResults.add(result.unstoppedNames());
+            killedNames.addAll(result.killedNames());
+        });
     }
 
     private static ServerSpec createServer(String name, int bootOrder, String host, String driver) {

@@ -19,6 +19,7 @@ final class SimulatedHost implements ServerDriver {
     static final String DRIVER_NAME = "appender";
     private static final Duration STOP_GRACE = Duration.ofSeconds(4);
 
+    boolean ignoresStop;
     private final Scheduler scheduler;
     private final SimulatedNode node;
     private final Map<ServerInstance, List<RecordAppender>> instances = new LinkedHashMap<>();
@@ -91,13 +92,16 @@ final class SimulatedHost implements ServerDriver {
 
     @Override
     public void requestStop(ServerInstance instance) {
+        if (ignoresStop) {
+            return;
+        }
         scheduler.schedule(
                 scheduler.drawDuration(Duration.ZERO, STOP_GRACE.plusSeconds(1)), () -> killInstance(instance));
     }
 
     @Override
-    public void killInstance(ServerInstance instance) {
+    public boolean killInstance(ServerInstance instance) {
         instances.getOrDefault(instance, List.of()).forEach(RecordAppender::stopAppending);
-        instances.remove(instance);
+        return instances.remove(instance) != null;
     }
 }

@@ -1,6 +1,7 @@
 package dev.custody.simulator;
 
 import dev.custody.group.primary.ServerSupervisor;
+import dev.custody.group.primary.StopResult;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.runtime.EventLoop;
@@ -15,18 +16,25 @@ record SimulatedServers(EventLoop loop) implements ServerSupervisor {
     static final String UNRESPONSIVE_DRIVER = "unresponsive";
 
     @Override
-    public void applyPlan(Plan plan, OwnerLog ownerLog, Consumer<List<String>> onStopped) {
-        if (plan.goal() == Goal.STOPPED) {
+    public void applyPlan(Plan plan, OwnerLog ownerLog, Consumer<StopResult> onStopped) {
+        if (plan.goal() == Goal.STOPPED && !plan.servers().isEmpty()) {
             List<String> unstoppedNames = plan.servers().stream()
                     .filter(server -> UNRESPONSIVE_DRIVER.equals(server.driver()))
                     .map(ServerSpec::name)
                     .toList();
-            loop.schedule(Duration.ofMillis(loop.getRandom().nextInt(1_500)), () -> onStopped.accept(unstoppedNames));
+            loop.schedule(
+                    Duration.ofMillis(loop.getRandom().nextInt(1_500)),
+                    () -> onStopped.accept(new StopResult(unstoppedNames, List.of())));
         }
     }
 
     @Override
     public void withdrawPlan(UUID groupId) {}
+
+    @Override
+    public boolean hasHosts(UUID groupId) {
+        return false;
+    }
 
     @Override
     public List<ServerCondition> listServersNotRunning(UUID groupId) {

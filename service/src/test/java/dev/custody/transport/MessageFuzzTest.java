@@ -107,7 +107,8 @@ final class MessageFuzzTest {
                 Map.of("port", "1"),
                 Map.of("north", "north-1"),
                 List.of(new DiskSpec("data", 512)));
-        var assignments = List.of(new ServerMessage.Assignment(server, ServerMessage.Action.RUN, Map.of("data", id)));
+        var assignments =
+                List.of(new ServerMessage.Assignment(server, ServerMessage.Action.RUN, Map.of("data", id), id));
         var spec = new GroupSpec("g", 1, 1, GroupSpec.RpoPolicy.REPORT, Map.of(), List.of(server));
         var range = new DamagedBlocks(1, 0, 1);
         var blocks = BlockBatch.create(List.of(new Extent(0, 1, false)), new byte[Blocks.BLOCK_BYTES]);
@@ -143,7 +144,7 @@ final class MessageFuzzTest {
                         new ReplicationMessage.DiscardCopy(id, 1, 1, 1),
                         new ReplicationMessage.RepairBlocks(id, range, 1, blocks),
                         new ServerMessage.ServerDirective(
-                                id, "orders", version, 9, 1, assignments, ServerMessage.Action.STOP),
+                                id, "orders", version, 9, 1, assignments, ServerMessage.Action.STOP, true, version),
                         new ServerMessage.ServerReport(
                                 id,
                                 version,
@@ -152,7 +153,8 @@ final class MessageFuzzTest {
                                 List.of("db"),
                                 false,
                                 List.of(new ServerMessage.StartRequest("web", id)),
-                                List.of(ServerCondition.createUnreported("web", "north-1"))),
+                                List.of(ServerCondition.createUnreported("web", "north-1")),
+                                List.of("app")),
                         new PeerDirectoryMessage(new RegionIdentity(
                                 "north", id, Map.of("north-1", "127.0.0.1:1"), List.of("127.0.0.1:2")))));
     }

@@ -16,6 +16,7 @@ import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.StateLimits;
+import dev.custody.group.primary.StopResult;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.rpc.GroupRequest.Attempt;
@@ -53,7 +54,7 @@ public final class CustodyCommands {
     private boolean hasReservation;
 
     /** Set from the end of a stand-down's stop phase until its seal. */
-    private @Nullable List<String> unstoppedServersAtSeal;
+    private @Nullable StopResult unstoppedServersAtSeal;
 
     public CustodyCommands(
             PrimaryContext context,
@@ -78,7 +79,7 @@ public final class CustodyCommands {
         if (!isReleaseAllowed(run)) {
             return;
         }
-        Consumer<List<String>> logRelease = unstoppedServers -> {
+        Consumer<StopResult> logRelease = unstoppedServers -> {
             if (isReleaseAllowed(run)) {
                 long epoch = getCustody().current().epoch();
                 run.finish(
@@ -89,7 +90,7 @@ public final class CustodyCommands {
             }
         };
         if (request.attempt().dryRun()) {
-            logRelease.accept(List.of());
+            logRelease.accept(StopResult.CLEAN);
         } else {
             context.publish(() -> servers.stopServers(logRelease));
         }
@@ -293,7 +294,7 @@ public final class CustodyCommands {
         Failpoint.BEFORE_SEAL.notifyHandler(context.getGroupId());
         // A resync can end with its seal, after which a running release could not tell it from a handover.
         releases.advance();
-        List<String> unstoppedServers = requireNonNull(unstoppedServersAtSeal);
+        StopResult unstoppedServers = requireNonNull(unstoppedServersAtSeal);
         unstoppedServersAtSeal = null;
         isStoppingForSeal = false;
         Demotion demotion = requireNonNull(getCustody().demotion());

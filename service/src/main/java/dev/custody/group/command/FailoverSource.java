@@ -10,6 +10,7 @@ import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
+import dev.custody.group.primary.StopResult;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.RequestTable;
 import dev.custody.model.CommandResult;
@@ -17,7 +18,6 @@ import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
-import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +88,7 @@ public final class FailoverSource {
         });
     }
 
-    private void logRelease(AttemptRun run, List<String> unstoppedServers, long stopMillis) {
+    private void logRelease(AttemptRun run, StopResult unstoppedServers, long stopMillis) {
         runningRequestId = run.attempt().requestId();
         run.finish(
                 CommandResults.createRunning(CommandResults.describeUnstopped(unstoppedServers), getEpoch())

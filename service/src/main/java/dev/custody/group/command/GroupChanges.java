@@ -14,6 +14,7 @@ import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.StateLimits;
+import dev.custody.group.primary.StopResult;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.PeerBranch;
 import dev.custody.group.state.StoredBackup;
@@ -24,7 +25,6 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import java.time.Instant;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -153,7 +153,7 @@ public final class GroupChanges {
             Refusal refusal = rules.checkDeletion(run.attempt().expectedEpoch());
             return refusal != null || purges ? refusal : rules.checkFinalBackup();
         };
-        Consumer<List<String>> logDeletion = unstoppedServers -> run.finish(
+        Consumer<StopResult> logDeletion = unstoppedServers -> run.finish(
                 describeDeletion(purges ? null : generateBackupId(run), unstoppedServers),
                 entry -> new GroupCommand.DeleteGroup(
                         entry, context.generateId(), context.getRegions().localRegion()),
@@ -190,7 +190,7 @@ public final class GroupChanges {
                         runWithoutUnmanagedClients(run, force, check, () -> logRestore(run, backup, unstoppedServers)));
     }
 
-    private void logRestore(AttemptRun run, StoredBackup backup, List<String> unstoppedServers) {
+    private void logRestore(AttemptRun run, StoredBackup backup, StopResult unstoppedServers) {
         String backupId = backup.label().id();
         RegionCustody custody = context.getProposed().getCustody();
         long epoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
@@ -223,13 +223,12 @@ public final class GroupChanges {
     }
 
     /** Checks before and after the servers stop. If the second check refuses, they start again. {@code change} receives the servers that could not be stopped. */
-    private void runWithStoppedServers(
-            AttemptRun run, Supplier<@Nullable Refusal> check, Consumer<List<String>> change) {
+    private void runWithStoppedServers(AttemptRun run, Supplier<@Nullable Refusal> check, Consumer<StopResult> change) {
         if (!isAllowed(run, check)) {
             return;
         }
         if (run.attempt().dryRun()) {
-            change.accept(List.of());
+            change.accept(StopResult.CLEAN);
             return;
         }
         context.publish(() -> servers.stopServers(unstoppedServers -> {
@@ -264,7 +263,7 @@ public final class GroupChanges {
     }
 
     /** {@link ReleaseCompletion} ends the deletion of a group that is mirrored. */
-    private CommandResult describeDeletion(@Nullable String backupId, List<String> unstoppedServers) {
+    private CommandResult describeDeletion(@Nullable String backupId, StopResult unstoppedServers) {
         String message = "deleted"
                 + (backupId == null
                         ? ""

@@ -46,9 +46,12 @@ public final class CommandResults {
         return new CommandResult(Outcome.INTERRUPTED, null, message, epoch, null, null);
     }
 
-    public static String describeUnstopped(List<String> serverNames) {
-        return serverNames.isEmpty()
-                ? ""
-                : "; fenced but not stopped: " + NameLists.abbreviateNames(serverNames, MAX_NAMED_SERVER_COUNT);
+    public static String describeUnstopped(StopResult result) {
+        return describeServers("; fenced but not stopped: ", result.unstoppedNames())
+                + describeServers("; killed after stop_grace, without any writes still cached: ", result.killedNames());
+    }
+
+    private static String describeServers(String prefix, List<String> serverNames) {
+        return serverNames.isEmpty() ? "" : prefix + NameLists.abbreviateNames(serverNames, MAX_NAMED_SERVER_COUNT);
     }
 }

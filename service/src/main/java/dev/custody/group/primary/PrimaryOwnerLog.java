@@ -7,6 +7,8 @@ import dev.custody.group.state.DiskOwners;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the disks' owners for one plan, whose servers attach at {@code epoch}. */
@@ -26,22 +28,37 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
     public OwnerTable getOwnerTable() {
         GroupState state = context.getCommitted();
         long logIndex = state.getOwners().getLogIndex();
-        if (logIndex != table.logIndex() && state.getCustody().current().isActive()) {
-            table = new OwnerTable(logIndex, state.getOwners().mapOwnersByName(listDiskNames(state)));
+        if (logIndex != table.logIndex()) {
+            table = new OwnerTable(
+                    logIndex,
+                    state.getCustody().current().isActive()
+                            ? state.getOwners().mapOwnersByName(listDiskNames(state))
+                            : Map.of(),
+                    state.getOwners().copyInstanceIds());
         }
         return table;
     }
 
     /** A plan that a proposed custody change has outdated assigns nothing, and is about to be replaced. */
     @Override
-    public long assignDisks(List<String> diskNames, DiskOwners.@Nullable Owner owner) {
+    public long assignDisks(List<String> diskNames, DiskOwners.@Nullable Owner owner, @Nullable String serverName) {
         GroupState state = context.getProposed();
         if (state.getCustody().isActiveSince(epoch)) {
             List<Integer> diskNumbers =
                     diskNames.stream().map(listDiskNames(state)::indexOf).toList();
-            context.propose(new GroupCommand.AssignDisks(diskNumbers, owner));
+            context.propose(new GroupCommand.AssignDisks(diskNumbers, owner, serverName));
         }
         return state.getOwners().getLogIndex();
+    }
+
+    @Override
+    public void removeInstances(List<UUID> instanceIds) {
+        context.propose(new GroupCommand.RemoveInstances(instanceIds));
+    }
+
+    @Override
+    public void confirmTerm(Runnable callback) {
+        context.getLog().confirmTerm(callback);
     }
 
     private static List<String> listDiskNames(GroupState state) {

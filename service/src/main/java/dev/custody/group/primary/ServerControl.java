@@ -22,7 +22,7 @@ public final class ServerControl {
     private final ServerSupervisor supervisor;
     private final long initialEpoch;
     private final long peerWaitEndMillis;
-    private final List<Consumer<List<String>>> stopCallbacks = new ArrayList<>();
+    private final List<Consumer<StopResult>> stopCallbacks = new ArrayList<>();
     private @Nullable Order order;
     private long sequence;
 
@@ -38,11 +38,13 @@ public final class ServerControl {
         this.peerWaitEndMillis = context.getLoop().getMonotonicMillis() + PEER_WAIT_MILLIS;
     }
 
-    /** Stops the servers, then calls back with those not known to have stopped. Without any, it calls back at once. */
-    public void stopServers(Consumer<List<String>> callback) {
+    /** Stops the servers, including those that the spec no longer manages. If none can be running, it calls back at once. */
+    public void stopServers(Consumer<StopResult> callback) {
         List<ServerSpec> servers = listManagedServers();
-        if (servers.isEmpty()) {
-            callback.accept(List.of());
+        if (servers.isEmpty()
+                && context.getCommitted().getOwners().isEmpty()
+                && !supervisor.hasHosts(context.getGroupId())) {
+            callback.accept(StopResult.CLEAN);
             return;
         }
         stopCallbacks.add(callback);
@@ -51,12 +53,10 @@ public final class ServerControl {
         }
     }
 
+    /** A group without managed servers gets a plan too, which stops any server that a host announces. */
     public void advance(long nowMillis, boolean peerReachable) {
         List<ServerSpec> servers = listManagedServers();
-        boolean isUnmanaged = servers.isEmpty()
-                && order == null
-                && context.getCommitted().getOwners().isEmpty();
-        if (!stopCallbacks.isEmpty() || isUnmanaged) {
+        if (!stopCallbacks.isEmpty()) {
             return;
         }
         RegionCustody committed = context.getCommitted().getCustody();
@@ -129,11 +129,11 @@ public final class ServerControl {
                 newOrder.goal(),
                 newOrder.servers(),
                 context.getHomeNode());
-        supervisor.applyPlan(plan, new PrimaryOwnerLog(context, plan.epoch()), unstoppedServers -> {
+        supervisor.applyPlan(plan, new PrimaryOwnerLog(context, plan.epoch()), stopResult -> {
             if (plan.sequence() == sequence) {
-                List<Consumer<List<String>>> callbacks = List.copyOf(stopCallbacks);
+                List<Consumer<StopResult>> callbacks = List.copyOf(stopCallbacks);
                 stopCallbacks.clear();
-                callbacks.forEach(callback -> callback.accept(unstoppedServers));
+                callbacks.forEach(callback -> callback.accept(stopResult));
             }
         });
     }

@@ -37,27 +37,47 @@ public interface ServerSupervisor {
             List<ServerSpec> servers,
             String homeNode) {}
 
-    /** The committed owners by disk name, as of the entry {@code logIndex}. */
-    record OwnerTable(long logIndex, Map<String, DiskOwners.Owner> owners) {
-        public static final OwnerTable EMPTY = new OwnerTable(0, Map.of());
+    /**
+     * The committed {@link DiskOwners}, as of the entry {@code logIndex}.
+     *
+     * @param owners by disk name
+     * @param instanceIds the instances that may be running, by host and then by server name
+     */
+    record OwnerTable(long logIndex, Map<String, DiskOwners.Owner> owners, Map<String, Map<String, UUID>> instanceIds) {
+        public static final OwnerTable EMPTY = new OwnerTable(0, Map.of(), Map.of());
+
+        public Map<String, UUID> getInstanceIds(String host) {
+            return instanceIds.getOrDefault(host, Map.of());
+        }
     }
 
-    /** A plan's access to {@link DiskOwners}. An instance may start only once it is the committed owner of its disks. */
+    /** A plan's access to {@link DiskOwners}. An instance may start only once its assignment is committed. */
     interface OwnerLog {
         OwnerTable getOwnerTable();
 
-        /** Proposes the assignment, and returns the {@code logIndex} from which an {@link OwnerTable} includes it. */
-        long assignDisks(List<String> diskNames, DiskOwners.@Nullable Owner owner);
+        /**
+         * Proposes the assignment, and returns the {@code logIndex} from which an {@link OwnerTable} includes it.
+         * {@code serverName} is null exactly if {@code owner} is.
+         */
+        long assignDisks(List<String> diskNames, DiskOwners.@Nullable Owner owner, @Nullable String serverName);
+
+        void removeInstances(List<UUID> instanceIds);
+
+        /** Runs {@code callback} only if this node is still the group's primary after this call. */
+        void confirmTerm(Runnable callback);
     }
 
     /**
      * Replaces the group's plan, and keeps working toward it. For {@code STOPPED}, calls {@code onStopped} once, when all
-     * servers have stopped or the grace period has ended, with the names of those not known to have stopped.
+     * servers have stopped or the grace period has ended.
      */
-    void applyPlan(Plan plan, OwnerLog ownerLog, Consumer<List<String>> onStopped);
+    void applyPlan(Plan plan, OwnerLog ownerLog, Consumer<StopResult> onStopped);
 
     /** Forgets the group's plan and leaves its servers alone: this node is no longer the primary. */
     void withdrawPlan(UUID groupId);
+
+    /** Returns whether the plan has a host that runs, or may run, one of the group's servers. */
+    boolean hasHosts(UUID groupId);
 
     List<String> listRunningServers(UUID groupId);
 

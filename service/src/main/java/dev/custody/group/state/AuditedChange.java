@@ -69,6 +69,7 @@ public record AuditedChange(
             case GroupCommand.WriteBlocks _,
                     GroupCommand.ReplaceWriter _,
                     GroupCommand.AssignDisks _,
+                    GroupCommand.RemoveInstances _,
                     GroupCommand.SetEnforcement _,
                     GroupCommand.ArmTakeover _,
                     GroupCommand.RecordCompleteness _,

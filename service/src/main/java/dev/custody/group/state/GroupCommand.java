@@ -47,11 +47,21 @@ public sealed interface GroupCommand {
             @Stored("gatewayId") long gatewayId)
             implements GroupCommand {}
 
-    /** Fences the disks' earlier owners. A null {@code owner} leaves the disks to externally managed servers. */
+    /**
+     * Fences the disks' earlier owners. A null {@code owner} leaves the disks to externally managed servers.
+     *
+     * @param serverName that of {@code owner}, which may now start; null in entries of releases up to 0.2.0
+     */
     @Stored("AssignDisks")
     record AssignDisks(
             @Stored("diskNumbers") List<Integer> diskNumbers,
-            @Stored("owner") DiskOwners.@Nullable Owner owner) implements GroupCommand {}
+            @Stored("owner") DiskOwners.@Nullable Owner owner,
+            @Stored("serverName") @Nullable String serverName)
+            implements GroupCommand {}
+
+    /** Records that these instances have exited, or will never start. */
+    @Stored("RemoveInstances")
+    record RemoveInstances(@Stored("instanceIds") List<UUID> instanceIds) implements GroupCommand {}
 
     /** Also creates a deleted group again. */
     @Stored("Create")

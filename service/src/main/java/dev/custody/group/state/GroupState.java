@@ -310,6 +310,7 @@ public final class GroupState {
             case GroupCommand.ReplaceWriter(int diskNumber, long sessionId, long gatewayId) ->
                 writers.put(diskNumber, getWriter(diskNumber).openSession(index, sessionId, gatewayId));
             case GroupCommand.AssignDisks assignment -> owners.apply(index, assignment);
+            case GroupCommand.RemoveInstances removal -> owners.removeInstances(index, removal.instanceIds());
             case GroupCommand.Create create -> {
                 creations.add(new HistoryEvent("create", create.epoch(), create.timeMillis(), "", ""));
                 creations

@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 public final class ProcessDriver implements ServerDriver {
     private static final Logger LOG = LoggerFactory.getLogger(ProcessDriver.class);
 
+    /** A guest that is still booting ignores the power signal. */
+    private static final Duration POWER_SIGNAL_INTERVAL = Duration.ofSeconds(5);
+
     private final ProcessRecordStore store;
     private final GatewaySocket gatewaySocket;
     private final String region;
@@ -33,6 +36,13 @@ public final class ProcessDriver implements ServerDriver {
     private final Map<String, ProcessDefinition> definitions;
     private final Map<UUID, ProcessRecord> records = new ConcurrentHashMap<>();
     private final List<ServerInstance> adoptedInstances = new ArrayList<>();
+    private final ProcessScanner scanner = new ProcessScanner();
+
+    /** Each instance's processes at the last scan. One may have nothing else that ties it to the instance once its parent exits. */
+    private final Map<UUID, List<ProcessStatus>> knownProcesses = new ConcurrentHashMap<>();
+
+    /** The {@link System#nanoTime} of the last power signal to each stopping machine. */
+    private final Map<UUID, Long> powerSignalNanos = new ConcurrentHashMap<>();
 
     private ProcessDriver(
             Path dataDirectory, String region, String gatewayUrl, Map<String, ProcessDefinition> definitions) {
@@ -53,8 +63,9 @@ public final class ProcessDriver implements ServerDriver {
             Path dataDirectory, String region, String gatewayUrl, Map<String, ProcessDefinition> definitions)
             throws IOException {
         var driver = new ProcessDriver(dataDirectory, region, gatewayUrl, definitions);
-        for (ProcessRecord record : driver.store.readRecords()) {
-            driver.adoptRecord(record);
+        ProcessScan scan = ProcessScan.scanProcesses();
+        for (ProcessRecord record : driver.store.readRecords(scan)) {
+            driver.adoptRecord(record, scan.listProcesses(record, null));
         }
         return driver;
     }
@@ -66,9 +77,10 @@ public final class ProcessDriver implements ServerDriver {
     public static List<ManagedProcess> listManagedProcesses(Path dataDirectory) throws IOException {
         var store = new ProcessRecordStore(dataDirectory);
         List<ManagedProcess> processes = new ArrayList<>();
-        for (ProcessRecord record : store.readRecords()) {
+        ProcessScan scan = ProcessScan.scanProcesses();
+        for (ProcessRecord record : store.readRecords(scan)) {
             ServerInstance instance = record.instance();
-            for (ProcessStatus process : record.listProcesses()) {
+            for (ProcessStatus process : scan.listProcesses(record, null)) {
                 processes.add(new ManagedProcess(
                         instance.groupName(),
                         instance.serverName(),
@@ -127,13 +139,15 @@ public final class ProcessDriver implements ServerDriver {
             return State.PAUSED;
         }
         if (leader != null) {
-            return isVirtualMachine(instance) ? createMonitor(instance, leader).inspectAndResume() : State.RUNNING;
+            return isVirtualMachine(instance) ? inspectMachine(instance, leader) : State.RUNNING;
         }
-        if (!record.listProcesses().isEmpty()) {
+        if (!listProcesses(instance).isEmpty()) {
             return State.EXITING;
         }
         store.deleteRecord(instance);
         records.remove(instance.instanceId());
+        knownProcesses.remove(instance.instanceId());
+        powerSignalNanos.remove(instance.instanceId());
         return State.EXITED;
     }
 
@@ -142,15 +156,15 @@ public final class ProcessDriver implements ServerDriver {
         ProcessStatus leader = getRecord(instance).findLiveLeader();
         if (leader != null && isVirtualMachine(instance)) {
             // SIGTERM would end the machine as a power cut does, without the writes in the guest's cache.
-            createMonitor(instance, leader).pressPowerButton();
+            sendPowerSignal(instance, leader);
         } else {
             signalProcesses(instance, ProcessHandle::destroy);
         }
     }
 
     @Override
-    public void killInstance(ServerInstance instance) throws IOException {
-        signalProcesses(instance, ProcessHandle::destroyForcibly);
+    public boolean killInstance(ServerInstance instance) throws IOException {
+        return signalProcesses(instance, ProcessHandle::destroyForcibly);
     }
 
     private boolean isVirtualMachine(ServerInstance instance) {
@@ -158,22 +172,33 @@ public final class ProcessDriver implements ServerDriver {
         return definition != null && definition.type() == ProcessDefinition.Type.QEMU;
     }
 
+    private State inspectMachine(ServerInstance instance, ProcessStatus leader) throws IOException {
+        Long signalNanos = powerSignalNanos.get(instance.instanceId());
+        if (signalNanos != null && System.nanoTime() - signalNanos >= POWER_SIGNAL_INTERVAL.toNanos()) {
+            sendPowerSignal(instance, leader);
+        }
+        return createMonitor(instance, leader).inspectAndResume();
+    }
+
+    private void sendPowerSignal(ServerInstance instance, ProcessStatus leader) throws IOException {
+        createMonitor(instance, leader).pressPowerButton();
+        powerSignalNanos.put(instance.instanceId(), System.nanoTime());
+    }
+
     private static QemuMonitor createMonitor(ServerInstance instance, ProcessStatus leader) {
         return new QemuMonitor(leader.pid(), QemuArguments.formatMonitorName(instance));
     }
 
-    private void adoptRecord(ProcessRecord record) throws IOException {
-        if (!record.isLeaderAlive()) {
-            List<ProcessStatus> processes = record.listProcesses();
-            if (processes.isEmpty()) {
-                store.deleteRecord(record.instance());
-                return;
-            }
-            ProcessStatus oldest = processes.getFirst();
-            if (record.leader() == null && oldest.pid() == oldest.sessionId()) {
-                saveRecord(record.withLeader(oldest));
-            }
+    private void adoptRecord(ProcessRecord record, List<ProcessStatus> processes) throws IOException {
+        if (processes.isEmpty()) {
+            store.deleteRecord(record.instance());
+            return;
         }
+        ProcessStatus oldest = processes.getFirst();
+        if (record.leader() == null && oldest.pid() == oldest.sessionId()) {
+            saveRecord(record.withLeader(oldest));
+        }
+        knownProcesses.put(record.instance().instanceId(), processes);
         records.putIfAbsent(record.instance().instanceId(), record);
         adoptedInstances.add(record.instance());
     }
@@ -204,10 +229,22 @@ public final class ProcessDriver implements ServerDriver {
         store.updateRecord(record);
     }
 
-    private void signalProcesses(ServerInstance instance, Consumer<ProcessHandle> signal) throws IOException {
-        for (ProcessStatus process : getRecord(instance).listProcesses()) {
-            ProcessHandle.of(process.pid()).ifPresent(signal);
-        }
+    /** Returns whether the instance had any process. */
+    private boolean signalProcesses(ServerInstance instance, Consumer<ProcessHandle> signal) throws IOException {
+        List<ProcessStatus> processes = listProcesses(instance);
+        processes.forEach(process -> ProcessHandle.of(process.pid()).ifPresent(signal));
+        return !processes.isEmpty();
+    }
+
+    private List<ProcessStatus> listProcesses(ServerInstance instance) throws IOException {
+        List<ProcessStatus> processes = scanner.scanProcesses()
+                .listProcesses(getRecord(instance), knownProcesses.getOrDefault(instance.instanceId(), List.of()));
+        knownProcesses.put(instance.instanceId(), processes);
+        return processes;
+    }
+
+    long countScans() {
+        return scanner.countScans();
     }
 
     private ProcessRecord getRecord(ServerInstance instance) {

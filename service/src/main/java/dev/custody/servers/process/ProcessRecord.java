@@ -3,9 +3,6 @@ package dev.custody.servers.process;
 import dev.custody.model.Stored;
 import dev.custody.servers.ServerInstance;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,26 +44,5 @@ record ProcessRecord(
                 && process.startTicks() == leader.startTicks()
                 && machineBootId.equals(ProcessStatus.readMachineBootId());
         return isAlive ? process : null;
-    }
-
-    /** Returns the live processes of the instance, oldest first. It scans the process table. */
-    List<ProcessStatus> listProcesses() throws IOException {
-        boolean leaderAlive = isLeaderAlive();
-        List<ProcessStatus> processes = new ArrayList<>();
-        for (ProcessStatus process : ProcessStatus.listLiveProcesses()) {
-            // The leader's pid is tested too, because it enters its own session only just after it starts.
-            boolean candidate = leader == null || process.sessionId() == leader.pid() || process.pid() == leader.pid();
-            // Without the leader, its pid may have been reused by the leader of an unrelated session.
-            if (candidate && (leaderAlive || hasInstanceId(process))) {
-                processes.add(process);
-            }
-        }
-        processes.sort(Comparator.comparingLong(ProcessStatus::startTicks).thenComparingLong(ProcessStatus::pid));
-        return processes;
-    }
-
-    private boolean hasInstanceId(ProcessStatus process) throws IOException {
-        return process.hasVariable(
-                ServerEnvironment.INSTANCE_ID, instance.instanceId().toString());
     }
 }

@@ -89,29 +89,26 @@ final class ProcessRecordStore {
     }
 
     /** Returns the records in the directory, followed by those of live instances that only a process still holds. */
-    List<ProcessRecord> readRecords() throws IOException {
+    List<ProcessRecord> readRecords(ProcessScan scan) throws IOException {
         Map<UUID, ProcessRecord> records = new LinkedHashMap<>();
         for (Path groupDirectory : listDirectory(rootDirectory)) {
             for (Path file : listDirectory(groupDirectory)) {
-                ProcessRecord record = file.toString().endsWith(RECORD_SUFFIX) ? readRecord(file) : null;
+                ProcessRecord record =
+                        file.toString().endsWith(RECORD_SUFFIX) && Files.isRegularFile(file) ? readRecord(file) : null;
                 if (record != null) {
                     records.put(record.instance().instanceId(), record);
                 }
             }
         }
-        for (ProcessStatus process : ProcessStatus.listLiveProcesses()) {
-            ProcessRecord record = findInheritedRecord(process);
-            if (record != null
-                    && record.dataDirectory().equals(dataDirectory.toString())
-                    && !records.containsKey(record.instance().instanceId())
-                    && !record.listProcesses().isEmpty()) {
-                records.put(record.instance().instanceId(), record);
+        for (ProcessRecord record : scan.listInheritedRecords()) {
+            if (record.dataDirectory().equals(dataDirectory.toString())) {
+                records.putIfAbsent(record.instance().instanceId(), record);
             }
         }
         return List.copyOf(records.values());
     }
 
-    private static @Nullable ProcessRecord findInheritedRecord(ProcessStatus process) {
+    static @Nullable ProcessRecord findInheritedRecord(ProcessStatus process) {
         Path descriptor = process.getDescriptorPath(RECORD_DESCRIPTOR);
         try {
             // The link's target ends in " (deleted)" once the file has no name. Another user's file is never trusted.

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +19,12 @@ import org.jspecify.annotations.Nullable;
  * @param startTicks clock ticks from the machine's boot to the process's start
  * @param zombie all its threads have exited, and so its ports and file locks are free
  */
-public record ProcessStatus(long pid, long sessionId, long startTicks, boolean zombie, boolean paused) {
+public record ProcessStatus(long pid, long parentPid, long sessionId, long startTicks, boolean zombie, boolean paused) {
     private static final Path PROC_DIRECTORY = Path.of("/proc");
 
-    // Indexes among the fields after the command name, which are fields 3, 6, 20 and 22 in proc_pid_stat(5).
+    // Indexes among the fields after the command name, which are fields 3, 4, 6, 20 and 22 in proc_pid_stat(5).
     private static final int STATE_INDEX = 0;
+    private static final int PARENT_INDEX = 1;
     private static final int SESSION_INDEX = 3;
     private static final int THREAD_COUNT_INDEX = 17;
     private static final int START_TIME_INDEX = 19;
@@ -39,6 +41,7 @@ public record ProcessStatus(long pid, long sessionId, long startTicks, boolean z
         String state = fields[STATE_INDEX];
         return new ProcessStatus(
                 pid,
+                Long.parseLong(fields[PARENT_INDEX]),
                 Long.parseLong(fields[SESSION_INDEX]),
                 Long.parseLong(fields[START_TIME_INDEX]),
                 (state.equals("Z") || state.equals("X")) && Integer.parseInt(fields[THREAD_COUNT_INDEX]) <= 1,
@@ -74,9 +77,14 @@ public record ProcessStatus(long pid, long sessionId, long startTicks, boolean z
         return PROC_DIRECTORY.resolve(pid + "/fd/" + descriptor);
     }
 
-    /** Returns whether the environment that the process started with contains the variable with this value. */
-    boolean hasVariable(String name, String value) throws IOException {
-        return ("\0" + readProcessFile(pid, "environ")).contains("\0" + name + "=" + value + "\0");
+    /** Returns a variable of the environment that the process started with, unless it has overwritten that memory. */
+    @Nullable
+    String findVariable(String name) throws IOException {
+        return Stream.of(readProcessFile(pid, "environ").split("\0", -1))
+                .filter(variable -> variable.startsWith(name + "="))
+                .map(variable -> variable.substring(name.length() + 1))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns an empty string if the process has exited or belongs to another user. Any other failure throws. */

@@ -13,12 +13,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProcessDriverTest {
     private final ServerInstance instance = new ServerInstance(
@@ -131,7 +138,8 @@ class ProcessDriverTest {
         Process unrelated = new ProcessBuilder("setsid", "sleep", "60").start();
         try {
             ProcessStatus status = ProcessStatus.findProcess(unrelated.pid());
-            var earlierProcess = new ProcessStatus(status.pid(), status.pid(), status.startTicks() - 1, false, false);
+            var earlierProcess =
+                    new ProcessStatus(status.pid(), 1, status.pid(), status.startTicks() - 1, false, false);
             var store = new ProcessRecordStore(dataDirectory);
             store.updateRecord(store.createRecord(instance).withLeader(earlierProcess));
 
@@ -163,6 +171,65 @@ class ProcessDriverTest {
         waitForState(driver, State.EXITED);
 
         assertThat(ProcessStatus.listLiveProcesses()).noneMatch(process -> process.pid() == childPid);
+    }
+
+    /** {@code env -i} stands for a process title, and {@code 9<&-} for a server that closes inherited descriptors. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+        # prefix,            restartsNode
+        env -i,              true
+        9<&- env -i,         false
+        env -i setsid -f,    true
+        9<&- env -i setsid,  false
+        """)
+    void awaitsAndKillsChildThatOutlivesItsWrapper(String prefix, boolean restartsNode) throws IOException {
+        Path pidFile = dataDirectory.resolve("servers/orders/child.pid");
+        String child = "sh -c 'trap \"\" TERM; echo $$ > pid.tmp; mv pid.tmp child.pid; exec sleep 60'";
+        ProcessDriver startingDriver = openDriver("sh", "-c", prefix + " " + child + "; sleep 60; true");
+        startingDriver.startInstance(instance, createServer(Map.of()));
+        await().until(() -> Files.exists(pidFile));
+        long childPid = Long.parseLong(Files.readString(pidFile).strip());
+
+        startingDriver.requestStop(instance);
+        waitForState(startingDriver, State.EXITING);
+        ProcessDriver driver = restartsNode ? openDriver("false") : startingDriver;
+        assertThat(driver.inspectInstance(instance)).isEqualTo(State.EXITING);
+        driver.killInstance(instance);
+        waitForState(driver, State.EXITED);
+
+        assertThat(ProcessStatus.listLiveProcesses()).noneMatch(process -> process.pid() == childPid);
+    }
+
+    @Test
+    void sharesScansAmongServersThatStopTogether() throws Exception {
+        int serverCount = 64;
+        ProcessDriver driver = openDriver("sleep", "60");
+        var barrier = new CyclicBarrier(serverCount);
+        List<Callable<State>> stops = new ArrayList<>();
+        for (int index = 0; index < serverCount; index++) {
+            var server = new ServerInstance(
+                    UUID.randomUUID(), "orders", "s" + index, "test", 7, instance.version(), List.of());
+            driver.startInstance(server, createServer(Map.of()));
+            stops.add(() -> {
+                barrier.await();
+                driver.requestStop(server);
+                return State.EXITING;
+            });
+        }
+
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            executor.invokeAll(stops);
+        }
+
+        await().until(() -> listPids().isEmpty());
+        assertThat(driver.countScans()).isLessThan(serverCount);
+    }
+
+    @Test
+    void ignoresDirectoryWithTheNameOfARecord() throws IOException {
+        Files.createDirectories(dataDirectory.resolve("servers/orders/cache.process"));
+
+        assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
     }
 
     private long startSessionLeader(ProcessDriver driver) throws IOException {

@@ -1,0 +1,128 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.rpc.GroupMessage;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.CommandResult;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
+import dev.custody.model.ServerSpec;
+import dev.custody.servers.DirectiveVersion;
+import dev.custody.servers.ServerInstance;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Commands that stop servers in north, with the production supervisor there. */
+class ServerStopTest {
+    private final PairFixture pair = new PairFixture();
+    private final Site north = pair.north;
+    private final Map<String, SimulatedHost> hosts = SimulatedHost.installHosts(north, GROUP_NAME);
+    private SimulatedNode hostNode;
+    private SimulatedHost host;
+
+    @BeforeEach
+    void chooseHost() {
+        pair.restartRegion(north, _ -> {});
+        hostNode = north.region().listNodes().stream()
+                .filter(node -> !node.equals(pair.findPrimary(north)))
+                .findFirst()
+                .orElseThrow();
+        host = hosts.get(hostNode.getName());
+    }
+
+    @Test
+    void failoverAwaitsAServerWhoseDriverWasJustRemovedAndNamesItsKill() {
+        startServer();
+        host.ignoresStop = true;
+        applyDriver(null);
+
+        CommandResult result = runChange(JobAction.FAILOVER, JobTarget.NONE);
+
+        assertThat(host.listAdoptedInstances()).isEmpty();
+        assertThat(result.message()).contains("killed after stop_grace").endsWith(": db");
+    }
+
+    @Test
+    void stopsTheServerOfADeletedGroupWhenItsHostReturnsUnderANewPrimary() {
+        startServer();
+        hostNode.crash();
+        assertThat(runChange(JobAction.DELETE_GROUP, JobTarget.NONE).message()).contains("fenced but not stopped: db");
+
+        pair.findPrimary(north).crash();
+        north.region().listNodes().stream().filter(node -> !node.isAlive()).forEach(SimulatedNode::start);
+        pair.scheduler.runFor(Duration.ofSeconds(25));
+
+        assertThat(host.listAdoptedInstances()).isEmpty();
+    }
+
+    @Test
+    void stopsAnAnnouncedServerThatTheLogDoesNotList() {
+        host.addInstance(
+                new ServerInstance(
+                        new UUID(1, 1), GROUP_NAME, "db", "removed", 1, new DirectiveVersion(1, 1, 0), List.of()),
+                List.of());
+        pair.restartRegion(north, _ -> {});
+
+        pair.scheduler.runFor(Duration.ofSeconds(60));
+
+        assertThat(host.listAdoptedInstances()).isEmpty();
+    }
+
+    @Test
+    void startsNoServerBetweenTheStopForARestoreAndTheRestore() {
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.runJob(north, JobAction.RESYNC);
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+        pair.runJob(pair.south, JobAction.FAILOVER);
+        String backupId = north.awaitDetail(GROUP_NAME).backups().getFirst().id();
+        startServer();
+        int appenderCount = host.listAllAppenders().size();
+        host.ignoresStop = true;
+        // Once the server has exited, the second check for clients needs several resends.
+        var droppedCount = new AtomicInteger();
+        north.region()
+                .getNetwork()
+                .setDropFilter(message -> message instanceof GroupMessage.ClientsAnswer
+                        && (droppedCount.get() > 0
+                                || host.listAdoptedInstances().isEmpty())
+                        && droppedCount.incrementAndGet() <= 20);
+
+        assertThat(runChange(JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId))
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+
+        assertThat(droppedCount.get()).isGreaterThan(20);
+        assertThat(host.listAllAppenders()).hasSize(appenderCount);
+    }
+
+    private void startServer() {
+        applyDriver(SimulatedHost.DRIVER_NAME);
+        pair.awaitStatus(north, status -> status.runningServers().contains("db"));
+    }
+
+    private void applyDriver(@Nullable String driverName) {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        var server =
+                new ServerSpec("db", 1, driverName, Map.of(), Map.of("north", hostNode.getName()), spec.listDisks());
+        north.awaitReply(
+                GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, List.of(server), null), false));
+    }
+
+    private CommandResult runChange(JobAction action, JobTarget target) {
+        var status = north.awaitStatus(GROUP_NAME);
+        var attempt = new GroupRequest.Attempt(
+                "request", 1, status.term(), status.epoch(), status.requestRecordCount(), "ann", false);
+        return north.awaitReply(GROUP_NAME, new GroupRequest.Change(attempt, action, target))
+                .result();
+    }
+}
