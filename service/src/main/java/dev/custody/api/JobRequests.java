@@ -46,8 +46,10 @@ final class JobRequests {
         }
         if (request.force()
                 && request.action() != JobAction.TAKEOVER
+                && request.action() != JobAction.FAILOVER
                 && request.action() != JobAction.RESTORE_IN_PLACE) {
-            throw ApiException.createInvalidRequest("force applies only to actions takeover and restore_in_place");
+            throw ApiException.createInvalidRequest(
+                    "force applies only to actions takeover, failover and restore_in_place");
         }
         checkTarget(request);
         if (request.priority() != null) {

@@ -38,10 +38,7 @@ final class ConnectionOrder {
             deferredWrites.add(write);
         } else {
             unansweredCountByAttachNumber.merge(attachNumber, 1, Integer::sum);
-            onAdmitted.accept(new PendingWrite(handle, write.offset(), write.length(), write.data(), error -> {
-                recordAnswer(attachNumber, error);
-                write.callback().accept(error);
-            }));
+            onAdmitted.accept(write.withListener(error -> recordAnswer(attachNumber, error)));
         }
     }
 

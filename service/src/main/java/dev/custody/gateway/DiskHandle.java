@@ -6,6 +6,7 @@ import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.rpc.UnguardedWriter;
 import dev.custody.model.Blocks;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,11 +24,21 @@ public final class DiskHandle {
     private final Attachment attachment;
     private final @Nullable DiskWriter writer;
     private final long attachNumber;
+    private final @Nullable WriterRegistration registration;
     private final List<Runnable> revocationListeners = new ArrayList<>();
     private @Nullable DiskError revocation;
 
-    /** {@code writer} is null for a read-only disk. {@code attachNumber} rises with each attach to the gateway. */
-    DiskHandle(GroupCaller group, Attachment attachment, @Nullable DiskWriter writer, long attachNumber) {
+    /**
+     * {@code writer} is null for a read-only disk, and {@code registration} also for a name with an epoch.
+     * {@code attachNumber} rises with each attach to the gateway.
+     */
+    DiskHandle(
+            GroupCaller group,
+            Attachment attachment,
+            @Nullable DiskWriter writer,
+            long attachNumber,
+            @Nullable WriterRegistration registration) {
+        this.registration = registration;
         this.group = group;
         this.attachment = attachment;
         this.writer = writer;
@@ -94,8 +105,26 @@ public final class DiskHandle {
      * Fails the writes that were not sent. Sent requests complete as usual, reads too: they take memory on the primary
      * until it answers, so their callers must go on counting them.
      */
-    public void closeHandle() {
+    public void abortHandle() {
         revokeHandle(DiskError.NOT_ACTIVE);
+    }
+
+    /** Like {@link #abortHandle}, for a connection that its client has closed, and so is not going to replace. */
+    public void closeHandle() {
+        abortHandle();
+        if (registration != null) {
+            registration.recordClientClose();
+        }
+    }
+
+    /** Returns whether the handle has written on a name without an epoch. */
+    public boolean isUnguardedWriter() {
+        return registration != null && registration.mayBeLogged();
+    }
+
+    @Nullable
+    UnguardedWriter findUnloggedWriter() {
+        return registration == null ? null : registration.findUnloggedWriter();
     }
 
     Attachment getAttachment() {
@@ -126,10 +155,13 @@ public final class DiskHandle {
     /** An invalid write is rejected here, because an error at the primary ends the session that other handles share. */
     private void submitWrite(PendingWrite write) {
         DiskError error = writer == null ? DiskError.READ_ONLY : findRequestError(write.offset(), write.length());
-        if (writer != null && error == null) {
+        if (writer == null || error != null) {
+            group.loop().execute(() -> write.callback().accept(error));
+        } else if (registration == null) {
             writer.submitWrite(write);
         } else {
-            group.loop().execute(() -> write.callback().accept(error));
+            registration.recordWrite();
+            writer.submitWrite(write.withListener(writeError -> registration.recordAnswer(writeError == null)));
         }
     }
 

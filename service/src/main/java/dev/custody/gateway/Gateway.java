@@ -6,6 +6,7 @@ import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.rpc.LocalClients;
+import dev.custody.group.rpc.UnguardedWriter;
 import dev.custody.replication.Catalog;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;
@@ -100,20 +101,24 @@ public final class Gateway {
         group.callWithTimeout(
                 new GroupRequest.Attach(export.diskName(), export.epoch(), export.backupId(), export.instanceId()),
                 ATTACH_TIMEOUT,
-                reply -> finishAttach(export, group, reply, deliverResult),
+                reply -> finishAttach(export, clientAddress, group, reply, deliverResult),
                 () -> deliverResult.accept(new AttachResult.Refused("group \"%s\" did not answer within %d s"
                         .formatted(export.groupName(), ATTACH_TIMEOUT.toSeconds()))));
     }
 
     private void finishAttach(
-            ExportName export, GroupCaller group, GroupReply.Attached reply, Consumer<AttachResult> callback) {
+            ExportName export,
+            String clientAddress,
+            GroupCaller group,
+            GroupReply.Attached reply,
+            Consumer<AttachResult> callback) {
         Attachment attachment = reply.attachment();
         if (reply.error() != null || attachment == null) {
             callback.accept(new AttachResult.Refused(reply.message()));
             return;
         }
         if (attachment.backupId() != null) {
-            callback.accept(new AttachResult.Attached(new DiskHandle(group, attachment, null, ++attachCount)));
+            callback.accept(new AttachResult.Attached(new DiskHandle(group, attachment, null, ++attachCount, null)));
             return;
         }
         var key = new WriterKey(
@@ -131,7 +136,14 @@ public final class Gateway {
                 ^ (export.instanceId() == null ? 0 : export.instanceId().getLeastSignificantBits());
         DiskWriter writer = writers.computeIfAbsent(
                 key, _ -> new DiskWriter(group, writerGatewayId, finished -> writers.remove(key, finished)));
-        var handle = new DiskHandle(group, attachment, writer, ++attachCount);
+        long attachNumber = ++attachCount;
+        WriterRegistration registration = export.epoch() != null
+                ? null
+                : new WriterRegistration(
+                        group,
+                        new UnguardedWriter(
+                                gatewayId + attachNumber, "%s (disk %s)".formatted(clientAddress, export.diskName())));
+        var handle = new DiskHandle(group, attachment, writer, attachNumber, registration);
         writer.addHandle(handle, reply.writerSessionId());
         callback.accept(new AttachResult.Attached(handle));
     }

@@ -151,6 +151,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         switch (request) {
             case GroupRequest.Write write -> writer.write(write, respond, retryLater);
             case GroupRequest.OpenWriter open -> writer.openWriter(open, respond);
+            case GroupRequest.DetachWriter detach -> writer.detachWriter(detach, respond);
             case GroupRequest.Attach attach -> log.runUnderLease(() -> attachDisk(attach, respond, retryLater));
             case GroupRequest.Read read -> log.runUnderLease(() -> reader.read(read, respond));
             case GroupRequest.ListAllocation list -> log.runUnderLease(() -> reader.listAllocation(list, respond));
@@ -177,7 +178,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.StandDown standDown -> commands.standDown(standDown, respond);
             case GroupRequest.Change change
             when change.action() == JobAction.FAILOVER ->
-                failoverSource.startFailover(commands.createRun(change.attempt(), JobAction.FAILOVER, respond));
+                failoverSource.startFailover(
+                        commands.createRun(change.attempt(), JobAction.FAILOVER, respond), change.force());
             case GroupRequest.Change change ->
                 changes.runChange(
                         commands.createRun(change.attempt(), change.action(), respond),

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param keptBackupIds the complete backups that the sender is not about to delete
  * @param replicaNodes the nodes that store a delta in the sender's region, its primary first
  * @param backlog null unless the sender is transferring a delta to its standby
+ * @param unguardedWriters the clients that could write stale data if the sender, a standby, became active
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,
@@ -38,7 +39,8 @@ public record PeerReport(
         @Wire(12) List<String> keptBackupIds,
         @Wire(13) BranchReport branch,
         @Wire(20) List<String> replicaNodes,
-        @Wire(21) @Nullable DeltaBacklog backlog) {
+        @Wire(21) @Nullable DeltaBacklog backlog,
+        @Wire(30) List<String> unguardedWriters) {
     /** Replaces the estimates by a count. That of a full copy also bounds a delta. */
     public PeerReport withCountedBytes(boolean isFullCopy, long dataBytes) {
         return new PeerReport(
@@ -56,6 +58,7 @@ public record PeerReport(
                 keptBackupIds,
                 branch,
                 replicaNodes,
-                backlog);
+                backlog,
+                unguardedWriters);
     }
 }

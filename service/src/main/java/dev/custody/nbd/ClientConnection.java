@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
@@ -25,6 +26,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private @Nullable Phase phase;
     private boolean inputEnded;
+    private boolean closedByClient;
 
     ClientConnection(Channel channel) {
         this.channel = channel;
@@ -40,6 +42,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     Channel getChannel() {
         return channel;
+    }
+
+    /** Returns whether the client ended the connection before this node did. Otherwise it may be about to reconnect. */
+    boolean isClosedByClient() {
+        return closedByClient;
+    }
+
+    void recordClientClose() {
+        closedByClient = true;
+    }
+
+    /** A reset comes from a closed socket, whereas a timeout says nothing about the client. */
+    void recordSocketFailure(Throwable cause) {
+        closedByClient |= cause instanceof Errors.NativeIoException failure
+                && (failure.expectedErr() == Errors.ERRNO_ECONNRESET_NEGATIVE
+                        || failure.expectedErr() == Errors.ERRNO_EPIPE_NEGATIVE);
     }
 
     boolean hasFinalRequest() {
@@ -87,6 +105,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
             inputEnded = true;
+            closedByClient |= channel.isOpen();
             if (!hasFinalRequest()) {
                 channel.close();
             }
@@ -103,6 +122,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        recordSocketFailure(cause);
         // Only TLS has a decoder here, and it logs its own failures.
         if (!(cause instanceof IOException || cause instanceof DecoderException)) {
             LOG.error("closing the NBD connection from {}", channel.remoteAddress(), cause);

@@ -274,7 +274,14 @@ final class Negotiation implements Phase {
             sendAnswer(answer);
             return;
         }
-        channel.closeFuture().addListener(_ -> shard.loop().execute(handle::closeHandle));
+        channel.closeFuture()
+                .addListener(_ -> shard.loop().execute(() -> {
+                    if (connection.isClosedByClient()) {
+                        handle.closeHandle();
+                    } else {
+                        handle.abortHandle();
+                    }
+                }));
         shard.loop().adoptChannel(channel, () -> {
             channel.writeAndFlush(answer);
             new Transmission(connection, shard, handle, features).startPhase();

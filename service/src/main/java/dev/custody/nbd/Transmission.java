@@ -7,6 +7,7 @@ import dev.custody.runtime.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,6 +19,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
     static final long MAX_SKIPPED_BYTES = 2L * Blocks.MAX_REQUEST_BYTES;
 
     private static final Logger LOG = LoggerFactory.getLogger(Transmission.class);
+    private static final Duration CLIENT_CLOSE_TIMEOUT = Duration.ofSeconds(1);
     private static final byte[] NO_PAYLOAD = new byte[0];
 
     private final ClientConnection connection;
@@ -60,7 +62,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
     void startPhase() {
         // Clients shut down their output after DISC, and still expect the outstanding replies.
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        disk.addRevocationListener(this::startDraining);
+        disk.addRevocationListener(this::handleRevocation);
         if (disk.isRevoked()) {
             startDraining();
         }
@@ -117,6 +119,9 @@ final class Transmission implements Phase, MemoryBudget.Client {
         }
         Request request = Request.decodeHeader(input, input.readerIndex());
         if (request == null || request.command() == Protocol.CMD_DISC) {
+            if (request != null) {
+                connection.recordClientClose();
+            }
             startDraining();
             return Step.PAUSE;
         }
@@ -170,7 +175,10 @@ final class Transmission implements Phase, MemoryBudget.Client {
         }
         progressCount += unsentReplyCount == 0 ? 1 : 0;
         unsentReplyCount++;
-        channel.write(reply).addListener(_ -> {
+        channel.write(reply).addListener(result -> {
+            if (!result.isSuccess()) {
+                connection.recordSocketFailure(result.cause());
+            }
             unsentReplyCount--;
             progressCount++;
             finishRequest(request);
@@ -185,6 +193,15 @@ final class Transmission implements Phase, MemoryBudget.Client {
             closeIfDrained();
         } else if (waitingForMemory) {
             scheduleRetry();
+        }
+    }
+
+    /** A tool exits at its first error. If it gets to close the connection, it is not taken for a guest that will reconnect. */
+    private void handleRevocation() {
+        if (disk.isUnguardedWriter() && channel.isOpen()) {
+            loop.schedule(CLIENT_CLOSE_TIMEOUT, this::startDraining);
+        } else {
+            startDraining();
         }
     }
 

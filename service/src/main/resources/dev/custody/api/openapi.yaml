@@ -965,7 +965,7 @@ components:
         action: {$ref: '#/components/schemas/JobAction'}
         groups: {oneOf: [{$ref: '#/components/schemas/GroupSelection'}, {type: 'null'}]}
         force:
-          description: For a takeover, or for a restore in place that is to ignore attached clients
+          description: For a takeover, or for a restore in place or a failover that is to ignore clients
           type: boolean
         dry_run:
           description: Stores nothing; done means that the group would accept

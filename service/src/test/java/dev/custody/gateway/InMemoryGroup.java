@@ -18,8 +18,10 @@ import dev.custody.replication.Catalog;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -31,6 +33,7 @@ public final class InMemoryGroup {
 
     private final byte[] content;
     private final BitSet allocatedBlocks = new BitSet();
+    private final Set<Long> unguardedWriterIds = new HashSet<>();
     private long activeSinceEpoch = 1;
     private long sessionId;
     private long nextSequence;
@@ -90,6 +93,10 @@ public final class InMemoryGroup {
         return sessionId;
     }
 
+    public synchronized int countUnguardedWriters() {
+        return unguardedWriterIds.size();
+    }
+
     public synchronized void setFull(boolean full) {
         this.full = full;
     }
@@ -121,6 +128,10 @@ public final class InMemoryGroup {
             case GroupRequest.Attach attach -> attachDisk(attach);
             case GroupRequest.OpenWriter open -> openWriter(open);
             case GroupRequest.Write write -> applyWrite(write);
+            case GroupRequest.DetachWriter detach -> {
+                unguardedWriterIds.remove(detach.connectionId());
+                yield new GroupReply.Acknowledged();
+            }
             case GroupRequest.Read read ->
                 new GroupReply.Data(findError(read.attachment()), readContent((int) read.offset(), read.length()));
             case GroupRequest.ListAllocation list -> listAllocation(list);
@@ -169,6 +180,9 @@ public final class InMemoryGroup {
         }
         if (full && write.data() != null) {
             return new GroupReply.Written(DiskError.NO_SPACE);
+        }
+        if (write.unguardedWriter() != null) {
+            unguardedWriterIds.add(write.unguardedWriter().connectionId());
         }
         nextSequence++;
         logIndex++;

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class TransmissionTest {
     @AutoClose
@@ -218,5 +219,35 @@ final class TransmissionTest {
         server.setStalled(false);
         assertThat(server.attachClient(EXPORT_NAME, false).readData(0, Blocks.MAX_REQUEST_BYTES).length)
                 .isEqualTo(Blocks.MAX_REQUEST_BYTES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"disconnect", "close", "reset"})
+    void unregistersAWriterThatItsClientHasClosed(String ending) throws IOException {
+        RawClient client = server.attachClient(EXPORT_NAME, false);
+        client.writeData(0, new byte[] {1});
+        assertThat(server.group.countUnguardedWriters()).isOne();
+
+        if (ending.equals("disconnect")) {
+            client.sendBytes(encodeRequest(Protocol.CMD_DISC, 0, 0, 0));
+        } else {
+            client.socket.setSoLinger(ending.equals("reset"), 0);
+            client.close();
+        }
+
+        await().until(() -> server.group.countUnguardedWriters() == 0);
+    }
+
+    @Test
+    void keepsAWriterRegisteredIfTheNodeClosedItsConnection() throws IOException {
+        RawClient client = server.attachClient(EXPORT_NAME, false);
+        client.writeData(0, new byte[] {1});
+        server.group.startNewCustody();
+
+        assertThat(client.writeData(0, new byte[] {2})).isEqualTo(Protocol.ESHUTDOWN);
+        assertThat(client.isClosedByServer()).isTrue();
+        client.close();
+
+        await().during(Duration.ofMillis(200)).until(() -> server.group.countUnguardedWriters() == 1);
     }
 }

@@ -129,6 +129,84 @@ final class AttachedClientsTest {
         assertThat(outcomes).containsExactlyInAnyOrder(Outcome.REFUSED, Outcome.DONE);
     }
 
+    @Test
+    void refusesAndNamesAWriterWhoseNodeHasRestartedUntilForced() {
+        attachAndWrite();
+        gateway.crash();
+        gateway.start();
+        north.awaitFullReplication();
+
+        CommandResult result = restoreInPlace(false, false);
+
+        assertThat(result.reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+        assertThat(result.message()).contains(CLIENT_ADDRESS, "disk data");
+        assertThat(restoreInPlace(true, true).outcome()).isEqualTo(Outcome.DONE);
+        assertThat(restoreInPlace(false, false).outcome()).isEqualTo(Outcome.REFUSED);
+        assertThat(restoreInPlace(true, false).outcome()).isEqualTo(Outcome.DONE);
+        assertThat(restoreInPlace(false, false).outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAFailbackToAWriterFromBeforeTheStandDown(boolean closesClient) {
+        DiskHandle client = attachAndWrite();
+        standDownNorth();
+
+        CommandResult result = failBack(false);
+
+        assertThat(result.reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+        assertThat(result.message()).contains(CLIENT_ADDRESS, "in north");
+        if (closesClient) {
+            closeClient(client);
+            pair.scheduler.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(failBack(!closesClient).outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void namesAWriterFromBeforeTheStandDownInATakeover() {
+        attachAndWrite();
+        standDownNorth();
+
+        CommandResult result = callGroup(new GroupRequest.TakeOver(createAttempt(north, false), true))
+                .result();
+
+        assertThat(result.outcome()).isEqualTo(Outcome.DONE);
+        assertThat(result.message()).contains(CLIENT_ADDRESS);
+    }
+
+    private DiskHandle attachAndWrite() {
+        DiskHandle client = awaitResult(startAttach(EXPORT_NAME, Duration.ZERO));
+        var reply = new CompletableFuture<DiskError>();
+        gateway.getProcess().loop().execute(() -> client.writeData(0, new byte[] {1}, reply::complete));
+        assertThat(awaitResult(reply)).isNull();
+        return client;
+    }
+
+    private void standDownNorth() {
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.runJob(north, JobAction.RESYNC);
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+    }
+
+    private CommandResult failBack(boolean force) {
+        var request =
+                new GroupRequest.Change(createAttempt(pair.south, false), JobAction.FAILOVER, JobTarget.NONE, force);
+        return pair.south.awaitReply(GROUP_NAME, request).result();
+    }
+
+    private GroupRequest.Attempt createAttempt(Site site, boolean dryRun) {
+        GroupReply.Status status = site.awaitStatus(GROUP_NAME);
+        return new GroupRequest.Attempt(
+                "change-" + requestCount++,
+                1,
+                status.term(),
+                status.epoch(),
+                status.requestRecordCount(),
+                "test",
+                dryRun);
+    }
+
     private void addDriver() {
         GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
         var server = new ServerSpec("db", 1, "simulated", Map.of(), Map.of(), spec.listDisks());

@@ -100,7 +100,8 @@ final class ReleasedBackupFiguresTest {
                 List.of(),
                 new BranchReport(false, List.of(), offer, null),
                 List.of(),
-                null);
+                null,
+                List.of());
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);
         Delta delta = Delta.identifyBackupCopy(baseId, copyId);

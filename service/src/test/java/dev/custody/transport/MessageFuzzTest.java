@@ -125,6 +125,7 @@ final class MessageFuzzTest {
                                         JobTarget.selectBackup("b"),
                                         false)),
                         new GroupMessage.ClientsQuery(1, "g"),
+                        new GroupMessage.Call(id, 1, new GroupRequest.DetachWriter(1)),
                         new GroupMessage.ClientsAnswer(
                                 1, List.of(new AttachedClient("g", "data", 1L, null, false, "local"))),
                         new GroupMessage.Call(

@@ -24,11 +24,14 @@ final class FailoverCommand extends JobSubmitCommand {
             description = "Move the groups that are ready even if others are refused. Default: then move none.")
     private boolean partial;
 
+    @Option(names = "--force", description = "Move groups although a former client in REGION could write stale data.")
+    private boolean force;
+
     @Override
     int runCommand(ClusterClient cluster) {
         ApiClient source = cluster.getPeerOf(targetRegion);
         List<ApiClient> regions = List.of(source);
-        JobRunner.Order order = createOrder(JobAction.FAILOVER, false);
+        JobRunner.Order order = createOrder(JobAction.FAILOVER, force);
         return reportErrors(regions, order, () -> {
             // A repeated request is not checked as a whole again, because it must finish the groups that it has begun.
             if (!isKnownRequest(source, order) && !changeOptions.dryRun) {

@@ -13,6 +13,7 @@ import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.StopResult;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.RequestTable;
+import dev.custody.mirror.PeerReport;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
@@ -41,14 +42,16 @@ public final class FailoverSource {
         this.runningRequestId = context.getProposed().getRequests().findRunningRequestId(JobAction.FAILOVER);
     }
 
-    public void startFailover(AttemptRun run) {
+    /** {@code force} ignores the clients that could write stale data in the peer region. */
+    public void startFailover(AttemptRun run, boolean force) {
         if (!isOwner(run)) {
             return;
         }
         mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
             if (!isOwner(run)
                     || run.refuseIfPresent(checkPeer(report != null), null)
-                    || run.refuseIfPresent(checkBacklog(), null)) {
+                    || run.refuseIfPresent(checkBacklog(), null)
+                    || run.refuseIfPresent(force ? null : checkPeerClients(requireNonNull(report)), null)) {
                 return;
             }
             if (run.attempt().dryRun()) {
@@ -112,6 +115,12 @@ public final class FailoverSource {
         return context.getProposed().isMirrorSuspended()
                 ? refuse(RefusalReason.NOT_PROTECTED, "mirroring is paused. Next: custody mirror resume {group}")
                 : null;
+    }
+
+    private @Nullable Refusal checkPeerClients(PeerReport report) {
+        return report.unguardedWriters().isEmpty()
+                ? null
+                : UnmanagedClientCheck.refuseUnguardedWriters(context, report.unguardedWriters(), "{peer}");
     }
 
     private @Nullable Refusal checkBacklog() {

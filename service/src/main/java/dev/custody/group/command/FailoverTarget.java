@@ -34,6 +34,7 @@ public final class FailoverTarget {
             isCheckingPeer = false;
             CustodyRecord release = findCompleteRelease();
             if (release != null && report != null && report.record().custody().equals(release)) {
+                UnmanagedClientCheck.clearUnguardedWriters(context);
                 takeOver(release);
             }
         });

@@ -199,6 +199,9 @@ public final class GroupChanges {
                 + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
                 + BackupLosses.describeLosses(backup)
                 + CommandResults.describeUnstopped(unstoppedServers);
+        if (!run.attempt().dryRun()) {
+            UnmanagedClientCheck.clearUnguardedWriters(context);
+        }
         run.finish(
                 new CommandResult(Outcome.DONE, null, message, epoch, null, newBackupId),
                 entry -> new GroupCommand.RestoreInPlace(

@@ -19,6 +19,7 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,10 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
     /** The result's {@code backupId} is set only if that backup holds writes of this region which the disks lack. */
     private CommandResult describeResult(long epoch) {
         String template = "active at epoch " + epoch + (getCustody().current().isStandby() ? describeSource() : "");
+        List<String> writers = context.getProposed().getUnguardedWriters().listDescriptions();
+        if (getCustody().current().isStandby() && !writers.isEmpty()) {
+            template += "; " + UnmanagedClientCheck.describeUnguardedWriters(writers, "{local}");
+        }
         String backupId = findNewerBackupId();
         if (backupId != null) {
             template +=

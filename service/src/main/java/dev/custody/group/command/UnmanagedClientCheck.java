@@ -5,6 +5,7 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.AttachmentQueries;
 import dev.custody.group.rpc.RegionAttachments;
+import dev.custody.group.state.GroupCommand;
 import dev.custody.mirror.Layout;
 import dev.custody.model.NameLists;
 import dev.custody.model.RefusalReason;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that no unmanaged client is attached to the group's live disks. After a restore in place, such a client could
+ * Checks that no unmanaged client is attached to the group's live disks, or may return to them. After a restore in place, such a client could
  * reconnect and write its cached state onto the restored content.
  */
 public final class UnmanagedClientCheck {
@@ -47,6 +48,27 @@ public final class UnmanagedClientCheck {
         });
     }
 
+    /** {@code region} is a placeholder of a message template. */
+    static Refusal refuseUnguardedWriters(PrimaryContext context, List<String> writers, String region) {
+        return context.getRules()
+                .refuse(
+                        RefusalReason.CLIENTS_ATTACHED,
+                        describeUnguardedWriters(writers, region)
+                                + ". Next: make sure that they have stopped, and repeat this command with --force and a new request ID");
+    }
+
+    static String describeUnguardedWriters(List<String> writers, String region) {
+        return "clients that wrote to {group} in %s without @EPOCH have not closed their connections, and could reconnect and write stale data: %s"
+                .formatted(region, NameLists.abbreviateNames(writers));
+    }
+
+    /** Call it before logging a change that {@code --force} has allowed despite the unguarded writers. */
+    static void clearUnguardedWriters(PrimaryContext context) {
+        if (!context.getProposed().getUnguardedWriters().listDescriptions().isEmpty()) {
+            context.propose(new GroupCommand.ClearUnguardedWriters());
+        }
+    }
+
     private @Nullable Refusal findRefusal(RegionAttachments attachments) {
         List<String> clients = attachments.entries().stream()
                 .filter(entry -> entry.client().backupId() == null && !isManaged(entry.client()))
@@ -56,6 +78,10 @@ public final class UnmanagedClientCheck {
         if (!clients.isEmpty()) {
             return createRefusal("clients that Custody does not manage are attached to {group}: %s. Next: stop them"
                     .formatted(NameLists.abbreviateNames(clients)));
+        }
+        List<String> writers = context.getProposed().getUnguardedWriters().listDescriptions();
+        if (attachments.unreachableNodes().isEmpty() && !writers.isEmpty()) {
+            return refuseUnguardedWriters(context, writers, "{local}");
         }
         return attachments.unreachableNodes().isEmpty()
                 ? null

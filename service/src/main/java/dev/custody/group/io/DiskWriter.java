@@ -10,6 +10,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupReply.WriterOpened;
 import dev.custody.group.rpc.GroupReply.Written;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.rpc.UnguardedWriter;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.WriterState;
@@ -61,6 +62,13 @@ public final class DiskWriter {
         WriterState writer = state.getWriter(diskNumber);
         var reply = new WriterOpened(error, writer.sessionId(), state.getLogIndex(), writer.fenceIndex());
         context.publish(() -> respond.accept(reply));
+    }
+
+    public void detachWriter(GroupRequest.DetachWriter request, Consumer<GroupReply> respond) {
+        if (context.getProposed().getUnguardedWriters().containsWriter(request.connectionId())) {
+            context.propose(new GroupCommand.RemoveUnguardedWriter(request.connectionId()));
+        }
+        context.publish(() -> respond.accept(new GroupReply.Acknowledged()));
     }
 
     /** Calls {@code retryLater} instead of responding if an earlier write of the session is missing. */
@@ -198,6 +206,11 @@ public final class DiskWriter {
         } catch (CorruptDataException exception) {
             context.reportCorruption(exception);
             return DiskError.CORRUPT_DATA;
+        }
+        UnguardedWriter unguarded = request.unguardedWriter();
+        if (unguarded != null
+                && !context.getProposed().getUnguardedWriters().containsWriter(unguarded.connectionId())) {
+            context.propose(new GroupCommand.AddUnguardedWriter(unguarded.connectionId(), unguarded.description()));
         }
         uncommittedWrites.addLast(blocks);
         commitMeter.recordState(WaitReason.COMMIT, uncommittedWrites.size());

@@ -15,6 +15,7 @@ import dev.custody.mirror.SnapshotChain.Staging;
 import dev.custody.model.Backup;
 import dev.custody.model.Protection;
 import dev.custody.storage.Layers;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +78,10 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                         mirror.getCopyQueue().buildOffer(),
                         receiver.describeCopyProgress()),
                 context.getLog().listEntryNodes(),
-                mirror.getSender().describeBacklog(LagControl.computeMaxStartAgeMillis(state)));
+                mirror.getSender().describeBacklog(LagControl.computeMaxStartAgeMillis(state)),
+                state.getCustody().current().isStandby()
+                        ? state.getUnguardedWriters().listDescriptions()
+                        : List.of());
     }
 
     private static long countStagedBytes(GroupState state) {

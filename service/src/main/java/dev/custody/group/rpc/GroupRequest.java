@@ -16,6 +16,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
         return this instanceof Write
                 || this instanceof Read
                 || this instanceof OpenWriter
+                || this instanceof DetachWriter
                 || this instanceof Attach
                 || this instanceof ListAllocation
                 || this instanceof ListBackupChanges
@@ -103,7 +104,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
         }
     }
 
-    /** Any action that has no request type of its own. {@code force} lets a restore in place ignore attached clients. */
+    /** Any action that has no request type of its own. {@code force} lets a restore in place or a failover ignore clients. */
     @Wire(11)
     record Change(
             @Wire(1) Attempt attempt,
@@ -203,6 +204,8 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * Writes {@code data}, or {@code length} zeroes if it is null, atomically and at any alignment. A session's writes
      * are numbered from 1 without gaps, and each takes effect once, in that order. After any error the session's later
      * writes never complete: cancel them and open a new session.
+     *
+     * @param unguardedWriter is logged before the write, unless it is null or already in the log
      */
     @Wire(19)
     record Write(
@@ -211,8 +214,23 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(3) long sequence,
             @Wire(4) long offset,
             @Wire(5) long length,
-            @Wire(6) byte @Nullable [] data)
-            implements GroupRequest<GroupReply.Written> {}
+            @Wire(6) byte @Nullable [] data,
+            @Wire(7) @Nullable UnguardedWriter unguardedWriter)
+            implements GroupRequest<GroupReply.Written> {
+        public Write(
+                Attachment attachment,
+                long sessionId,
+                long sequence,
+                long offset,
+                long length,
+                byte @Nullable [] data) {
+            this(attachment, sessionId, sequence, offset, length, data, null);
+        }
+    }
+
+    /** Reports that the client of an {@link UnguardedWriter} has closed its connection, and that all its writes have ended. */
+    @Wire(40)
+    record DetachWriter(@Wire(1) long connectionId) implements GroupRequest<GroupReply.Acknowledged> {}
 
     @Wire(20)
     record Read(

@@ -70,6 +70,7 @@ public record AuditedChange(
                     GroupCommand.ReplaceWriter _,
                     GroupCommand.AssignDisks _,
                     GroupCommand.RemoveInstances _,
+                    GroupCommand.UnguardedWriterCommand _,
                     GroupCommand.SetEnforcement _,
                     GroupCommand.ArmTakeover _,
                     GroupCommand.RecordCompleteness _,

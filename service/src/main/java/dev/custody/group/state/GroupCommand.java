@@ -59,6 +59,21 @@ public sealed interface GroupCommand {
             @Stored("serverName") @Nullable String serverName)
             implements GroupCommand {}
 
+    /** A change of {@link UnguardedWriters}. */
+    sealed interface UnguardedWriterCommand extends GroupCommand {}
+
+    @Stored("AddUnguardedWriter")
+    record AddUnguardedWriter(
+            @Stored("connectionId") long connectionId,
+            @Stored("description") String description) implements UnguardedWriterCommand {}
+
+    @Stored("RemoveUnguardedWriter")
+    record RemoveUnguardedWriter(@Stored("connectionId") long connectionId) implements UnguardedWriterCommand {}
+
+    /** An operator has overridden the writers with {@code --force}. */
+    @Stored("ClearUnguardedWriters")
+    record ClearUnguardedWriters() implements UnguardedWriterCommand {}
+
     /** Records that these instances have exited, or will never start. */
     @Stored("RemoveInstances")
     record RemoveInstances(@Stored("instanceIds") List<UUID> instanceIds) implements GroupCommand {}

@@ -86,6 +86,9 @@ public final class GroupState {
     @Stored("owners")
     private final DiskOwners owners = new DiskOwners();
 
+    @Stored("unguardedWriters")
+    private final UnguardedWriters unguardedWriters = new UnguardedWriters();
+
     @Stored("backups")
     private final BackupTable backups = new BackupTable();
 
@@ -214,6 +217,10 @@ public final class GroupState {
         return writers.getOrDefault(diskNumber, WriterState.NONE);
     }
 
+    public UnguardedWriters getUnguardedWriters() {
+        return unguardedWriters;
+    }
+
     public DiskOwners getOwners() {
         return owners;
     }
@@ -309,6 +316,7 @@ public final class GroupState {
             }
             case GroupCommand.ReplaceWriter(int diskNumber, long sessionId, long gatewayId) ->
                 writers.put(diskNumber, getWriter(diskNumber).openSession(index, sessionId, gatewayId));
+            case GroupCommand.UnguardedWriterCommand writerCommand -> unguardedWriters.apply(writerCommand);
             case GroupCommand.AssignDisks assignment -> owners.apply(index, assignment);
             case GroupCommand.RemoveInstances removal -> owners.removeInstances(index, removal.instanceIds());
             case GroupCommand.Create create -> {

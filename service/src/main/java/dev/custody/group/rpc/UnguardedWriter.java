@@ -1,0 +1,11 @@
+package dev.custody.group.rpc;
+
+import dev.custody.model.Wire;
+
+/**
+ * A connection that writes on {@code GROUP/DISK}, where no epoch keeps its client from reconnecting to other content.
+ *
+ * @param description names the client for an operator
+ */
+public record UnguardedWriter(
+        @Wire(1) long connectionId, @Wire(2) String description) {}
