@@ -17,13 +17,18 @@ import dev.custody.model.Addresses;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
 import dev.custody.model.Protection;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Stall;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The region's identity, pairing, summary and nodes. */
@@ -119,6 +124,7 @@ final class RegionRoutes {
                 groups.size(),
                 groups.size() - statuses.size(),
                 listAwaitedNodes(groups, nodeList),
+                listKeptCopies(),
                 (int) statuses.stream()
                         .filter(GroupReply.Status::splitBrainRisk)
                         .count(),
@@ -141,12 +147,33 @@ final class RegionRoutes {
                 .collect(Collectors.toSet());
         return groups.stream()
                 .filter(group -> group.status() == null)
-                .flatMap(group -> group.placement().inSync().stream())
-                .map(NodeId::name)
+                .flatMap(group -> streamRequiredNodes(group.placement(), nodeList))
                 .filter(name -> !liveNames.contains(name))
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    private static Stream<String> streamRequiredNodes(Placement placement, NodeList nodeList) {
+        Stream<String> members = placement.inSync().stream().map(NodeId::name);
+        if (!placement.recovery().awaitsAllNodes()) {
+            return members;
+        }
+        Stream<String> storageNodes =
+                nodeList.nodes().stream().filter(NodeList.NodeView::storage).map(NodeList.NodeView::name);
+        return Stream.concat(Stream.concat(members, placement.replicas().stream()), storageNodes);
+    }
+
+    private Map<String, List<String>> listKeptCopies() {
+        Map<String, List<String>> groupNamesByNode = new TreeMap<>();
+        for (Placement placement : region.listPlacements()) {
+            for (String holderName : placement.recovery().keptTerms().keySet()) {
+                groupNamesByNode
+                        .computeIfAbsent(holderName, _ -> new ArrayList<>())
+                        .add(placement.groupName());
+            }
+        }
+        return groupNamesByNode;
     }
 
     private static RegionStatus.@Nullable Seeding estimateSeeding(List<GroupReply.Status> statuses) {

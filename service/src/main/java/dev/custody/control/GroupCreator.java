@@ -2,6 +2,7 @@ package dev.custody.control;
 
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
+import dev.custody.replication.GroupRecovery;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -26,14 +27,16 @@ final class GroupCreator {
 
     private final CuratorFramework curator;
     private final RegionCaches caches;
+    private final RecoveryFence fence;
     private final Executor executor;
     private final Set<String> requestedNames = ConcurrentHashMap.newKeySet();
     private String loggedFailure = "";
 
     /** {@code executor} has one thread, so that each batch is balanced against those before it. */
-    GroupCreator(CuratorFramework curator, RegionCaches caches, Executor executor) {
+    GroupCreator(CuratorFramework curator, RegionCaches caches, RecoveryFence fence, Executor executor) {
         this.curator = curator;
         this.caches = caches;
+        this.fence = fence;
         this.executor = executor;
     }
 
@@ -75,12 +78,21 @@ final class GroupCreator {
             List<String> unplaced = listUnplaced(names);
             for (int start = 0; start < unplaced.size(); start += GROUPS_PER_TRANSACTION) {
                 List<String> batch = unplaced.subList(start, Math.min(unplaced.size(), start + GROUPS_PER_TRANSACTION));
-                if (!tryCreatePlacements(batch.stream().map(loads::placeGroup).toList())) {
+                if (!tryCreatePlacements(batch.stream()
+                        .map(loads::placeGroup)
+                        .map(this::applyGeneration)
+                        .toList())) {
                     break;
                 }
             }
             StoreClient.awaitResult(caches.placements().synchronizeValues());
         }
+    }
+
+    /** A region recovery may have lost an earlier placement of the same name, whose copies still exist. */
+    private Placement applyGeneration(Placement placement) {
+        long generation = fence.getGeneration();
+        return generation == 0 ? placement : GroupRecovery.startGeneration(placement, generation);
     }
 
     private LoadTable createLoadTable() {

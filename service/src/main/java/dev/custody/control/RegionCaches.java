@@ -65,6 +65,13 @@ record RegionCaches(
         return List.copyOf(placements.getValues().values());
     }
 
+    List<String> listStorageNodes() {
+        return nodes.getValues().values().stream()
+                .filter(NodeRegistration::storage)
+                .map(NodeRegistration::name)
+                .toList();
+    }
+
     List<NodeStatus> listNodes() {
         Map<String, Integer> replicaCounts = new HashMap<>();
         Map<String, Integer> primaryCounts = new HashMap<>();

@@ -34,6 +34,7 @@ final class ShardCatalog implements Catalog {
 
     private final EventLoop loop;
     private final CuratorFramework curator;
+    private final RegionCaches caches;
     private final GroupCreator groupCreator;
     private final Map<UUID, Placement> placements = new LinkedHashMap<>();
     private final List<Consumer<Placement>> listeners = new ArrayList<>();
@@ -46,9 +47,10 @@ final class ShardCatalog implements Catalog {
     /** Includes the proposals that wait to be sent again. */
     private int inFlightProposalCount;
 
-    ShardCatalog(EventLoop loop, CuratorFramework curator, GroupCreator groupCreator) {
+    ShardCatalog(EventLoop loop, CuratorFramework curator, RegionCaches caches, GroupCreator groupCreator) {
         this.loop = loop;
         this.curator = curator;
+        this.caches = caches;
         this.groupCreator = groupCreator;
     }
 
@@ -69,6 +71,11 @@ final class ShardCatalog implements Catalog {
     @Override
     public Collection<Placement> listPlacements() {
         return Collections.unmodifiableCollection(placements.values());
+    }
+
+    @Override
+    public Collection<String> listStorageNodes() {
+        return caches.listStorageNodes();
     }
 
     @Override

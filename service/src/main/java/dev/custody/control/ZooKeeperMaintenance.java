@@ -8,21 +8,16 @@ import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.MemberReport.Phase;
 import dev.custody.control.ensemble.RecoveryPlan;
 import dev.custody.model.NodeId;
-import dev.custody.model.Outcome;
-import dev.custody.model.Placement;
-import dev.custody.replication.GroupRecovery;
-import dev.custody.replication.GroupRecovery.Plan;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Records an operator's orders in ZooKeeper, where the controller and the replicas act on them. */
-record ZooKeeperMaintenance(CuratorFramework curator, RegionCaches caches, EnsembleAccess ensembleAccess)
+record ZooKeeperMaintenance(
+        CuratorFramework curator, RegionCaches caches, EnsembleAccess ensembleAccess, CopySurveyor surveyor)
         implements Maintenance {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperMaintenance.class);
 
@@ -84,10 +79,8 @@ record ZooKeeperMaintenance(CuratorFramework curator, RegionCaches caches, Ensem
                 throw createRefusal("node %s is not known in this region; see `custody node list`".formatted(nodeName));
             }
         }
-        return groupNames.stream()
-                .map(groupName -> recoverGroup(groupName, lostNodes, acceptDataLoss, dryRun))
-                .filter(Objects::nonNull)
-                .toList();
+        return new GroupRecoveryOrder(curator, caches, surveyor, lostNodes, acceptDataLoss, dryRun)
+                .recoverGroups(groupNames);
     }
 
     @Override
@@ -113,38 +106,6 @@ record ZooKeeperMaintenance(CuratorFramework curator, RegionCaches caches, Ensem
             localMember.orderRecovery(plan.lostMembers());
         }
         return new RegionRecoveryResult(plan.lostMembers(), plan.message());
-    }
-
-    private @Nullable GroupRecoveryResult recoverGroup(
-            String groupName, Set<String> lostNodes, boolean acceptDataLoss, boolean dryRun) {
-        while (true) {
-            Placement placement = caches.placements().getValues().get(groupName);
-            if (placement == null
-                    || placement.inSync().stream().map(NodeId::name).noneMatch(lostNodes::contains)) {
-                return null;
-            }
-            switch (GroupRecovery.planRecovery(placement, lostNodes, acceptDataLoss)) {
-                case Plan.Refused(String message) -> {
-                    return new GroupRecoveryResult(groupName, Outcome.REFUSED, true, message);
-                }
-                case Plan.Accepted(Placement proposal, boolean risksDataLoss, String message) -> {
-                    if (dryRun || tryStoreRecovery(proposal, message)) {
-                        return new GroupRecoveryResult(groupName, Outcome.DONE, risksDataLoss, message);
-                    }
-                    StoreClient.awaitResult(caches.placements().synchronizeValues());
-                }
-            }
-        }
-    }
-
-    private boolean tryStoreRecovery(Placement proposal, String message) {
-        boolean stored = StoreClient.tryWrite(() -> curator.setData()
-                .withVersion(proposal.version())
-                .forPath(Znodes.getGroupPath(proposal.groupName()), Znodes.CBOR.encode(proposal)));
-        if (stored) {
-            LOG.warn("an operator ordered a group recovery: {}", message);
-        }
-        return stored;
     }
 
     private void writeDraining(String nodeName, boolean draining) {

@@ -34,6 +34,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     private final RegionCaches caches;
     private final Pairing pairing;
     private final Membership membership;
+    private final RecoveryFence fence;
     private final GroupCreator groupCreator;
     private final ControllerElection election;
     private final Worker sessionWorker;
@@ -57,7 +58,8 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         caches = RegionCaches.createCaches(curator, fatalHandler);
         pairing = new Pairing(curator, caches);
         membership = new Membership(curator, caches, registration, availableBytes);
-        groupCreator = new GroupCreator(curator, caches, placementWorker);
+        fence = new RecoveryFence(curator, caches);
+        groupCreator = new GroupCreator(curator, caches, fence, placementWorker);
         election = new ControllerElection(curator, caches.controllerCandidates(), registration.name(), electionWorker);
     }
 
@@ -79,15 +81,20 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     /** Publishes this node as registered and live, replacing what an earlier boot left, and keeps it so. */
     public void join() throws InterruptedException {
         retryUntilAvailable(() -> {
+            fence.fencePlacements();
             publishNode();
             caches.synchronizeAll();
         });
         curator.getConnectionStateListenable().addListener((_, state) -> {
             if (state.isConnected()) {
+                fence.recordReconnection();
                 sessionWorker.execute(this::publishNode);
+                placementWorker.execute(fence::fencePlacements);
             }
         });
         sessionWorker.scheduleRepeatedly(PUBLISH_INTERVAL, this::publishNode);
+        fence.recordReconnection();
+        placementWorker.scheduleRepeatedly(SYNCHRONIZATION_INTERVAL, fence::fencePlacements);
     }
 
     /** Makes this node a candidate. As the controller, it replaces nodes that are absent for {@code repairDelay}. */
@@ -98,13 +105,13 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         election.start();
     }
 
-    public Maintenance createMaintenance(EnsembleAccess ensembleAccess) {
-        return new ZooKeeperMaintenance(curator, caches, ensembleAccess);
+    public Maintenance createMaintenance(EnsembleAccess ensembleAccess, CopySurveyor surveyor) {
+        return new ZooKeeperMaintenance(curator, caches, ensembleAccess, surveyor);
     }
 
     /** Tasks that are queued on {@code loop} after this call find the catalog loaded. */
     public Catalog createCatalog(int shardIndex, EventLoop loop) {
-        ShardCatalog catalog = new ShardCatalog(loop, curator, groupCreator);
+        ShardCatalog catalog = new ShardCatalog(loop, curator, caches, groupCreator);
         catalog.followCache(caches.placements(), shardIndex);
         return catalog;
     }

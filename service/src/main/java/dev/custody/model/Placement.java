@@ -1,6 +1,7 @@
 package dev.custody.model;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param term 0 until the first primary is chosen; only replication changes it, {@code primary} and {@code inSync}
  * @param failoverTerm the latest term that did not begin with a handover by the running primary
  * @param recoveryTerm the term of the latest recovery that may have lost committed entries, or 0
+ * @param recovery absent in the placements of 0.2.0 and earlier
  */
 public record Placement(
         @Stored("groupId") UUID groupId,
@@ -24,7 +26,12 @@ public record Placement(
         @Stored("failoverTerm") long failoverTerm,
         @Stored("primary") @Nullable NodeId primary,
         @Stored("inSync") List<NodeId> inSync,
-        @Stored("recoveryTerm") long recoveryTerm) {
+        @Stored("recoveryTerm") long recoveryTerm,
+        @Stored("recovery") RecoveryState recovery) {
+    public Placement {
+        recovery = Objects.requireNonNullElse(recovery, RecoveryState.NONE);
+    }
+
     public Placement(
             UUID groupId,
             String groupName,
@@ -35,17 +42,53 @@ public record Placement(
             long failoverTerm,
             @Nullable NodeId primary,
             List<NodeId> inSync) {
-        this(groupId, groupName, version, homeNode, replicas, term, failoverTerm, primary, inSync, 0);
+        this(
+                groupId,
+                groupName,
+                version,
+                homeNode,
+                replicas,
+                term,
+                failoverTerm,
+                primary,
+                inSync,
+                0,
+                RecoveryState.NONE);
     }
 
     public Placement markLossyRecovery() {
         return new Placement(
-                groupId, groupName, version, homeNode, replicas, term, failoverTerm, primary, inSync, term);
+                groupId, groupName, version, homeNode, replicas, term, failoverTerm, primary, inSync, term, recovery);
     }
 
     public Placement withVersion(int newVersion) {
         return new Placement(
-                groupId, groupName, newVersion, homeNode, replicas, term, failoverTerm, primary, inSync, recoveryTerm);
+                groupId,
+                groupName,
+                newVersion,
+                homeNode,
+                replicas,
+                term,
+                failoverTerm,
+                primary,
+                inSync,
+                recoveryTerm,
+                recovery);
+    }
+
+    public Placement withRecovery(RecoveryState newRecovery) {
+        return new Placement(
+                groupId,
+                groupName,
+                version,
+                homeNode,
+                replicas,
+                term,
+                failoverTerm,
+                primary,
+                inSync,
+                recoveryTerm,
+                newRecovery);
     }
 
     public Placement withReplicas(String newHomeNode, List<String> newReplicas) {
@@ -59,6 +102,7 @@ public record Placement(
                 failoverTerm,
                 primary,
                 inSync,
-                recoveryTerm);
+                recoveryTerm,
+                recovery);
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.node;
 
+import dev.custody.control.CopySurveyor;
 import dev.custody.control.Worker;
 import dev.custody.control.ZooKeeperRegion;
 import dev.custody.gateway.Gateway;
@@ -17,11 +18,14 @@ import dev.custody.group.rpc.RegionAttachments;
 import dev.custody.group.rpc.ShardedGroupClient;
 import dev.custody.mirror.link.LinkCoordinator;
 import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
 import dev.custody.model.Shards;
 import dev.custody.model.Units;
 import dev.custody.nbd.NbdServer;
 import dev.custody.node.monitoring.ShardInstruments;
 import dev.custody.replication.Catalog;
+import dev.custody.replication.CopyReport;
+import dev.custody.replication.ReplicaManager;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.ShardLoops;
 import dev.custody.security.NbdUrls;
@@ -48,8 +52,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a node that runs on the shards' event loops: stores, groups, server supervisors, gateways and sockets. */
-final class DataPlane implements GroupClient, AttachmentLister {
-    private record StartedShard(GroupClient client, AttachmentLister attachments, Gateway gateway) {}
+final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
+    private record StartedShard(
+            GroupClient client, AttachmentLister attachments, ReplicaManager replicas, Gateway gateway) {}
 
     private final NodeConfiguration configuration;
     private final NodeSecurity security;
@@ -65,6 +70,7 @@ final class DataPlane implements GroupClient, AttachmentLister {
     private final GracefulShutdown shutdown = new GracefulShutdown();
     private final CompletableFuture<GroupClient> groupClient = new CompletableFuture<>();
     private final CompletableFuture<List<AttachmentLister>> attachmentListers = new CompletableFuture<>();
+    private final CompletableFuture<List<ReplicaManager>> replicaManagers = new CompletableFuture<>();
 
     /** Binds the node and link ports, and starts to recover the stores in the background. */
     DataPlane(
@@ -130,6 +136,7 @@ final class DataPlane implements GroupClient, AttachmentLister {
                 startups.stream().map(CompletableFuture::join).toList();
         attachmentListers.complete(
                 shards.stream().map(StartedShard::attachments).toList());
+        replicaManagers.complete(shards.stream().map(StartedShard::replicas).toList());
         groupClient.complete(
                 new ShardedGroupClient(shards.stream().map(StartedShard::client).toList()));
         new Routes(region, security, regionTransport, linkTransport).start(new Worker("routes", fatalHandler));
@@ -173,6 +180,13 @@ final class DataPlane implements GroupClient, AttachmentLister {
                         (first, second) -> first.thenCombineAsync(second, RegionAttachments::mergeWith));
     }
 
+    @Override
+    public CompletableFuture<Map<String, CopyReport>> surveyCopies(Placement placement, List<String> nodeNames) {
+        int shardIndex = Shards.getShardIndex(placement.groupId());
+        return replicaManagers.thenComposeAsync(
+                managers -> managers.get(shardIndex).surveyCopies(placement, nodeNames), loops.getLoop(shardIndex));
+    }
+
     private StartedShard startShard(
             int shardIndex, ShardStore store, Catalog catalog, ZooKeeperRegion region, AuditSink audit) {
         EventLoop loop = loops.getLoop(shardIndex);
@@ -198,6 +212,7 @@ final class DataPlane implements GroupClient, AttachmentLister {
         return new StartedShard(
                 shard.getClient(),
                 shard.getAttachmentLister(),
+                shard.getReplicaManager(),
                 new Gateway(loop, instruments.meterDiskRequests(shard.getClient()), catalog, shard.getLocalClients()));
     }
 

@@ -98,7 +98,7 @@ public final class Node {
         ApiServer.start(
                 apiSettings,
                 region,
-                region.createMaintenance(ensembleAccess),
+                region.createMaintenance(ensembleAccess, dataPlane),
                 dataPlane,
                 dataPlane,
                 jobStore,

@@ -16,6 +16,9 @@ public interface Catalog {
 
     Collection<Placement> listPlacements();
 
+    /** Lists the region's registered storage nodes, running or not. */
+    Collection<String> listStorageNodes();
+
     /** Calls {@code listener} with every placement of this shard, and then with each newer version seen. */
     void addListener(Consumer<Placement> listener);
 

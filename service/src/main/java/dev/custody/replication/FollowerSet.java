@@ -213,6 +213,7 @@ final class FollowerSet {
             if (node != null
                     && !node.equals(context.localNode())
                     && !context.detector().isStopping(node)
+                    && !placement.recovery().keptTerms().containsKey(nodeName)
                     && !containsName(targets, nodeName)) {
                 targets.add(node);
             }

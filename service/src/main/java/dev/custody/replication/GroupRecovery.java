@@ -2,11 +2,21 @@ package dev.custody.replication;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.model.RecoveryState;
+import dev.custody.model.RecoveryState.Phase;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
-/** Plans an operator's {@code group recover}, which stops a group from waiting for members that will not return. */
+/**
+ * Plans an operator's {@code group recover}, which stops a group from waiting for nodes that will not return, or gives up
+ * their kept copies. It judges each copy by its node's report.
+ */
 public final class GroupRecovery {
     /** Each {@code message} is for the operator, and says what could be lost. */
     public sealed interface Plan {
@@ -16,55 +26,216 @@ public final class GroupRecovery {
         record Refused(String message) implements Plan {}
     }
 
-    private GroupRecovery() {}
+    private final Placement placement;
+    private final RecoveryState recovery;
+    private final Collection<String> storageNodes;
+    private final Set<String> lostNodes;
 
     /**
-     * Plans the removal of {@code lostNodes} from the in-sync set.
-     *
+     * @param storageNodes the registered nodes that may hold replicas
      * @param lostNodes the nodes that are dead or have lost their disks
-     * @param acceptDataLoss allows going on from fewer than two in-sync copies
      */
-    public static Plan planRecovery(Placement placement, Set<String> lostNodes, boolean acceptDataLoss) {
-        List<NodeId> survivors = placement.inSync().stream()
-                .filter(member -> !lostNodes.contains(member.name()))
-                .toList();
-        if (survivors.size() == placement.inSync().size()) {
-            return new Plan.Refused("group %s does not wait for %s: its in-sync members are %s"
-                    .formatted(placement.groupName(), new TreeSet<>(lostNodes), Placements.listNames(survivors)));
-        }
-        if (survivors.size() >= Placements.MIN_COPY_COUNT) {
-            return new Plan.Accepted(
-                    Placements.replaceInSync(placement, survivors),
-                    false,
-                    "group %s continues from %s, and loses nothing unless all those disks were rolled back"
-                            .formatted(placement.groupName(), Placements.listNames(survivors)));
-        }
-        return planDataLoss(placement, lostNodes, Placements.listNames(survivors), acceptDataLoss);
+    public GroupRecovery(Placement placement, Collection<String> storageNodes, Set<String> lostNodes) {
+        this.placement = placement;
+        this.storageNodes = storageNodes;
+        this.lostNodes = new TreeSet<>(lostNodes);
+        recovery = placement.recovery();
     }
 
-    private static Plan planDataLoss(
-            Placement placement, Set<String> lostNodes, List<String> survivors, boolean acceptDataLoss) {
-        List<String> sources = Placements.listInvolvedNodes(placement).stream()
-                .filter(nodeName -> !lostNodes.contains(nodeName))
+    /** Returns {@code placement} as it must be after the {@code region recover} that started {@code generation}. */
+    public static Placement startGeneration(Placement placement, long generation) {
+        Placement marked = placement.withRecovery(placement.recovery().startGeneration(generation));
+        if (placement.term() == 0) {
+            return marked;
+        }
+        // The new term fences a primary that is still running, and may have been deposed by a change that was lost.
+        return Placements.replaceTerm(
+                marked,
+                Placements.raiseToGeneration(marked, placement.term()) + 1,
+                placement.primary(),
+                Placements.createUnverifiedMembers(Placements.listNames(placement.inSync())));
+    }
+
+    public boolean isApplicable() {
+        return waitsForLostNodes() || !listKeptLostNodes().isEmpty();
+    }
+
+    /** Lists the nodes whose reports {@link #planRecovery} can use. */
+    public List<String> listSurveyedNodes() {
+        return listRemaining(Stream.concat(listRequiredNodes(true).stream(), recovery.keptTerms().keySet().stream()));
+    }
+
+    /**
+     * @param reports those of the nodes of {@link #listSurveyedNodes} that have answered, by name
+     * @param acceptDataLoss allows going on from fewer than two in-sync copies, and giving up a kept copy
+     */
+    public Plan planRecovery(Map<String, CopyReport> reports, boolean acceptDataLoss) {
+        if (!isApplicable()) {
+            return new Plan.Refused("group %s does not wait for %s: its in-sync members are %s"
+                    .formatted(placement.groupName(), lostNodes, Placements.listNames(placement.inSync())));
+        }
+        Plan plan = waitsForLostNodes() ? planContinuation(reports) : planRelease();
+        return plan instanceof Plan.Accepted accepted && accepted.risksDataLoss() && !acceptDataLoss
+                ? new Plan.Refused(accepted.message() + "; to continue, repeat the command with --accept-data-loss")
+                : plan;
+    }
+
+    private boolean waitsForLostNodes() {
+        return recovery.awaitsAllNodes() || !Collections.disjoint(Placements.listNames(placement.inSync()), lostNodes);
+    }
+
+    private List<String> listKeptLostNodes() {
+        return lostNodes.stream().filter(recovery.keptTerms()::containsKey).toList();
+    }
+
+    private List<String> listRemaining(Stream<String> nodeNames) {
+        return nodeNames.filter(name -> !lostNodes.contains(name)).distinct().toList();
+    }
+
+    private List<String> listRequiredNodes(boolean risksDataLoss) {
+        if (recovery.awaitsAllNodes()) {
+            return listRemaining(Placements.listPossibleHolders(placement, storageNodes).stream());
+        }
+        return listRemaining(
+                (risksDataLoss ? Placements.listInvolvedNodes(placement) : Placements.listParticipants(placement))
+                        .stream());
+    }
+
+    private Plan planContinuation(Map<String, CopyReport> reports) {
+        List<String> members = listRemaining(Placements.listParticipants(placement).stream());
+        List<String> intactMembers = members.stream()
+                .filter(name -> reports.containsKey(name)
+                        && Placements.isInSyncCopy(placement, reports.get(name).log()))
                 .toList();
-        if (sources.isEmpty()) {
+        boolean risksDataLoss = intactMembers.size() < Placements.MIN_COPY_COUNT;
+        List<String> silentNodes = listRequiredNodes(risksDataLoss).stream()
+                .filter(name -> !reports.containsKey(name))
+                .toList();
+        if (!silentNodes.isEmpty()) {
+            return new Plan.Refused(
+                    "%s did not answer, and may hold the newest copy of group %s: start those nodes, or add them to --lost"
+                            .formatted(silentNodes, placement.groupName()));
+        }
+        List<CopyReport> copies = listSurveyedNodes().stream()
+                .filter(reports::containsKey)
+                .map(reports::get)
+                .toList();
+        if (copies.isEmpty()) {
             return new Plan.Refused("group %s has no replica outside %s: place it on another node first"
-                    .formatted(placement.groupName(), new TreeSet<>(lostNodes)));
+                    .formatted(placement.groupName(), lostNodes));
         }
-        String risk = survivors.isEmpty()
-                ? "no in-sync copy of group %s remains: every write that %s lack is lost"
-                        .formatted(placement.groupName(), sources)
-                : "%s holds the only in-sync copy of group %s: if its disk was rolled back, the later writes are lost"
-                        .formatted(survivors.getFirst(), placement.groupName());
-        if (!acceptDataLoss) {
-            return new Plan.Refused(risk + "; to continue, repeat the command with --accept-data-loss");
+        return risksDataLoss ? planDataLoss(copies, intactMembers) : planRemoval(copies, members, intactMembers);
+    }
+
+    /** A kept copy is not of the present history, so it is chosen only if no other has any data. */
+    private CopyReport findNewestCopy(List<CopyReport> copies) {
+        return Collections.max(
+                copies,
+                Comparator.comparing((CopyReport copy) -> copy.log().lastIndex() > 0 && !isKept(copy))
+                        .thenComparing(copy -> copy.log().getLastPosition())
+                        .thenComparing(copy -> Placements.listParticipants(placement)
+                                .contains(copy.node().name())));
+    }
+
+    private boolean isKept(CopyReport copy) {
+        return recovery.keptTerms().containsKey(copy.node().name());
+    }
+
+    private Plan planRemoval(List<CopyReport> copies, List<String> members, List<String> intactMembers) {
+        String message = "group %s continues from %s, and loses nothing unless all those disks were rolled back";
+        if (!recovery.awaitsAllNodes()) {
+            List<NodeId> survivors = placement.inSync().stream()
+                    .filter(member -> members.contains(member.name()))
+                    .toList();
+            // A member that has not restarted holds every committed entry, and no log comparison follows.
+            boolean hasRunningMember = copies.stream().anyMatch(copy -> survivors.contains(copy.node()));
+            Placement proposal = Placements.replaceInSync(
+                    hasRunningMember ? placement : placement.withRecovery(recovery.withPhase(Phase.GROUP_RECOVERED)),
+                    survivors);
+            return new Plan.Accepted(proposal, false, message.formatted(placement.groupName(), intactMembers));
         }
-        // The new term fences a primary that is still running. Without a primary, a comparison accepts any copy.
-        List<NodeId> members = Placements.createUnverifiedMembers(sources);
+        String newestName = findNewestCopy(copies).node().name();
+        Placement proposal = Placements.replaceTerm(
+                placement.withRecovery(recovery.withPhase(Phase.GROUP_RECOVERED)),
+                chooseTerm(copies),
+                placement.primary(),
+                Placements.createUnverifiedMembers(appendName(members, newestName)));
         return new Plan.Accepted(
-                Placements.replaceTerm(placement, placement.term() + 1, null, members)
-                        .markLossyRecovery(),
+                proposal,
+                false,
+                (message + ", or it had moved to %s in a change that the region recovery lost")
+                        .formatted(placement.groupName(), appendName(intactMembers, newestName), lostNodes));
+    }
+
+    private Plan planDataLoss(List<CopyReport> copies, List<String> intactMembers) {
+        CopyReport newest = findNewestCopy(copies);
+        String newestName = newest.node().name();
+        List<String> replicas = listRemaining(Placements.listInvolvedNodes(placement).stream()
+                .filter(name -> !recovery.keptTerms().containsKey(name)));
+        long term = chooseTerm(copies);
+        RecoveryState newRecovery = recovery.withPhase(Phase.GROUP_RECOVERED)
+                .withAcceptedPosition(newest.log().getLastPosition())
+                .abandonCopies(lostNodes, term);
+        // The new term fences a primary that is still running.
+        Placement proposal = Placements.replaceTerm(
+                        placement.withRecovery(newRecovery),
+                        term,
+                        null,
+                        Placements.createUnverifiedMembers(appendName(replicas, newestName)))
+                .markLossyRecovery();
+        return new Plan.Accepted(proposal, true, describeLoss(newest, intactMembers));
+    }
+
+    private String describeLoss(CopyReport newest, List<String> intactMembers) {
+        String groupName = placement.groupName();
+        String newestName = newest.node().name();
+        String risk;
+        if (newest.log().lastIndex() == 0) {
+            risk = "no copy of group %s remains: all its writes in this region are lost".formatted(groupName);
+        } else if (intactMembers.contains(newestName)) {
+            risk =
+                    "%s holds the only in-sync copy of group %s: if its disk was rolled back%s, the later writes are lost"
+                            .formatted(
+                                    newestName,
+                                    groupName,
+                                    recovery.awaitsAllNodes()
+                                            ? ", or the region recovery lost its removal from that set"
+                                            : "");
+        } else if (intactMembers.isEmpty()) {
+            risk = "no in-sync copy of group %s remains: every write that %s lacks is lost"
+                    .formatted(groupName, newestName);
+        } else {
+            risk =
+                    "%s holds the newest copy of group %s, but is not known to be in sync: every write that it lacks is lost"
+                            .formatted(newestName, groupName);
+        }
+        return "%s. The copies on %s are given up".formatted(risk, lostNodes);
+    }
+
+    /** Starts a term above those of the kept copies, which their nodes would otherwise not follow. */
+    private Plan planRelease() {
+        List<String> nodeNames = listKeptLostNodes();
+        long term = chooseTerm(List.of());
+        Placement proposal = Placements.replaceTerm(
+                placement.withRecovery(recovery.abandonCopies(nodeNames, term)),
+                term,
+                placement.primary(),
+                placement.inSync());
+        return new Plan.Accepted(
+                proposal,
                 true,
-                risk);
+                "the kept copies of group %s on %s are given up: every write that only they hold is lost"
+                        .formatted(placement.groupName(), nodeNames));
+    }
+
+    private long chooseTerm(List<CopyReport> copies) {
+        long highestTerm = Stream.concat(
+                        copies.stream().map(copy -> copy.log().term()), recovery.keptTerms().values().stream())
+                .reduce(placement.term(), Math::max);
+        return Placements.raiseToGeneration(placement, highestTerm) + 1;
+    }
+
+    private static List<String> appendName(List<String> names, String name) {
+        return Stream.concat(names.stream(), Stream.of(name)).distinct().toList();
     }
 }

@@ -1,6 +1,7 @@
 package dev.custody.replication;
 
 import dev.custody.model.Cbor;
+import dev.custody.model.LogPosition;
 import dev.custody.model.Stored;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
@@ -64,6 +65,14 @@ final class LocalCopy {
 
     long getAppliedIndex() {
         return store.getAppliedIndex();
+    }
+
+    LogPosition getAppliedPosition() {
+        return new LogPosition(getLog().getTerm(getAppliedIndex()), getAppliedIndex());
+    }
+
+    LogPosition getLastPosition() {
+        return new LogPosition(getLog().getTerm(getLog().getLastIndex()), getLog().getLastIndex());
     }
 
     long getTerm() {

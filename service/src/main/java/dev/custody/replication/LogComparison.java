@@ -1,26 +1,30 @@
 package dev.custody.replication;
 
+import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.model.RecoveryState;
 import dev.custody.replication.ReplicationMessage.LogReport;
 import dev.custody.runtime.CoalescedTask;
-import dev.custody.storage.GroupLog;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Chooses a primary, at one version of the placement, when no boot that it names is running: for a new group, or after
  * every member has restarted. Every member held every committed entry, and any one disk may be old or empty, so the
- * highest log wins once at least two complete copies have reported.
+ * highest log wins once all members have reported, and at least two of their copies are complete.
  *
  * <p>A report proves that its node's named boot has ended, because the reporter saw the version that names that boot.
- * The old term therefore cannot commit again, even if a member that has not reported is still its primary.
+ * The old term therefore cannot commit again, even if a member that an operator has removed is still its primary.
  */
 final class LogComparison {
     private static final Logger LOG = LoggerFactory.getLogger(LogComparison.class);
@@ -29,20 +33,16 @@ final class LogComparison {
     /** How long a new group waits for its remaining replicas. */
     private static final int NEW_GROUP_TIMEOUT_TICKS = 12;
 
-    /** How long two complete copies wait for the third, whose machine may boot later, and which alone can show that both are old. */
-    private static final int LAST_COPY_TIMEOUT_TICKS = 160;
-
-    private record Candidate(NodeId node, LogReport report) {}
-
     private final ReplicationContext context;
     private final Replica replica;
     private final Placement placement;
     private final List<String> participants;
-    private final Map<String, Candidate> candidates = new TreeMap<>();
+    private final Map<String, CopyReport> candidates = new TreeMap<>();
     private final Map<NodeId, Long> reportTicks =
             new TreeMap<>(Comparator.comparing(NodeId::name).thenComparingLong(NodeId::bootId));
     private final CoalescedTask reconcileTask;
     private final long startTick;
+    private CopySurveys.@Nullable Survey survey;
     private boolean synced;
     private boolean stallLogged;
 
@@ -50,11 +50,11 @@ final class LogComparison {
         this.context = context;
         this.replica = replica;
         placement = replica.getPlacement();
-        participants = listParticipants(placement);
+        participants = Placements.listParticipants(placement);
         reconcileTask = new CoalescedTask(context.loop(), this::reconcileState);
         startTick = context.getTickCount();
-        if (placement.primary() == null) {
-            // A new group, or an accepted loss of data. The mark tells this copy from a wiped one after a crash.
+        if (placement.term() == 0) {
+            // The mark tells this copy from a wiped one after a crash.
             replica.getCopy().markComplete();
         }
         context.store().sync(replica.getGroupId(), () -> {
@@ -65,7 +65,8 @@ final class LogComparison {
 
     static boolean isDue(ReplicationContext context, Placement placement) {
         return placement.inSync().stream().noneMatch(context.detector()::isAlive)
-                && listParticipants(placement).contains(context.localNode().name());
+                && Placements.listParticipants(placement)
+                        .contains(context.localNode().name());
     }
 
     void reconcileState() {
@@ -74,13 +75,17 @@ final class LogComparison {
         }
         // Installing a copy could shorten the log after it has won.
         replica.abortImport();
-        LogReport localReport = createReport();
-        candidates.put(context.localNode().name(), new Candidate(context.localNode(), localReport));
+        LogReport localReport = replica.createReport();
+        candidates.put(context.localNode().name(), new CopyReport(context.localNode(), localReport));
         sendReports(localReport);
         // A reporter that has failed since could win, and would never propose a term.
         candidates.values().removeIf(candidate -> !context.detector().isAlive(candidate.node()));
         if (hasEnoughReports() && hasEnoughCopies() && findWinner().equals(context.localNode())) {
-            proposeTerm();
+            if (placement.recovery().awaitsAllNodes()) {
+                surveyOtherNodes();
+            } else {
+                proposeTerm(findHighestTerm());
+            }
         }
     }
 
@@ -88,7 +93,7 @@ final class LogComparison {
         if (!participants.contains(sender.name())) {
             return;
         }
-        Candidate previous = candidates.put(sender.name(), new Candidate(sender, report));
+        CopyReport previous = candidates.put(sender.name(), new CopyReport(sender, report));
         if (previous == null || !previous.node().equals(sender)) {
             // The sender dropped any report that reached it before the placement did.
             reportTicks.remove(sender);
@@ -98,23 +103,9 @@ final class LogComparison {
 
     void close() {
         reconcileTask.close();
-    }
-
-    private static List<String> listParticipants(Placement placement) {
-        return placement.term() == 0 ? placement.replicas() : Placements.listNames(placement.inSync());
-    }
-
-    private LogReport createReport() {
-        LocalCopy copy = replica.getCopy();
-        GroupLog log = copy.getLog();
-        return new LogReport(
-                placement.groupId(),
-                placement.version(),
-                copy.getTerm(),
-                log.getTerm(log.getLastIndex()),
-                log.getLastIndex(),
-                copy.isComplete(),
-                copy.isDamaged());
+        if (survey != null) {
+            survey.close();
+        }
     }
 
     private void sendReports(LogReport report) {
@@ -136,45 +127,42 @@ final class LogComparison {
     }
 
     private long findHighestTerm() {
-        return candidates.values().stream()
-                .mapToLong(candidate -> candidate.report().term())
-                .reduce(placement.term(), Math::max);
+        return findHighestTerm(candidates.values());
     }
 
+    private long findHighestTerm(Collection<CopyReport> copies) {
+        return copies.stream().mapToLong(copy -> copy.log().term()).reduce(placement.term(), Math::max);
+    }
+
+    private boolean hasNewGroupTimedOut() {
+        return isNewGroup() && context.getTickCount() - startTick >= NEW_GROUP_TIMEOUT_TICKS;
+    }
+
+    /** No timeout applies to a group with data: only its last member can show that the other two disks are old. */
     private boolean hasEnoughReports() {
-        long elapsedTicks = context.getTickCount() - startTick;
-        return candidates.size() == participants.size()
-                || (isNewGroup()
-                        ? elapsedTicks >= NEW_GROUP_TIMEOUT_TICKS
-                        : elapsedTicks >= LAST_COPY_TIMEOUT_TICKS
-                                && countIntactInSyncCopies() >= Placements.MIN_COPY_COUNT);
+        return candidates.size() == participants.size() || hasNewGroupTimedOut();
     }
 
-    /** An accepted loss of data marks outdated copies complete, so those count only with an entry of a later term. */
-    private long countIntactInSyncCopies() {
-        return candidates.values().stream()
-                .map(Candidate::report)
-                .filter(report -> report.complete() && !report.damaged())
-                .filter(report -> report.lastTerm() >= placement.recoveryTerm())
-                .count();
-    }
-
-    private static long countCompleteCopies(Collection<Candidate> copies) {
+    private long countInSyncCopies(Collection<CopyReport> copies) {
         return copies.stream()
-                .filter(candidate -> candidate.report().complete())
+                .filter(copy -> Placements.isInSyncCopy(placement, copy.log()))
                 .count();
     }
 
-    /** A single copy may have been rolled back, and nothing could show it. */
+    /** A single copy may have been rolled back, and nothing could show it. Only an operator may accept that. */
     private boolean hasEnoughCopies() {
-        long completeCount = countCompleteCopies(candidates.values());
-        boolean enough = completeCount >= Math.min(Placements.MIN_COPY_COUNT, participants.size());
+        LogPosition acceptedPosition = placement.recovery().acceptedPosition();
+        long inSyncCount = countInSyncCopies(candidates.values());
+        boolean enough = acceptedPosition == null
+                ? inSyncCount >= Math.min(Placements.MIN_COPY_COUNT, participants.size())
+                : candidates.values().stream()
+                        .anyMatch(copy -> !acceptedPosition.isAfter(copy.log().getLastPosition()));
         if (!enough && !stallLogged && !isNewGroup()) {
             stallLogged = true;
             LOG.error(
                     "group={}: only {} of the members {} have a complete copy; run `custody group recover`",
                     placement.groupName(),
-                    completeCount,
+                    inSyncCount,
                     participants);
         }
         return enough;
@@ -182,30 +170,62 @@ final class LogComparison {
 
     /** Damaged copies are passed over like wiped ones, if enough others remain. */
     private NodeId findWinner() {
-        List<Candidate> undamaged = candidates.values().stream()
-                .filter(candidate -> !candidate.report().damaged())
+        List<CopyReport> undamaged = candidates.values().stream()
+                .filter(candidate -> !candidate.log().damaged())
                 .toList();
-        Collection<Candidate> eligible =
-                countCompleteCopies(undamaged) >= Placements.MIN_COPY_COUNT ? undamaged : candidates.values();
-        Comparator<LogReport> byLog = Comparator.comparingLong(LogReport::lastTerm)
-                .thenComparingLong(LogReport::lastIndex)
-                .thenComparing(report -> !report.damaged());
+        Collection<CopyReport> eligible =
+                countInSyncCopies(undamaged) >= Placements.MIN_COPY_COUNT ? undamaged : candidates.values();
+        Comparator<LogReport> byLog =
+                Comparator.comparing(LogReport::getLastPosition).thenComparing(report -> !report.damaged());
         Comparator<NodeId> byPreference =
                 Placements.orderByPreference(placement).reversed();
         return Collections.max(
                         eligible,
-                        Comparator.comparing(Candidate::report, byLog).thenComparing(Candidate::node, byPreference))
+                        Comparator.comparing(CopyReport::log, byLog).thenComparing(CopyReport::node, byPreference))
                 .node();
     }
 
+    /** After a region recovery, the newest copy may be on any node. If so, that node joins the next comparison. */
+    private void surveyOtherNodes() {
+        if (survey == null) {
+            survey = context.surveys().openSurvey(placement, this::listOtherNodes, _ -> reconcileTask.scheduleRun());
+        }
+        Collection<CopyReport> copies = survey.getReports().values();
+        LogPosition lastPosition = replica.getCopy().getLastPosition();
+        Optional<CopyReport> newestCopy = copies.stream()
+                .filter(copy -> copy.log().getLastPosition().isAfter(lastPosition))
+                .filter(copy -> !placement
+                        .recovery()
+                        .keptTerms()
+                        .containsKey(copy.node().name()))
+                .max(Comparator.comparing(copy -> copy.log().getLastPosition()));
+        if (newestCopy.isPresent()) {
+            List<NodeId> members = new ArrayList<>(placement.inSync());
+            members.add(NodeId.createUnverified(newestCopy.get().node().name()));
+            replica.proposePlacement(Placements.replaceInSync(placement, members));
+        } else if (survey.isComplete() || hasNewGroupTimedOut()) {
+            proposeTerm(Math.max(findHighestTerm(), findHighestTerm(copies)));
+        }
+    }
+
+    private Collection<String> listOtherNodes() {
+        return Placements.listPossibleHolders(placement, context.catalog().listStorageNodes()).stream()
+                .filter(name -> !participants.contains(name))
+                .toList();
+    }
+
     /** Only the winner is known to hold every committed entry, unless nothing was ever committed. */
-    private void proposeTerm() {
+    private void proposeTerm(long highestTerm) {
         NodeId winner = context.localNode();
         List<NodeId> inSync = isNewGroup()
-                ? candidates.values().stream().map(Candidate::node).toList()
+                ? candidates.values().stream().map(CopyReport::node).toList()
                 : participants.stream()
                         .map(name -> name.equals(winner.name()) ? winner : NodeId.createUnverified(name))
                         .toList();
-        replica.proposePlacement(Placements.replaceTerm(placement, findHighestTerm() + 1, winner, inSync));
+        long term = Placements.chooseResumedTerm(placement, highestTerm, winner);
+        RecoveryState recovery = placement
+                .recovery()
+                .recordComparison(winner.name(), replica.getCopy().getLastPosition(), term);
+        replica.proposePlacement(Placements.replaceTerm(placement.withRecovery(recovery), term, winner, inSync));
     }
 }

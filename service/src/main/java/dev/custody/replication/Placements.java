@@ -2,6 +2,8 @@ package dev.custody.replication;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.replication.ReplicationMessage.LogReport;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Placements {
     static final int MIN_COPY_COUNT = 2;
+
+    /** The terms of each generation are above all those of the earlier ones. */
+    private static final int GENERATION_SHIFT = 40;
+
+    private static final long TERM_OFFSET_MASK = (1 << 24) - 1;
 
     private Placements() {}
 
@@ -33,6 +40,39 @@ final class Placements {
         return Stream.concat(placement.replicas().stream(), listNames(placement.inSync()).stream())
                 .distinct()
                 .toList();
+    }
+
+    /** Returns the nodes whose logs a comparison needs. */
+    static List<String> listParticipants(Placement placement) {
+        return placement.term() == 0 ? listInvolvedNodes(placement) : listNames(placement.inSync());
+    }
+
+    /** Returns the nodes that may hold the group if its placement has been rolled back. */
+    static List<String> listPossibleHolders(Placement placement, Collection<String> storageNodes) {
+        return Stream.concat(listInvolvedNodes(placement).stream(), storageNodes.stream())
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * Returns whether a participant's copy holds every committed entry, unless its disk was rolled back. An accepted loss
+     * of data makes outdated copies participants, so those count only with an entry of a later term.
+     */
+    static boolean isInSyncCopy(Placement placement, LogReport report) {
+        return report.complete() && report.lastTerm() >= placement.recoveryTerm();
+    }
+
+    static long raiseToGeneration(Placement placement, long term) {
+        return Math.max(term, placement.recovery().generation() << GENERATION_SHIFT);
+    }
+
+    /**
+     * Chooses the term after a log comparison. A placement from old media, or a generation that two recoveries started from
+     * the same disks, has forgotten some terms. The winner's random boot ID therefore selects one of 16 million offsets.
+     */
+    static long chooseResumedTerm(Placement placement, long highestTerm, NodeId winner) {
+        long baseTerm = raiseToGeneration(placement, highestTerm);
+        return baseTerm == 0 ? 1 : baseTerm + 1 + (winner.bootId() & TERM_OFFSET_MASK);
     }
 
     /** Returns whether {@code members} include a boot of every node that the controller lists. */
@@ -65,6 +105,7 @@ final class Placements {
 
     private static Placement replaceTerms(
             Placement placement, long term, long failoverTerm, @Nullable NodeId primary, List<NodeId> inSync) {
+        boolean isReplicated = inSync.stream().filter(NodeId::namesBoot).count() >= getMinInSyncCount(placement);
         return new Placement(
                 placement.groupId(),
                 placement.groupName(),
@@ -75,6 +116,7 @@ final class Placements {
                 failoverTerm,
                 primary,
                 inSync.stream().sorted(orderByPreference(placement)).toList(),
-                placement.recoveryTerm());
+                placement.recoveryTerm(),
+                isReplicated ? placement.recovery().withAcceptedPosition(null) : placement.recovery());
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
@@ -22,6 +23,7 @@ final class Replica {
     private final CoalescedTask reconcileTask;
     private final Failover failover;
     private final BlockRepairer repairer;
+    private final CopyGuard guard;
     private LocalCopy copy;
     private Placement placement;
     private @Nullable Placement pendingProposal;
@@ -39,6 +41,7 @@ final class Replica {
                 reconcileTask::scheduleRun);
         failover = new Failover(context, this);
         repairer = new BlockRepairer(context, this);
+        guard = new CopyGuard(context, this);
     }
 
     UUID getGroupId() {
@@ -55,6 +58,36 @@ final class Replica {
 
     BlockRepairer getRepairer() {
         return repairer;
+    }
+
+    boolean isCopyKept() {
+        return guard.isCopyKept();
+    }
+
+    LogReport createReport() {
+        LogPosition lastPosition = copy.getLastPosition();
+        return new LogReport(
+                getGroupId(),
+                placement.version(),
+                copy.getTerm(),
+                lastPosition.term(),
+                lastPosition.index(),
+                copy.isComplete(),
+                copy.isDamaged());
+    }
+
+    /**
+     * Returns whether the group has moved to other nodes. Only the answer of its primary's boot shows that the placement is
+     * not from old media.
+     */
+    boolean isObsolete() {
+        NodeId primary = placement.primary();
+        return !Placements.listInvolvedNodes(placement)
+                        .contains(context.localNode().name())
+                && Placements.coversReplicas(placement, placement.inSync())
+                && primary != null
+                && primary.equals(context.detector().findLiveBoot(primary.name()))
+                && !guard.isCopyKept();
     }
 
     /** Returns the proposal that may or may not have been stored, until a newer placement shows the outcome. */
@@ -97,6 +130,7 @@ final class Replica {
     }
 
     void reconcileState() {
+        guard.reconcileState();
         repairer.reconcileState();
         if (role != null) {
             role.reconcileState();
@@ -120,7 +154,7 @@ final class Replica {
 
     void receiveFromPrimary(NodeId sender, PrimaryMessage message) {
         raiseTerm(message.term());
-        if (message.term() < copy.getTerm() || hasWonComparisonAfter(message.term())) {
+        if (message.term() < copy.getTerm() || hasWonComparisonAfter(message.term()) || !mayFollow(message.term())) {
             return;
         }
         if (role == null) {
@@ -200,12 +234,22 @@ final class Replica {
         return follower;
     }
 
+    /** Only the placement of {@code term} tells whether the copy has entries that must be kept. */
+    private boolean mayFollow(long term) {
+        return placement.inSync().contains(context.localNode())
+                || copy.getLog().getLastIndex() == 0
+                || (term <= placement.term() && !guard.isCopyKept());
+    }
+
     /** The winner's log must stay as reported, although the primary of {@code term} may only have been suspected. */
     private boolean hasWonComparisonAfter(long term) {
         return comparison != null && pendingProposal != null && term < pendingProposal.term();
     }
 
     private boolean isSettled() {
+        if (guard.isRegistered() && pendingProposal == null && comparison == null) {
+            return true;
+        }
         return role != null
                 && role.isSettled()
                 && pendingProposal == null

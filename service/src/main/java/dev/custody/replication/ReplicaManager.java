@@ -4,6 +4,8 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
+import dev.custody.replication.ReplicationMessage.CopyAnswer;
+import dev.custody.replication.ReplicationMessage.CopyQuery;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.replication.ReplicationMessage.LeaseReply;
 import dev.custody.replication.ReplicationMessage.LeaseRequest;
@@ -29,7 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,6 +78,7 @@ public final class ReplicaManager {
                 new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT),
                 new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT),
                 new HandoverPacer(loop),
+                new CopySurveys(loop, network, this::describeCopy),
                 new LinkedHashSet<>());
     }
 
@@ -101,6 +106,11 @@ public final class ReplicaManager {
                 .filter(placement -> placement.inSync().contains(context.localNode()))
                 .filter(placement -> countRemainingMembers(placement) >= Placements.getMinInSyncCount(placement))
                 .count();
+    }
+
+    /** Asks {@code nodeNames} what they hold of a group. The result has the reports that arrive within 5 s, by node. */
+    public CompletableFuture<Map<String, CopyReport>> surveyCopies(Placement placement, List<String> nodeNames) {
+        return context.surveys().collectReports(placement, nodeNames);
     }
 
     /** Keeps {@code blocks} for the log entry that may refer to them. */
@@ -135,21 +145,31 @@ public final class ReplicaManager {
         if (!involved && !stored) {
             return;
         }
-        if (!involved && Placements.coversReplicas(placement, placement.inSync())) {
-            deleteReplica(placement);
-        } else {
-            replicas.computeIfAbsent(groupId, _ -> new Replica(context, placement, factory))
-                    .updatePlacement(placement);
+        Replica replica = replicas.computeIfAbsent(groupId, _ -> new Replica(context, placement, factory));
+        replica.updatePlacement(placement);
+        deleteIfObsolete(replica);
+    }
+
+    private void deleteIfObsolete(Replica replica) {
+        if (replica.isObsolete()) {
+            Placement placement = replica.getPlacement();
+            LOG.info(
+                    "group={} has moved to {}; deleting the local replica",
+                    placement.groupName(),
+                    placement.replicas());
+            replicas.remove(placement.groupId());
+            replica.close();
+            context.store().deleteGroup(placement.groupId());
         }
     }
 
-    private void deleteReplica(Placement placement) {
-        LOG.info("group={} has moved to {}; deleting the local replica", placement.groupName(), placement.replicas());
-        Replica replica = replicas.remove(placement.groupId());
+    private @Nullable LogReport describeCopy(UUID groupId) {
+        Replica replica = replicas.get(groupId);
         if (replica != null) {
-            replica.close();
+            return replica.createReport();
         }
-        context.store().deleteGroup(placement.groupId());
+        Placement placement = context.catalog().findPlacement(groupId);
+        return placement == null ? null : new LogReport(groupId, placement.version(), 0, 0, 0, false, false);
     }
 
     private void handleDamage(UUID groupId, CorruptDataException cause) {
@@ -163,8 +183,11 @@ public final class ReplicaManager {
         context.leases().removeReplacedBoots();
         context.outbox().handleTick();
         context.payloadCache().evictPayloads();
-        List.copyOf(hasNewSuspect ? replicas.values() : context.unsettledReplicas())
-                .forEach(Replica::reconcileState);
+        context.surveys().sendQueries();
+        for (Replica replica : List.copyOf(hasNewSuspect ? replicas.values() : context.unsettledReplicas())) {
+            replica.reconcileState();
+            deleteIfObsolete(replica);
+        }
     }
 
     private void monitorSync() {
@@ -196,6 +219,10 @@ public final class ReplicaManager {
         } else if (message instanceof ReplicationBatch batch && batch.receiverBootId() == bootId) {
             batch.messages().forEach(replicaMessage -> receiveReplicaMessage(sender, replicaMessage));
             context.outbox().recordBatch(sender, batch);
+        } else if (message instanceof CopyQuery query) {
+            context.surveys().answerQuery(sender, query);
+        } else if (message instanceof CopyAnswer answer) {
+            context.surveys().receiveAnswer(sender, answer);
         } else if (message instanceof BulkPayload payload) {
             context.payloadRouter().recordArrival(context.getTickCount());
             context.payloadRouter().forwardPayload(payload);

@@ -24,6 +24,7 @@ record ReplicationContext(
         PermitQueue importPermits,
         PermitQueue exportPermits,
         HandoverPacer handovers,
+        CopySurveys surveys,
         Set<Replica> unsettledReplicas) {
     /** Returns the space for block data on {@code node}, which may be the local one. */
     long getAvailableBytes(NodeId node) {

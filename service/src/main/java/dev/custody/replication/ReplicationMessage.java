@@ -1,6 +1,7 @@
 package dev.custody.replication;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.LogPosition;
 import dev.custody.model.Wire;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.LogEntry;
@@ -140,6 +141,17 @@ public sealed interface ReplicationMessage extends Message {
     /** The blocks of the entry at {@code index} are those of a {@link SharedPayload}. */
     record PayloadReference(@Wire(1) long index, @Wire(2) UUID payloadId) {}
 
+    /** Asks for a {@link LogReport} on each group, of which the receiver may hold no copy. */
+    @Wire(90)
+    record CopyQuery(@Wire(1) long sequence, @Wire(2) List<UUID> groupIds) implements ReplicationMessage {}
+
+    /** Omits the groups whose placements the sender has not seen. */
+    @Wire(91)
+    record CopyAnswer(
+            @Wire(1) long requesterBootId,
+            @Wire(2) long sequence,
+            @Wire(3) List<LogReport> reports) implements ReplicationMessage {}
+
     /** A message about one group. It travels only inside a {@link ReplicationBatch}. */
     sealed interface ReplicaMessage extends ReplicationMessage {
         UUID groupId();
@@ -162,7 +174,11 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(5) long lastIndex,
             @Wire(6) boolean complete,
             @Wire(7) boolean damaged)
-            implements ReplicaMessage {}
+            implements ReplicaMessage {
+        LogPosition getLastPosition() {
+            return new LogPosition(lastTerm, lastIndex);
+        }
+    }
 
     @Wire(21)
     record RepairRequest(@Wire(1) UUID groupId, @Wire(2) DamagedBlocks range) implements ReplicaMessage {}

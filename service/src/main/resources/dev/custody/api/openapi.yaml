@@ -1253,7 +1253,11 @@ components:
         live_node_count: {type: integer}
         group_count: {type: integer}
         unavailable_group_count: {type: integer}
-        awaited_nodes: {type: array, items: {type: string}, description: The in-sync nodes of unavailable groups that are down}
+        awaited_nodes: {type: array, items: {type: string}, description: The nodes that are down and for which unavailable groups wait}
+        kept_copies:
+          type: object
+          additionalProperties: {type: array, items: {type: string}}
+          description: By node, the groups whose copies there may hold acknowledged writes that the group lacks
         split_group_count: {type: integer}
         group_count_by_stall: {type: object, additionalProperties: {type: integer}}
         seeding: {oneOf: [{$ref: '#/components/schemas/RegionStatus.Seeding'}, {type: 'null'}]}

@@ -180,6 +180,7 @@ class GroupRoutesTest {
                         3,
                         1,
                         List.of("north-2"),
+                        Map.of(),
                         1,
                         Map.of(),
                         null,

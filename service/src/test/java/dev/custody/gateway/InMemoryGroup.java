@@ -56,6 +56,11 @@ public final class InMemoryGroup {
                 .toList();
         return new Catalog() {
             @Override
+            public Collection<String> listStorageNodes() {
+                return List.of("a");
+            }
+
+            @Override
             public Placement findPlacement(UUID groupId) {
                 return placements.stream()
                         .filter(placement -> placement.groupId().equals(groupId))

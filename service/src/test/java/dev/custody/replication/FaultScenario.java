@@ -314,9 +314,12 @@ final class FaultScenario {
                 && allRestarted
                 && Placements.listNames(placement.inSync()).contains(failedDiskNode.getName())) {
             scheduler.runFor(Duration.ofSeconds(3));
-            var plan = (GroupRecovery.Plan.Accepted)
-                    GroupRecovery.planRecovery(placement, Set.of(failedDiskNode.getName()), true);
-            region.getCatalog().compareAndSet(plan.proposal());
+            // The command is refused while a node is down, and is then repeated.
+            if (region.getCatalog().getPlacement(groupId).equals(placement)
+                    && region.planRecovery(groupId, Set.of(failedDiskNode.getName()), true)
+                            instanceof GroupRecovery.Plan.Accepted plan) {
+                region.getCatalog().compareAndSet(plan.proposal());
+            }
         }
     }
 

@@ -1,9 +1,15 @@
 package dev.custody.replication;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import dev.custody.model.Placement;
+import dev.custody.replication.GroupRecovery.Plan;
 import dev.custody.transport.WireCodec;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -40,6 +46,25 @@ abstract class GroupFixture {
 
     void startNodes(String... nodeNames) {
         List.of(nodeNames).forEach(name -> region.getNode(name).start());
+    }
+
+    Plan.Accepted recoverGroup(Set<String> lostNodes, boolean acceptDataLoss) {
+        Plan plan = region.planRecovery(groupId, lostNodes, acceptDataLoss);
+        var accepted = assertInstanceOf(Plan.Accepted.class, plan, plan::toString);
+        assertTrue(region.getCatalog().compareAndSet(accepted.proposal()));
+        return accepted;
+    }
+
+    void assertGroupStallsForSeconds(int seconds) {
+        int version = getPlacement().version();
+        runForSeconds(seconds);
+        assertEquals(version, getPlacement().version());
+        assertEquals(List.of(), region.listPrimaries(groupId));
+    }
+
+    void assertGroupConvergesWith(int valueCount) {
+        region.waitForConvergence();
+        assertEquals(valueCount, history.listValues().size());
     }
 
     /** Writes and reads at every node that acts as primary, once per poll, until the group is fully replicated. */

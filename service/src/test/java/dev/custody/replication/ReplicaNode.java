@@ -5,6 +5,7 @@ import dev.custody.model.NodeId;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.simulation.SimulatedEventLoop;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.GroupLog;
 import dev.custody.storage.ShardStore;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.engine.DiskShardStore;
@@ -57,6 +58,19 @@ final class ReplicaNode {
 
     void setBacklogged(boolean isBacklogged) {
         store.setBacklogged(isBacklogged);
+    }
+
+    ReplicaManager getManager() {
+        return manager;
+    }
+
+    /** Returns 0 for an empty log. */
+    long getLastTerm(UUID groupId) {
+        if (!storesGroup(groupId)) {
+            return 0;
+        }
+        GroupLog log = store.openGroup(groupId).getLog();
+        return log.getTerm(log.getLastIndex());
     }
 
     int countPendingHandovers() {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -226,6 +227,21 @@ final class ReplicaRegion {
     void forceFailover(UUID groupId, List<NodeId> members) {
         Placement placement = catalog.getPlacement(groupId);
         catalog.compareAndSet(Placements.replaceTerm(placement, placement.term() + 1, members.getFirst(), members));
+    }
+
+    /** Plans a {@code group recover} through a running node. It takes up to 5 s of virtual time. */
+    GroupRecovery.Plan planRecovery(UUID groupId, Set<String> lostNodes, boolean acceptDataLoss) {
+        Placement placement = catalog.getPlacement(groupId);
+        var recovery = new GroupRecovery(placement, catalog.listStorageNodes(), lostNodes);
+        ReplicaNode node = nodes.values().stream()
+                .filter(candidate -> candidate.getLoop().isRunning())
+                .findFirst()
+                .orElseThrow();
+        var reports = CompletableFuture.supplyAsync(
+                        () -> node.getManager().surveyCopies(placement, recovery.listSurveyedNodes()), node.getLoop())
+                .thenCompose(Function.identity());
+        waitUntil("the survey ends", reports::isDone);
+        return recovery.planRecovery(reports.join(), acceptDataLoss);
     }
 
     /** Keeps a node from learning of new terms, while its heartbeats and lease requests are still answered. */

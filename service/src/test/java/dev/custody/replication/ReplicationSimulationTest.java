@@ -4,12 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Runs {@link FaultScenario}. {@code -Dsimulation.firstSeed} and {@code -Dsimulation.seedCount} select the seeds. */
+/** Runs {@link FaultScenario} and {@link RecoveryScenario}. {@code -Dsimulation.firstSeed} and {@code -Dsimulation.seedCount} select the seeds. */
 @ExtendWith(SilentLogging.class)
 class ReplicationSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
@@ -40,11 +41,19 @@ class ReplicationSimulationTest {
         runSeeds(seed -> new FaultScenario(seed).enableBulkEntries().enableSharedPayloads());
     }
 
+    @Test
+    void losesOnlyWhatRecoveriesAnnounceAndKeepsTheCopiesThatTheyPassOver() {
+        runEachSeed(seed -> new RecoveryScenario(seed).runScenario());
+    }
+
     private static void runSeeds(LongFunction<FaultScenario> createScenario) {
+        runEachSeed(seed -> createScenario.apply(seed).runScenario());
+    }
+
+    private static void runEachSeed(LongConsumer runScenario) {
         assertAll(LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
                 .parallel()
-                .mapToObj(seed -> () ->
-                        assertDoesNotThrow(() -> createScenario.apply(seed).runScenario(), "seed=" + seed)));
+                .mapToObj(seed -> () -> assertDoesNotThrow(() -> runScenario.accept(seed), "seed=" + seed)));
     }
 
     @Test

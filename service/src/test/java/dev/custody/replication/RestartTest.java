@@ -18,9 +18,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restarts of every member, after which no disk can be trusted by itself. */
 class RestartTest extends GroupFixture {
-    /** A comparison starts after the failure timeout of 2 s, and waits 40 s for its last member. */
-    private static final int SECONDS_WITHIN_COMPARISON = 41;
-
     @Test
     void highestLogWinsOverTwoRolledBackDisks() {
         InMemoryVolume firstBackup = region.getNode("n1").getVolume().copy();
@@ -69,14 +66,16 @@ class RestartTest extends GroupFixture {
 
     @ParameterizedTest
     @CsvSource({"n1, n2, n3", "n1, n3, n2", "n2, n1, n3", "n2, n3, n1", "n3, n1, n2", "n3, n2, n1"})
-    void resumesWithoutOneMemberDespiteOneRolledBackDisk(String lostNode, String rolledBackNode, String intactNode) {
+    void resumesWithoutLostMemberDespiteOneRolledBackDisk(String lostNode, String rolledBackNode, String intactNode) {
         InMemoryVolume backup = region.getNode(rolledBackNode).getVolume().copy();
         region.commitWrites(groupId, 5);
         cutPower("n1", "n2", "n3");
         region.getNode(rolledBackNode).replaceVolume(backup);
 
         startNodes(rolledBackNode, intactNode);
-        runForSeconds(SECONDS_WITHIN_COMPARISON + 2);
+        assertGroupStalls();
+        assertFalse(recoverGroup(Set.of(lostNode), false).risksDataLoss());
+        runForSeconds(3);
 
         assertEquals(List.of(region.getNode(intactNode)), region.listPrimaries(groupId));
         region.commitWrites(groupId, 1);
@@ -116,10 +115,12 @@ class RestartTest extends GroupFixture {
     void resumesWhenWinnerFailsAfterItsReport() {
         cutPower("n1", "n2", "n3");
         startNodes("n1", "n2");
-        assertGroupStallsForSeconds(SECONDS_WITHIN_COMPARISON);
+        assertGroupStalls();
         cutPower("n1");
 
         startNodes("n3");
+        assertGroupStalls();
+        recoverGroup(Set.of("n1"), false);
         region.commitWrites(groupId, 1);
 
         assertEquals(List.of("n2", "n3"), listInSyncNames());
@@ -131,12 +132,17 @@ class RestartTest extends GroupFixture {
         region.getCatalog().setConnected("n1", false);
         cutPower("n2", "n3");
         startNodes("n2", "n3");
+        recoverWithoutIsolatedPrimary();
 
         region.waitUntil("n2 serves", () -> region.getNode("n2").isPrimaryOf(groupId));
         region.commitWrites(groupId, 2);
         region.getNode("n1").findStateMachine(groupId).readUnderLease();
         region.getFabric().healPartitions();
         region.getCatalog().setConnected("n1", true);
+        // The deposed primary has logged a write that it could not commit, and cannot know that nobody else did.
+        region.waitUntil(
+                "n1 keeps its copy", () -> getPlacement().recovery().keptTerms().containsKey("n1"));
+        recoverGroup(Set.of("n1"), true);
 
         assertGroupConvergesWith(5);
     }
@@ -147,10 +153,13 @@ class RestartTest extends GroupFixture {
         region.getCatalog().setConnected("n1", false);
         cutPower("n2", "n3");
         startNodes("n2", "n3");
+        region.getFabric().setDropFilter(message -> message instanceof ReplicationMessage.ReplicationBatch);
+        recoverWithoutIsolatedPrimary();
         runForSeconds(1);
         region.getCatalog().setConnected("n2", false);
         region.getCatalog().setConnected("n3", false);
-        runForSeconds(SECONDS_WITHIN_COMPARISON + 2);
+        region.getFabric().setDropFilter(_ -> false);
+        runForSeconds(3);
         long nextIndex = history.getCommitIndex() + 1;
 
         region.getFabric().healPartitions();
@@ -165,7 +174,10 @@ class RestartTest extends GroupFixture {
     void emptyReplicasWaitForOnlyCopyAfterAcceptedLoss() {
         cutPower("n1", "n2", "n3");
         region.getCatalog().setReplicas(groupId, List.of("n3", "n4", "n5"));
+        assertInstanceOf(Plan.Refused.class, region.planRecovery(groupId, Set.of("n1", "n2"), true));
+        startNodes("n3");
         recoverGroup(Set.of("n1", "n2"), true);
+        cutPower("n3");
 
         assertGroupStalls();
         startNodes("n3");
@@ -195,8 +207,7 @@ class RestartTest extends GroupFixture {
         startNodes("n1", "n2", "n3");
         assertGroupStalls();
 
-        var refusal = assertInstanceOf(
-                Plan.Refused.class, GroupRecovery.planRecovery(getPlacement(), Set.of("n1", "n2"), false));
+        var refusal = assertInstanceOf(Plan.Refused.class, region.planRecovery(groupId, Set.of("n1", "n2"), false));
         assertTrue(refusal.message().contains("n3 holds the only in-sync copy"), refusal.message());
         assertTrue(refusal.message().contains("--accept-data-loss"), refusal.message());
         assertTrue(recoverGroup(Set.of("n1", "n2"), true).risksDataLoss());
@@ -225,16 +236,15 @@ class RestartTest extends GroupFixture {
 
     @Test
     void refusesRecoveryThatChangesNothingOrLeavesNoReplica() {
-        assertInstanceOf(Plan.Refused.class, GroupRecovery.planRecovery(getPlacement(), Set.of("n5"), true));
-        assertInstanceOf(
-                Plan.Refused.class, GroupRecovery.planRecovery(getPlacement(), Set.of("n1", "n2", "n3"), true));
+        assertInstanceOf(Plan.Refused.class, region.planRecovery(groupId, Set.of("n5"), true));
+        assertInstanceOf(Plan.Refused.class, region.planRecovery(groupId, Set.of("n1", "n2", "n3"), true));
     }
 
-    private Plan.Accepted recoverGroup(Set<String> lostNodes, boolean acceptDataLoss) {
-        var plan = assertInstanceOf(
-                Plan.Accepted.class, GroupRecovery.planRecovery(getPlacement(), lostNodes, acceptDataLoss));
-        assertTrue(region.getCatalog().compareAndSet(plan.proposal()));
-        return plan;
+    /** The isolated node cannot survey the others, so it is paused meanwhile. */
+    private void recoverWithoutIsolatedPrimary() {
+        region.getNode("n1").getLoop().pause();
+        recoverGroup(Set.of("n1"), false);
+        region.getNode("n1").getLoop().resume();
     }
 
     /** Damages each block in the file that is stamped with the value 4. */
@@ -250,18 +260,6 @@ class RestartTest extends GroupFixture {
     }
 
     private void assertGroupStalls() {
-        assertGroupStallsForSeconds(30);
-    }
-
-    private void assertGroupStallsForSeconds(int seconds) {
-        int version = getPlacement().version();
-        runForSeconds(seconds);
-        assertEquals(version, getPlacement().version());
-        assertEquals(List.of(), region.listPrimaries(groupId));
-    }
-
-    private void assertGroupConvergesWith(int valueCount) {
-        region.waitForConvergence();
-        assertEquals(valueCount, history.listValues().size());
+        assertGroupStallsForSeconds(300);
     }
 }

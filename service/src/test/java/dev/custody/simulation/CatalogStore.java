@@ -3,6 +3,7 @@ package dev.custody.simulation;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.replication.Catalog;
+import dev.custody.replication.GroupRecovery;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -22,6 +24,8 @@ public final class CatalogStore {
     private final Map<UUID, Placement> placements = new TreeMap<>();
     private final List<View> views = new ArrayList<>();
     private final Set<String> disconnectedNodes = new HashSet<>();
+    private final Set<String> nodeNames = new TreeSet<>();
+    private long generation;
     private Consumer<String> placementRequestHandler = _ -> {};
     private Duration maxDelay = Duration.ofMillis(10);
 
@@ -34,6 +38,7 @@ public final class CatalogStore {
         var view = new View(nodeName, loop);
         views.removeIf(existing -> existing.loop.isKilled());
         views.add(view);
+        nodeNames.add(nodeName);
         placements.keySet().forEach(view::scheduleRefresh);
         return view;
     }
@@ -59,6 +64,25 @@ public final class CatalogStore {
         }
         storePlacement(copyPlacement(proposal, proposal.version() + 1, proposal.replicas()));
         return true;
+    }
+
+    /** Returns to earlier content, as old media do. No running node may have seen a later version. */
+    public void restorePlacements(List<Placement> backup) {
+        backup.forEach(this::storePlacement);
+    }
+
+    /** Like {@link #restorePlacements}, in the new generation that {@code region recover} starts. */
+    public void recoverRegion(List<Placement> backup) {
+        generation++;
+        restorePlacements(backup.stream()
+                .map(placement ->
+                        GroupRecovery.startGeneration(placement, generation).withVersion(placement.version() + 1))
+                .toList());
+    }
+
+    /** Lists every node that has ever started. */
+    public List<String> listStorageNodes() {
+        return List.copyOf(nodeNames);
     }
 
     /** Returns the stored placement, without lag, or null if there is none. */
@@ -117,6 +141,11 @@ public final class CatalogStore {
         @Override
         public Collection<Placement> listPlacements() {
             return List.copyOf(visiblePlacements.values());
+        }
+
+        @Override
+        public Collection<String> listStorageNodes() {
+            return CatalogStore.this.listStorageNodes();
         }
 
         @Override

@@ -2,7 +2,6 @@ package dev.custody.simulator;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
-import dev.custody.replication.GroupRecovery;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
@@ -105,11 +104,14 @@ final class FaultInjector {
                         && region.listNodes().stream()
                                 .noneMatch(node -> placement
                                         .inSync()
-                                        .contains(node.getProcess().id()))
-                        && GroupRecovery.planRecovery(placement, Set.of(nodeName), true)
-                                instanceof GroupRecovery.Plan.Accepted plan) {
+                                        .contains(node.getProcess().id()))) {
                     trace.accept("recover %s without %s".formatted(placement.groupName(), nodeName));
-                    region.getCatalog().compareAndSet(plan.proposal());
+                    region.listNodes().stream()
+                            .filter(node -> node.getProcess().loop().isRunning())
+                            .findFirst()
+                            .ifPresent(node -> {
+                                var _ = node.recoverGroup(placement, Set.of(nodeName));
+                            });
                 }
             }
             if (region.getCatalog().listPlacements().stream()

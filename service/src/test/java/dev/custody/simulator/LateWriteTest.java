@@ -10,7 +10,6 @@ import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Names;
-import dev.custody.replication.GroupRecovery;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -123,11 +122,11 @@ final class LateWriteTest {
         gateways.getFirst().wipeDisk();
         pair.north.region().getNetwork().healPartitions();
         var catalog = pair.north.region().getCatalog();
-        var plan = (GroupRecovery.Plan.Accepted) GroupRecovery.planRecovery(
-                catalog.getPlacement(Names.deriveGroupId(PairFixture.GROUP_NAME)), lostNodes, true);
-        assertThat(catalog.compareAndSet(plan.proposal())).isTrue();
         nodes.forEach(SimulatedNode::start);
+        var recovery =
+                outdated.recoverGroup(catalog.getPlacement(Names.deriveGroupId(PairFixture.GROUP_NAME)), lostNodes);
         pair.north.awaitFullReplication();
+        assertThat(recovery).isCompletedWithValue(true);
         pair.restartRegion(pair.north, _ -> {});
         var current = new Connection(1);
         assertThat(current.writeByte(2)).isNull();

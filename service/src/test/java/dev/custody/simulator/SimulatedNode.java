@@ -11,6 +11,9 @@ import dev.custody.group.rpc.GroupClient;
 import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.mirror.link.LinkCoordinator;
 import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import dev.custody.replication.GroupRecovery;
+import dev.custody.replication.ReplicaManager;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
@@ -18,6 +21,9 @@ import dev.custody.storage.ShardStore;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.engine.DiskShardStore;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** One node with one shard: the production storage, replication, group, gateway and job code on simulated devices. */
 final class SimulatedNode {
@@ -39,6 +45,7 @@ final class SimulatedNode {
     private InMemoryVolume volume;
     private InMemoryVolume savedVolume;
     private NodeProcess process;
+    private ReplicaManager replicaManager;
     private long fullUntilMillis = Long.MIN_VALUE;
     private boolean assumesSaturatedLink;
     private long maxStateBytes = StorageOptions.SMALL.maxStateBytes();
@@ -81,6 +88,7 @@ final class SimulatedNode {
         ShardStore store = DiskShardStore.open(loop, volume, StorageOptions.SMALL.withMaxStateBytes(maxStateBytes));
         Shard shard = new Shard(context, store, transfers, new NodeBranchLoad());
         loop.execute(shard::start);
+        replicaManager = shard.getReplicaManager();
         process = new NodeProcess(
                 id,
                 loop,
@@ -89,6 +97,17 @@ final class SimulatedNode {
                 new Gateway(loop, shard.getClient(), context.catalog(), shard.getLocalClients()),
                 new JobController(region.getJobStore(), shard.getClient(), loop),
                 region);
+    }
+
+    /** Runs {@code group recover --accept-data-loss} through this node. It completes with whether a plan was stored. */
+    CompletableFuture<Boolean> recoverGroup(Placement placement, Set<String> lostNodes) {
+        var recovery = new GroupRecovery(placement, region.getCatalog().listStorageNodes(), lostNodes);
+        ReplicaManager manager = replicaManager;
+        return CompletableFuture.supplyAsync(
+                        () -> manager.surveyCopies(placement, recovery.listSurveyedNodes()), process.loop())
+                .thenCompose(Function.identity())
+                .thenApply(reports -> recovery.planRecovery(reports, true) instanceof GroupRecovery.Plan.Accepted plan
+                        && region.getCatalog().compareAndSet(plan.proposal()));
     }
 
     /** Cuts the power, which drops or tears whatever was not synced. */

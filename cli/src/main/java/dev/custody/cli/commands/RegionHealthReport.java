@@ -44,10 +44,16 @@ final class RegionHealthReport {
         if (!status.awaitedNodes().isEmpty()) {
             text.append(
                     ("Unavailable groups in %s wait for %s. Start those nodes or, if they are permanently lost, run:%n"
-                                    + "  custody group recover --all --region %1$s --lost %2$s --accept-data-loss%n"
+                                    + "  custody group recover --all --region %1$s --lost %2$s%n"
                                     + "Add any node that has lost its disk to --lost.%n")
                             .formatted(status.region(), String.join(",", status.awaitedNodes())));
         }
+        status.keptCopies()
+                .forEach((nodeName, groupNames) -> text.append(
+                        ("Node %2$s keeps copies that may hold acknowledged writes which these groups lack: %3$s%n"
+                                        + "  To give a copy up: custody group recover GROUP --region %1$s --lost %2$s --accept-data-loss%n"
+                                        + "  To continue from it instead, name the group's other replicas in --lost.%n")
+                                .formatted(status.region(), nodeName, String.join(", ", groupNames))));
         status.groupCountByStall()
                 .forEach((kind, groupCount) -> text.append("Stalled in %s: the %s of %s. See: custody group list%n"
                         .formatted(status.region(), kind + "s", formatCount(groupCount, "group"))));

@@ -1,7 +1,9 @@
 package dev.custody.lab.control;
 
 import static dev.custody.lab.control.NorthRegion.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.local.ClusterOptions;
@@ -17,7 +19,7 @@ class LostMachineIT {
     private final NorthRegion north = new NorthRegion(cluster, 10);
 
     @Test
-    void regionOfFiveNodesRestartsWithFourAndNoCommand() throws IOException {
+    void regionThatWasStoppedAsDocumentedRestartsWithFourNodesAndNoAcceptedLoss() throws IOException {
         north.createGroups();
         north.writeDisks("north-1", 1);
         north.awaitSettledReplicas(_ -> true);
@@ -26,6 +28,12 @@ class LostMachineIT {
         north.startNodes("north-2", "north-3", "north-4", "north-5");
 
         north.awaitReadyNode("north-2");
+        awaitCondition()
+                .untilAsserted(() -> assertThat(cluster.runCustody("status").stdout())
+                        .contains("wait for north-1.", "custody group recover --all --region north --lost north-1"));
+        CommandOutput recovery =
+                cluster.runCustody("group", "recover", "--all", "--region=north", "--lost=north-1", "--yes");
+        assertThat(recovery.assertSuccess().stdout()).contains("loses nothing").doesNotContain("refused");
         north.assertDisksHold("north-2", 1);
         north.writeDisks("north-2", 2);
         awaitCondition()

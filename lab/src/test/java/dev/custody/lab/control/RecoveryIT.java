@@ -68,7 +68,7 @@ class RecoveryIT {
         assertThat(recovery.stderr()).contains("Every change committed while [north-3] were down or behind is lost");
         awaitCondition()
                 .untilAsserted(() -> assertThat(cluster.runCustody("status").stdout())
-                        .contains("custody group recover --all --region north --lost north-1 --accept-data-loss"));
+                        .contains("custody group recover --all --region north --lost north-1"));
         north.startNodes("north-1");
         CommandOutput refusal = recoverGroups("--lost=north-1,north-2").assertExitCode(ExitCode.REFUSED);
         assertThat(refusal.stdout()).contains("north-3 holds the only in-sync copy", "--accept-data-loss");

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The response of {@code GET /v1/status}.
  *
  * @param node the node that answered
- * @param awaitedNodes the nodes that are down and in the in-sync set of an unavailable group; empty without a quorum
+ * @param awaitedNodes the nodes that are down, and for which an unavailable group waits; empty without a quorum
+ * @param keptCopies by node, the groups whose copies there may hold acknowledged writes that the group lacks
  * @param groupCountByState keyed by custody state; like {@code groupCountByProtection}, it omits unavailable groups
  */
 public record RegionStatus(
@@ -22,6 +23,7 @@ public record RegionStatus(
         int groupCount,
         int unavailableGroupCount,
         List<String> awaitedNodes,
+        Map<String, List<String>> keptCopies,
         int splitGroupCount,
         Map<String, Integer> groupCountByStall,
         @Nullable Seeding seeding,

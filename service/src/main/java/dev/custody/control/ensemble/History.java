@@ -2,6 +2,7 @@ package dev.custody.control.ensemble;
 
 import dev.custody.model.Wire;
 import java.util.Comparator;
+import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
  * The end of a member's transaction log, ordered as in ZooKeeper's leader election.
@@ -21,6 +22,11 @@ public record History(@Wire(1) long epoch, @Wire(2) long zxid) implements Compar
 
     public boolean isEmpty() {
         return zxid <= 0;
+    }
+
+    /** Returns the generation in which the transaction {@code zxid} was committed. */
+    public static long extractGeneration(long zxid) {
+        return ZxidUtils.getEpochFromZxid(zxid) >> GENERATION_SHIFT;
     }
 
     long getGeneration() {

@@ -1,0 +1,97 @@
+package dev.custody.control;
+
+import dev.custody.control.Maintenance.GroupRecoveryResult;
+import dev.custody.model.Outcome;
+import dev.custody.model.Placement;
+import dev.custody.replication.CopyReport;
+import dev.custody.replication.GroupRecovery;
+import dev.custody.replication.GroupRecovery.Plan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one {@code group recover}: asks the nodes about all its groups at once, and stores each accepted plan. */
+record GroupRecoveryOrder(
+        CuratorFramework curator,
+        RegionCaches caches,
+        CopySurveyor surveyor,
+        Set<String> lostNodes,
+        boolean acceptDataLoss,
+        boolean dryRun) {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupRecoveryOrder.class);
+
+    private record Attempt(
+            String groupName, GroupRecovery recovery, CompletableFuture<Map<String, CopyReport>> reports) {}
+
+    List<GroupRecoveryResult> recoverGroups(List<String> groupNames) {
+        Map<String, GroupRecoveryResult> results = new HashMap<>();
+        for (List<String> pendingNames = groupNames; !pendingNames.isEmpty(); ) {
+            List<Attempt> attempts = startAttempts(pendingNames);
+            pendingNames = new ArrayList<>();
+            for (Attempt attempt : attempts) {
+                String name = attempt.groupName();
+                switch (attempt.recovery().planRecovery(attempt.reports().join(), acceptDataLoss)) {
+                    case Plan.Refused(String message) ->
+                        results.put(name, new GroupRecoveryResult(name, Outcome.REFUSED, true, message));
+                    case Plan.Accepted(Placement proposal, boolean risksDataLoss, String message) -> {
+                        if (dryRun || tryStoreRecovery(proposal, message)) {
+                            results.put(name, new GroupRecoveryResult(name, Outcome.DONE, risksDataLoss, message));
+                        } else {
+                            pendingNames.add(name);
+                        }
+                    }
+                }
+            }
+        }
+        return groupNames.stream()
+                .filter(results::containsKey)
+                .map(results::get)
+                .toList();
+    }
+
+    private List<Attempt> startAttempts(List<String> groupNames) {
+        List<String> storageNodes = caches.listStorageNodes();
+        List<Attempt> attempts = new ArrayList<>();
+        for (String groupName : groupNames) {
+            Placement placement = caches.placements().getValues().get(groupName);
+            if (placement != null) {
+                var recovery = new GroupRecovery(placement, storageNodes, lostNodes);
+                if (recovery.isApplicable()) {
+                    attempts.add(new Attempt(
+                            groupName, recovery, surveyor.surveyCopies(placement, recovery.listSurveyedNodes())));
+                }
+            }
+        }
+        return attempts;
+    }
+
+    private boolean tryStoreRecovery(Placement proposal, String message) {
+        boolean stored = StoreClient.tryWrite(() -> curator.setData()
+                        .withVersion(proposal.version())
+                        .forPath(Znodes.getGroupPath(proposal.groupName()), Znodes.CBOR.encode(proposal)))
+                || hasTakenEffect(proposal);
+        if (stored) {
+            LOG.warn("an operator ordered a group recovery: {}", message);
+        }
+        return stored;
+    }
+
+    /** A write that is retried after a lost reply conflicts with itself. */
+    private boolean hasTakenEffect(Placement proposal) {
+        StoreClient.awaitResult(caches.placements().synchronizeValues());
+        Placement current = caches.placements().getValues().get(proposal.groupName());
+        return current != null
+                && current.term() >= proposal.term()
+                && current.recovery()
+                        .abandonedTerms()
+                        .equals(proposal.recovery().abandonedTerms())
+                && !current.recovery().awaitsAllNodes()
+                && current.inSync().stream().noneMatch(member -> lostNodes.contains(member.name()));
+    }
+}

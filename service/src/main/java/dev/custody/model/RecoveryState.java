@@ -1,0 +1,105 @@
+package dev.custody.model;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a placement that protects copies which a recovery may have passed over. See docs/replication.md.
+ *
+ * @param generation the number of the latest {@code region recover} that the placement accounts for
+ * @param phase what the next log comparison must do
+ * @param acceptedPosition the end of the log from which an operator agreed to continue, until two members hold it
+ * @param gaps the latest log comparisons, oldest first
+ * @param keptTerms the term of each node whose copy is kept, because it may be the only holder of committed entries
+ * @param abandonedTerms for each node, the term below which an operator has given up its entries
+ */
+public record RecoveryState(
+        @Stored("generation") long generation,
+        @Stored("phase") Phase phase,
+        @Stored("acceptedPosition") @Nullable LogPosition acceptedPosition,
+        @Stored("gaps") List<Gap> gaps,
+        @Stored("keptTerms") Map<String, Long> keptTerms,
+        @Stored("abandonedTerms") Map<String, Long> abandonedTerms) {
+    public static final RecoveryState NONE = new RecoveryState(0, Phase.NORMAL, null, List.of(), Map.of(), Map.of());
+
+    private static final int MAX_ORDINARY_GAP_COUNT = 4;
+
+    /** The recovery that awaits a log comparison. */
+    public enum Phase {
+        @Stored("NORMAL")
+        NORMAL,
+        /** The in-sync set may be outdated, so every storage node must report its copy. */
+        @Stored("REGION_RECOVERED")
+        REGION_RECOVERED,
+        /** An operator has chosen the members. */
+        @Stored("GROUP_RECOVERED")
+        GROUP_RECOVERED
+    }
+
+    /**
+     * A log comparison continued from {@code lastPosition} in {@code resumedTerm}, so the history has no entry in between.
+     *
+     * @param followsRecovery false if every in-sync member took part, in which case such an entry was never committed
+     *     unless the placement was restored from old media
+     */
+    public record Gap(
+            @Stored("lastPosition") LogPosition lastPosition,
+            @Stored("resumedTerm") long resumedTerm,
+            @Stored("followsRecovery") boolean followsRecovery) {
+        public boolean containsPosition(LogPosition position) {
+            return position.isAfter(lastPosition) && position.term() < resumedTerm;
+        }
+    }
+
+    public boolean awaitsAllNodes() {
+        return phase == Phase.REGION_RECOVERED;
+    }
+
+    public RecoveryState startGeneration(long newGeneration) {
+        return new RecoveryState(
+                newGeneration, Phase.REGION_RECOVERED, acceptedPosition, gaps, keptTerms, abandonedTerms);
+    }
+
+    public RecoveryState withPhase(Phase newPhase) {
+        return new RecoveryState(generation, newPhase, acceptedPosition, gaps, keptTerms, abandonedTerms);
+    }
+
+    public RecoveryState withAcceptedPosition(@Nullable LogPosition position) {
+        return new RecoveryState(generation, phase, position, gaps, keptTerms, abandonedTerms);
+    }
+
+    public RecoveryState keepCopy(String nodeName, long term) {
+        Map<String, Long> kept = new TreeMap<>(keptTerms);
+        kept.put(nodeName, term);
+        return new RecoveryState(generation, phase, acceptedPosition, gaps, kept, abandonedTerms);
+    }
+
+    public RecoveryState abandonCopies(Collection<String> nodeNames, long term) {
+        Map<String, Long> kept = new TreeMap<>(keptTerms);
+        Map<String, Long> abandoned = new TreeMap<>(abandonedTerms);
+        for (String nodeName : nodeNames) {
+            kept.remove(nodeName);
+            abandoned.put(nodeName, term);
+        }
+        return new RecoveryState(generation, phase, acceptedPosition, gaps, kept, abandoned);
+    }
+
+    /** Records that the log of {@code winnerName}, which ends at {@code lastPosition}, is the history from now on. */
+    public RecoveryState recordComparison(String winnerName, LogPosition lastPosition, long resumedTerm) {
+        List<Gap> newGaps = new ArrayList<>(gaps);
+        newGaps.removeIf(gap -> gap.containsPosition(lastPosition));
+        newGaps.add(new Gap(lastPosition, resumedTerm, phase != Phase.NORMAL));
+        List<Gap> ordinaryGaps =
+                newGaps.stream().filter(gap -> !gap.followsRecovery()).toList();
+        if (ordinaryGaps.size() > MAX_ORDINARY_GAP_COUNT) {
+            newGaps.remove(ordinaryGaps.getFirst());
+        }
+        Map<String, Long> kept = new TreeMap<>(keptTerms);
+        kept.remove(winnerName);
+        return new RecoveryState(generation, Phase.NORMAL, acceptedPosition, newGaps, kept, abandonedTerms);
+    }
+}

@@ -1,0 +1,196 @@
+package dev.custody.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.model.Placement;
+import dev.custody.replication.GroupRecovery.Plan;
+import dev.custody.simulation.InMemoryVolume;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** What {@code region recover}, {@code group recover} and old media do to copies that they pass over. */
+class RecoveryTest extends GroupFixture {
+    @Test
+    void rebuildsReturningNodeWhoseTermsTheCatalogHasForgotten() {
+        InMemoryVolume backup = region.getNode("n1").getVolume().copy();
+        List<Placement> catalogBackup = region.getCatalog().listPlacements();
+        for (int count = 0; count < 2; count++) {
+            region.forceFailover(groupId, getPlacement().inSync());
+            runForSeconds(3);
+        }
+        region.commitWrites(groupId, 4);
+        long abandonedTerm = getPlacement().term();
+        cutPower("n1", "n2", "n3");
+        region.getNode("n1").replaceVolume(backup);
+        region.getNode("n2").replaceVolume(new InMemoryVolume());
+        region.getCatalog().recoverRegion(catalogBackup);
+        startNodes("n1", "n2");
+
+        recoverGroup(Set.of("n2", "n3"), true);
+        history.discardFrom(3);
+        region.commitWrites(groupId, 10);
+        startNodes("n3");
+
+        assertGroupConvergesWith(13);
+        assertThat(getPlacement().term()).isGreaterThan(abandonedTerm);
+    }
+
+    @Test
+    void continuesFromCopyThatRolledBackPlacementDoesNotName() {
+        List<Placement> catalogBackup = moveToSpareNodes();
+        cutPower("n4", "n5");
+        region.getCatalog().recoverRegion(catalogBackup);
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+        startNodes("n1", "n2", "n3");
+        assertGroupStallsForSeconds(50);
+
+        startNodes("n4", "n5");
+
+        assertGroupConvergesWith(8);
+        region.waitUntil("n4 deletes its copy", () -> !region.getNode("n4").storesGroup(groupId));
+    }
+
+    @Test
+    void recoveryUsesCopyThatRolledBackPlacementDoesNotName() {
+        List<Placement> catalogBackup = moveToSpareNodes();
+        cutPower("n3", "n4", "n5");
+        region.getCatalog().recoverRegion(catalogBackup);
+        startNodes("n1", "n4");
+        assertThat(region.planRecovery(groupId, Set.of("n2", "n3"), true))
+                .isInstanceOfSatisfying(
+                        Plan.Refused.class, plan -> assertThat(plan.message()).contains("[n5] did not answer"));
+
+        assertThat(recoverGroup(Set.of("n2", "n3", "n5"), true).message()).contains("n4 holds the newest copy");
+
+        startNodes("n2", "n3");
+        assertGroupConvergesWith(8);
+    }
+
+    @Test
+    void continuesFromCopiesOfPlacementThatRecoveryLostAltogether() {
+        cutPower("n1", "n2", "n3", "n4", "n5");
+        Placement lost = getPlacement();
+        region.getCatalog()
+                .recoverRegion(List.of(new Placement(
+                        groupId, lost.groupName(), 0, "n4", List.of("n4", "n5", "n3"), 0, 0, null, List.of())));
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+
+        startNodes("n1", "n2", "n3", "n4", "n5");
+
+        assertGroupConvergesWith(3);
+    }
+
+    @Test
+    void keepsNewerCopiesWhenCatalogAndMembersReturnFromOldMedia() {
+        Map<String, InMemoryVolume> backups = copyVolumes("n1", "n2", "n3");
+        List<Placement> catalogBackup = moveToSpareNodes();
+        cutPower("n3", "n4", "n5");
+        backups.forEach((name, volume) -> region.getNode(name).replaceVolume(volume));
+        region.getCatalog().restorePlacements(catalogBackup);
+        history.discardFrom(3);
+
+        startNodes("n1", "n2", "n3", "n4");
+        region.commitWrites(groupId, 2);
+        startNodes("n5");
+        runForSeconds(10);
+
+        assertThat(getPlacement().recovery().keptTerms()).containsOnlyKeys("n4", "n5");
+        assertThat(List.of("n4", "n5")).allMatch(name -> region.getNode(name).storesGroup(groupId));
+    }
+
+    @Test
+    void keepsReturningCopyUntilOperatorGivesItUp() {
+        resumeFromTwoRolledBackDisks();
+        history.discardFrom(3);
+        region.commitWrites(groupId, 1);
+        startNodes("n3");
+        runForSeconds(30);
+        assertThat(getPlacement().recovery().keptTerms()).containsOnlyKeys("n3");
+        assertThat(listInSyncNames()).containsExactly("n1", "n2");
+        assertThat(region.planRecovery(groupId, Set.of("n3"), false)).isInstanceOf(Plan.Refused.class);
+
+        assertThat(recoverGroup(Set.of("n3"), true).message()).contains("are given up");
+
+        assertGroupConvergesWith(4);
+        assertThat(getPlacement().recovery().keptTerms()).isEmpty();
+    }
+
+    @Test
+    void continuesFromKeptCopyOnOperatorsOrder() {
+        resumeFromTwoRolledBackDisks();
+        startNodes("n3");
+        runForSeconds(30);
+
+        assertThat(recoverGroup(Set.of("n1", "n2"), true).message()).contains("every write that n3 lacks is lost");
+
+        runForSeconds(5);
+        assertGroupConvergesWith(8);
+        assertThat(getPlacement().recovery().keptTerms()).isEmpty();
+    }
+
+    @Test
+    void secondRecoveryDoesNotCountOutdatedCopies() {
+        cutPower("n3");
+        region.commitWrites(groupId, 5);
+        cutPower("n1", "n2");
+        region.getCatalog().setReplicas(groupId, List.of("n2", "n3", "n4"));
+        startNodes("n2", "n3");
+        Plan.Accepted firstPlan = recoverGroup(Set.of("n1"), true);
+        cutPower("n2");
+        assertThat(firstPlan.message()).contains("n2 holds the only in-sync copy");
+        assertGroupStallsForSeconds(50);
+
+        assertThat(region.planRecovery(groupId, Set.of("n2"), false))
+                .isInstanceOfSatisfying(
+                        Plan.Refused.class, plan -> assertThat(plan.message()).contains("no in-sync copy"));
+
+        region.getNode("n2").replaceVolume(new InMemoryVolume());
+        startNodes("n2");
+        assertGroupStallsForSeconds(50);
+    }
+
+    @Test
+    void refusesToCountEmptiedMemberAsCopy() {
+        cutPower("n1", "n2", "n3");
+        region.getNode("n2").replaceVolume(new InMemoryVolume());
+        startNodes("n1", "n2");
+
+        assertThat(region.planRecovery(groupId, Set.of("n3"), false))
+                .isInstanceOfSatisfying(
+                        Plan.Refused.class,
+                        plan -> assertThat(plan.message()).contains("n1 holds the only in-sync copy"));
+    }
+
+    /** Returns the catalog from before n4 and n5 replaced n1 and n2, which have stopped and lack five writes. */
+    private List<Placement> moveToSpareNodes() {
+        List<Placement> catalogBackup = region.getCatalog().listPlacements();
+        cutPower("n1");
+        region.getCatalog().setReplicas(groupId, List.of("n2", "n3", "n4"));
+        region.waitForConvergence();
+        cutPower("n2");
+        region.getCatalog().setReplicas(groupId, List.of("n3", "n4", "n5"));
+        region.waitForConvergence();
+        region.commitWrites(groupId, 5);
+        return catalogBackup;
+    }
+
+    private void resumeFromTwoRolledBackDisks() {
+        Map<String, InMemoryVolume> backups = copyVolumes("n1", "n2");
+        region.commitWrites(groupId, 5);
+        cutPower("n3");
+        backups.forEach((name, volume) -> region.getNode(name).replaceVolume(volume));
+        startNodes("n1", "n2");
+        assertThat(recoverGroup(Set.of("n3"), false).message()).contains("unless all those disks were rolled back");
+        region.waitUntil(
+                "a primary serves", () -> !region.listPrimaries(groupId).isEmpty());
+    }
+
+    private Map<String, InMemoryVolume> copyVolumes(String... nodeNames) {
+        return List.of(nodeNames).stream()
+                .collect(Collectors.toMap(
+                        name -> name, name -> region.getNode(name).getVolume().copy()));
+    }
+}
