@@ -36,7 +36,7 @@ final class RegionRecoverCommand extends MaintenanceCommand {
         output.printResult(
                 result,
                 () ->
-                        "region %s %s. Groups with two in-sync copies resume by themselves; for any other, see `custody status`"
+                        "region %s %s. Its groups resume once every storage node has answered, or after `custody group recover`; see `custody status`"
                                 .formatted(regionName, changeOptions.noWait ? "is recovering" : "has a quorum"));
         return ExitCode.DONE;
     }
