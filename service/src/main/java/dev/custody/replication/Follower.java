@@ -219,7 +219,7 @@ final class Follower implements Role {
                 confirmationRound,
                 ackedPlacementVersion,
                 copy.isDamaged(),
-                context.payloadCache().countRecentPayloads(replica.getGroupId()));
+                0);
         context.outbox().send(primaryNode, ack);
     }
 

@@ -34,7 +34,6 @@ final class FollowerProgress {
     /** The previous session's copy, which retains the entries after its image until they have all been sent. */
     private @Nullable CopySender finishedCopy;
 
-    private int heldPayloadCount;
     private boolean replied;
     private boolean damaged;
     private boolean beyondLogRepair;
@@ -64,10 +63,6 @@ final class FollowerProgress {
 
     long getAckedConfirmationRound() {
         return logSender == null ? 0 : logSender.getAckedConfirmationRound();
-    }
-
-    int getHeldPayloadCount() {
-        return heldPayloadCount;
     }
 
     boolean hasReplied() {
@@ -100,7 +95,6 @@ final class FollowerProgress {
     /** Returns whether the follower holds every committed entry, and keeps it for as long as this version stands. */
     boolean isAdmissible(int placementVersion) {
         return logSender != null
-                && logSender.mayBeAdmitted()
                 && !needsCopy()
                 && logSender.getAckedPlacementVersion() == placementVersion
                 && logSender.getMatchIndex() >= Math.max(primary.getCommitIndex(), primary.getTermStartIndex());
@@ -115,7 +109,6 @@ final class FollowerProgress {
             handleRejection(rejection);
         } else if (message instanceof AppendAck ack && logSender != null) {
             damaged |= ack.damaged();
-            heldPayloadCount = ack.heldPayloadCount();
             logSender.recordAck(ack);
         } else if (message instanceof CopyProgress progress && copySender != null) {
             copySender.recordProgress(progress.writtenChunkCount());
@@ -135,13 +128,6 @@ final class FollowerProgress {
         payloads.endFallback();
         if (payloads.hasUnackedPayloads()) {
             startLogSession(log.getLastIndex());
-        }
-    }
-
-    /** Stops commits from waiting for a follower that is not required, until it has reached the end of the log again. */
-    void resumeCatchUp() {
-        if (logSender != null) {
-            logSender.resumeCatchUp();
         }
     }
 

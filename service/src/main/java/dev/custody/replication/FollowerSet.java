@@ -233,8 +233,7 @@ final class FollowerSet {
     }
 
     private @Nullable Placement planPlacement(Placement placement, boolean mayAdmitJoiners) {
-        NodeId slowMember = bulkReplication.detectSlowMember();
-        NodeId successor = chooseSuccessor(placement, context.localNode().equals(slowMember));
+        NodeId successor = chooseSuccessor(placement);
         if (successor != null && context.handovers().tryStartHandover(replica)) {
             return Placements.handOver(placement, successor);
         }
@@ -242,12 +241,7 @@ final class FollowerSet {
             return Placements.replaceInSync(
                     placement, Placements.createUnverifiedMembers(Placements.listNames(placement.inSync())));
         }
-        List<NodeId> inSync = new ArrayList<>(planInSync(placement, mayAdmitJoiners && !isJoinerStarting(placement)));
-        FollowerProgress slowFollower = followers.get(slowMember);
-        if (slowFollower != null) {
-            removeIfEnoughRemain(inSync, slowFollower.getNode()::equals);
-            slowFollower.resumeCatchUp();
-        }
+        List<NodeId> inSync = planInSync(placement, mayAdmitJoiners && !isJoinerStarting(placement));
         boolean unchanged =
                 inSync.size() == placement.inSync().size() && placement.inSync().containsAll(inSync);
         return unchanged ? null : Placements.replaceInSync(placement, inSync);
@@ -307,12 +301,11 @@ final class FollowerSet {
     }
 
     /** Returns the member that should take the primary role, or null if it should stay here. */
-    private @Nullable NodeId chooseSuccessor(Placement placement, boolean isSlow) {
+    private @Nullable NodeId chooseSuccessor(Placement placement) {
         boolean isPreferred =
                 placement.replicas().getFirst().equals(context.localNode().name());
-        // A successor keeps the role even if it is slow too: the role itself may be the bottleneck.
         boolean mustHandOver =
-                primary.getCopy().isDamaged() || context.detector().isLocalNodeStopping() || (isSlow && isPreferred);
+                primary.getCopy().isDamaged() || context.detector().isLocalNodeStopping();
         boolean isFull = shortage.isFull(context.localNode());
         if (!mustHandOver && !isFull && isPreferred) {
             return null;

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class LogSender {
     private static final int PROBE_TICKS = 2;
 
-    /** Lets the others get more than a window ahead of a slow follower, which would otherwise be admitted again at once. */
-    private static final int MIN_CATCH_UP_TICKS = FailureDetector.SUSPICION_TICKS;
-
     private static final int MAX_ARCHIVE_READ_BYTES = 2 << 20;
 
     private final ReplicationContext context;
@@ -38,7 +35,6 @@ final class LogSender {
     private PermitQueue.@Nullable Permit readPermit;
     private boolean streaming;
     private boolean reachedEnd;
-    private long catchUpEndTick;
     private boolean waitingForWindow;
     private boolean failed;
     private boolean closed;
@@ -76,15 +72,6 @@ final class LogSender {
     /** Returns whether, at some time, every entry had been sent: the follower is at most one window behind. */
     boolean hasReachedEnd() {
         return reachedEnd;
-    }
-
-    void resumeCatchUp() {
-        reachedEnd = false;
-        catchUpEndTick = context.getTickCount() + MIN_CATCH_UP_TICKS;
-    }
-
-    boolean mayBeAdmitted() {
-        return context.getTickCount() >= catchUpEndTick;
     }
 
     /** Only the window bounds a follower that commits do not wait for, and payloads are outside it. */
@@ -157,7 +144,7 @@ final class LogSender {
 
     private void requestWindow() {
         if (nextIndex > log.getLastIndex()) {
-            reachedEnd = context.getTickCount() >= catchUpEndTick;
+            reachedEnd = true;
         } else if (!waitingForWindow) {
             waitingForWindow = true;
             if (log.isArchived(nextIndex)) {

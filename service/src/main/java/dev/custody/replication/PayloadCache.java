@@ -17,9 +17,6 @@ final class PayloadCache {
     /** A primary drops a chunk that it has not logged after this time. */
     static final int EXPIRY_TICKS = 40;
 
-    /** An older payload may have been abandoned. It must stop counting before it can make the primary appear slow. */
-    private static final int RECENT_TICKS = SlowMemberDetector.LAG_TICKS / 3;
-
     private record Key(UUID groupId, UUID payloadId) {}
 
     private record CachedPayload(BlockBatch blocks, long arrivalTick) {}
@@ -52,18 +49,6 @@ final class PayloadCache {
 
     long getByteCount() {
         return byteCount;
-    }
-
-    int countRecentPayloads(UUID groupId) {
-        long minTick = tickCounter.getAsLong() - RECENT_TICKS;
-        int count = 0;
-        for (var entry : payloads.entrySet()) {
-            if (entry.getValue().arrivalTick() >= minTick
-                    && entry.getKey().groupId().equals(groupId)) {
-                count++;
-            }
-        }
-        return count;
     }
 
     /** Evicts the oldest payloads while they have expired or exceed {@link #MAX_BYTES}. */

@@ -87,9 +87,9 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     @Override
-    public void appendBulk(byte[] command, BlockBatch blocks, @Nullable PayloadSharing sharing, boolean isUrgent) {
+    public void appendBulk(byte[] command, BlockBatch blocks, @Nullable PayloadSharing sharing) {
         appendEntry(new LogEntry(term, log.getLastIndex() + 1, command, blocks, true));
-        followers.getBulkReplication().distributePayload(blocks, sharing, isUrgent);
+        followers.getBulkReplication().distributePayload(blocks, sharing);
     }
 
     @Override
@@ -184,10 +184,6 @@ final class Primary implements Role, ReplicatedLog {
 
     long getTermStartIndex() {
         return termStartIndex;
-    }
-
-    long getDurableIndex() {
-        return durableIndex;
     }
 
     long getCommitIndex() {

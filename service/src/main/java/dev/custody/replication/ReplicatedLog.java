@@ -35,9 +35,8 @@ public interface ReplicatedLog {
      * Like {@link #append}, for an entry that {@link LogEntry#isBulk}. The caller must bound their uncommitted bytes.
      *
      * @param sharing how exactly these {@code blocks} have been sent to followers, if they have
-     * @param isUrgent whether a member that is much slower than two others should leave the in-sync set for this entry
      */
-    void appendBulk(byte[] command, BlockBatch blocks, @Nullable PayloadSharing sharing, boolean isUrgent);
+    void appendBulk(byte[] command, BlockBatch blocks, @Nullable PayloadSharing sharing);
 
     /** Lists the nodes for a {@link PayloadSharing}: this one, then the followers that take shared payloads now. */
     List<String> listEntryNodes();

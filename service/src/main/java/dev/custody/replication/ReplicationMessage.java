@@ -257,7 +257,7 @@ public sealed interface ReplicationMessage extends Message {
      * The follower's log durably equals the primary's up to {@code matchIndex}.
      *
      * @param placementVersion the follower deletes its copy only on the evidence of a later version
-     * @param heldPayloadCount the {@link SharedPayload}s that await their entries
+     * @param heldPayloadCount always 0; it reserves a released field number
      */
     @Wire(25)
     record AppendAck(

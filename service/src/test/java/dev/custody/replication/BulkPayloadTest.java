@@ -127,7 +127,7 @@ class BulkPayloadTest extends GroupFixture {
 
         primary.findStateMachine(groupId)
                 .getLog()
-                .appendBulk(ByteBuffer.allocate(Long.BYTES).putLong(value).array(), detachedBlocks, null, false);
+                .appendBulk(ByteBuffer.allocate(Long.BYTES).putLong(value).array(), detachedBlocks, null);
         // Applying the entry can release the buffer at this point if commits do not wait for the follower.
         primary.getLoop().execute(() -> {
             assertThat(listInlineEntries(recorder)).isEmpty();
@@ -171,8 +171,7 @@ class BulkPayloadTest extends GroupFixture {
         var recorder = new MessageRecorder(region.getFabric());
         int expectedCount = history.getAcknowledgedCount() + 1;
 
-        region.submitSharedWrite(
-                groupId, false, name -> Duration.ofMillis(name.equals("n1") ? 100 : followerDelayMillis));
+        region.submitSharedWrite(groupId, name -> Duration.ofMillis(name.equals("n1") ? 100 : followerDelayMillis));
         region.getScheduler().runFor(Duration.ofMillis(300));
 
         assertThat(history.getAcknowledgedCount()).isEqualTo(expectedCount);
@@ -185,7 +184,7 @@ class BulkPayloadTest extends GroupFixture {
     void commitsOnlyAfterResendingALostSharedPayload() {
         int initialCount = history.getAcknowledgedCount();
 
-        region.submitSharedWrite(groupId, false, name -> name.equals("n2") ? null : Duration.ZERO);
+        region.submitSharedWrite(groupId, name -> name.equals("n2") ? null : Duration.ZERO);
         runForSeconds(1);
         assertThat(history.getAcknowledgedCount()).isEqualTo(initialCount);
 
@@ -205,7 +204,7 @@ class BulkPayloadTest extends GroupFixture {
         region.getScheduler().runFor(FailureDetector.TICK_INTERVAL.multipliedBy(PayloadCache.EXPIRY_TICKS + 2));
         int expectedCount = history.getAcknowledgedCount() + 1;
 
-        region.getNode("n1").findStateMachine(groupId).writeBulkValue(value, sharing, false);
+        region.getNode("n1").findStateMachine(groupId).writeBulkValue(value, sharing);
         runForSeconds(1);
 
         assertThat(history.getAcknowledgedCount()).isEqualTo(expectedCount);

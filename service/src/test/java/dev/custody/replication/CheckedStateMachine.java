@@ -76,8 +76,8 @@ final class CheckedStateMachine implements StateMachine {
         appendValue(value, paddingBytes, log::append);
     }
 
-    void writeBulkValue(long value, PayloadSharing sharing, boolean isUrgent) {
-        appendValue(value, 0, (command, blocks) -> log.appendBulk(command, blocks, sharing, isUrgent));
+    void writeBulkValue(long value, PayloadSharing sharing) {
+        appendValue(value, 0, (command, blocks) -> log.appendBulk(command, blocks, sharing));
     }
 
     static BlockBatch createBlocks(long value) {

@@ -23,6 +23,7 @@ import java.util.random.RandomGenerator;
 final class FaultScenario {
     private static final int FAULT_COUNT = 30;
     private static final int GROUP_COUNT = 3;
+    private static final int SHARED_WRITE_COUNT = 32;
 
     private final ReplicaRegion region;
     private final Scheduler scheduler;
@@ -69,7 +70,7 @@ final class FaultScenario {
         return this;
     }
 
-    /** Precedes each fault with a burst of urgent entries, whose shared payloads arrive early, late or never. */
+    /** Precedes each fault with a burst of entries, whose shared payloads arrive early, late or never. */
     FaultScenario enableSharedPayloads() {
         sharedPayloadsEnabled = true;
         return this;
@@ -165,10 +166,9 @@ final class FaultScenario {
         }
         double lossProbability = drawProbability();
         Duration maxDelay = Duration.ofMillis(drawElement(List.of(5, 1000)));
-        for (int index = 0; index < 2 * SlowMemberDetector.MIN_LAG_COUNT; index++) {
+        for (int index = 0; index < SHARED_WRITE_COUNT; index++) {
             region.submitSharedWrite(
                     groupId,
-                    true,
                     _ -> random.nextDouble() < lossProbability
                             ? null
                             : scheduler.drawDuration(Duration.ZERO, maxDelay));

@@ -117,12 +117,12 @@ final class ReplicaRegion {
 
     void submitBulkWrite(UUID groupId) {
         for (ReplicaNode node : listPrimaries(groupId)) {
-            node.findStateMachine(groupId).writeBulkValue(++lastValue, null, false);
+            node.findStateMachine(groupId).writeBulkValue(++lastValue, null);
         }
     }
 
     /** The payload reaches each entry node after the delay that {@code drawDelay} gives for it, or never if that is null. */
-    void submitSharedWrite(UUID groupId, boolean isUrgent, Function<String, Duration> drawDelay) {
+    void submitSharedWrite(UUID groupId, Function<String, Duration> drawDelay) {
         for (ReplicaNode node : listPrimaries(groupId)) {
             CheckedStateMachine primary = node.findStateMachine(groupId);
             long value = ++lastValue;
@@ -137,7 +137,7 @@ final class ReplicaRegion {
                     getNode(nodeName)
                             .holdPayload(groupId, sharing.payloadId(), CheckedStateMachine.createBlocks(value));
                     if (nodeName.equals(node.getName()) && primary.isPrimary()) {
-                        primary.writeBulkValue(value, sharing, isUrgent);
+                        primary.writeBulkValue(value, sharing);
                     }
                 });
             }

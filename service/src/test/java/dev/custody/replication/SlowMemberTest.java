@@ -9,93 +9,50 @@ import org.junit.jupiter.api.Test;
 class SlowMemberTest extends GroupFixture {
     private static final Duration ENTRY_INTERVAL = Duration.ofMillis(10);
     private static final Duration SLOW_DISK_DELAY = Duration.ofSeconds(1);
+    private static final int MAX_UNCOMMITTED_COUNT = 48;
 
-    private int maxUncommittedCount = 48;
     private Duration firstNodeDelay = Duration.ZERO;
 
     @Test
-    void removesASlowFollowerAndAdmitsItAfterItHasCaughtUp() {
-        runTransfer(true, 1);
+    void keepsSlowFollowerInSync() {
+        runTransfer(1);
         setDiskDelay("n2", SLOW_DISK_DELAY);
-        int initialVersion = getPlacement().version();
 
-        while (getPlacement().version() == initialVersion) {
-            assertThat(history.getAcknowledgedCount())
-                    .as("entries before the removal")
-                    .isLessThan(400);
-            submitEntry(true);
-        }
-
-        assertThat(listInSyncNames()).containsExactlyInAnyOrder("n1", "n3");
-        int initialCount = history.getAcknowledgedCount();
-        // These small entries all fit in its window, so commits wait for it again after 2 s.
-        runTransfer(true, 1);
-        assertThat(history.getAcknowledgedCount() - initialCount).isGreaterThanOrEqualTo(100);
-
-        setDiskDelay("n2", Duration.ofMillis(2));
-        region.waitForConvergence();
+        checkPlacementIsStable();
     }
 
     @Test
-    void keepsASlowFollowerUnlessTheEntriesAreUrgent() {
-        runTransfer(false, 1);
-        setDiskDelay("n2", SLOW_DISK_DELAY);
-
-        checkPlacementIsStable(false);
-    }
-
-    @Test
-    void keepsASlowFollowerThatHoldsTheSecondCopy() {
-        cutPower("n3");
-        runTransfer(true, 4);
-        setDiskDelay("n2", SLOW_DISK_DELAY);
-
-        checkPlacementIsStable(true);
-    }
-
-    @Test
-    void keepsAFollowerThatLagsWithoutLoweringTheRate() {
-        maxUncommittedCount = Integer.MAX_VALUE;
-        setDiskDelay("n2", SLOW_DISK_DELAY);
-
-        checkPlacementIsStable(true);
-    }
-
-    @Test
-    void handsOverIfPayloadsQueueInFrontOfThePrimaryAlone() {
-        checkPlacementIsStable(true);
+    void keepsPrimaryWhosePayloadsAreLate() {
+        checkPlacementIsStable();
         firstNodeDelay = Duration.ofMillis(400);
 
-        runTransfer(true, 5);
-
-        assertThat(getPlacement().primary().name()).isEqualTo("n2");
-        assertThat(listInSyncNames()).hasSize(3);
-        runForSeconds(1);
-        region.waitForConvergence();
+        checkPlacementIsStable();
     }
 
-    private void checkPlacementIsStable(boolean isUrgent) {
+    private void checkPlacementIsStable() {
         int initialVersion = getPlacement().version();
-        runTransfer(isUrgent, 8);
+        int initialCount = history.getAcknowledgedCount();
+        runTransfer(8);
         assertThat(getPlacement().version()).isEqualTo(initialVersion);
+        assertThat(history.getAcknowledgedCount()).isGreaterThan(initialCount);
     }
 
     private void setDiskDelay(String nodeName, Duration delay) {
         region.getNode(nodeName).getLoop().setMaxBackgroundDelay(delay);
     }
 
-    private void runTransfer(boolean isUrgent, int seconds) {
+    private void runTransfer(int seconds) {
         for (int index = 0; index < Duration.ofSeconds(seconds).dividedBy(ENTRY_INTERVAL); index++) {
-            submitEntry(isUrgent);
+            submitEntry();
         }
     }
 
-    private void submitEntry(boolean isUrgent) {
+    private void submitEntry() {
         boolean hasRoom = region.listPrimaries(groupId).stream()
                 .map(node -> (Primary) node.findStateMachine(groupId).getLog())
-                .allMatch(primary -> primary.getLastIndex() - primary.getCommitIndex() < maxUncommittedCount);
+                .allMatch(primary -> primary.getLastIndex() - primary.getCommitIndex() < MAX_UNCOMMITTED_COUNT);
         if (hasRoom) {
-            region.submitSharedWrite(groupId, isUrgent, name -> name.equals("n1") ? firstNodeDelay : Duration.ZERO);
+            region.submitSharedWrite(groupId, name -> name.equals("n1") ? firstNodeDelay : Duration.ZERO);
         }
         region.getScheduler().runFor(ENTRY_INTERVAL);
     }

@@ -29,7 +29,9 @@ final class GroupRecoverCommand extends MaintenanceCommand {
     @Option(names = "--lost", required = true, split = ",", paramLabel = "NODE", description = "A lost node.")
     private List<String> lostNodes;
 
-    @Option(names = "--accept-data-loss", description = "Continue even from fewer than two in-sync copies, and give up the lost nodes' copies.")
+    @Option(
+            names = "--accept-data-loss",
+            description = "Continue even from fewer than two in-sync copies, and give up the lost nodes' copies.")
     private boolean acceptDataLoss;
 
     @Override

@@ -157,11 +157,7 @@ public final class PrimaryContext {
     }
 
     public void proposeBulk(GroupCommand command, BlockBatch blocks, @Nullable PayloadSharing sharing) {
-        log.appendBulk(
-                CommandCodec.encodeCommand(command),
-                blocks,
-                sharing,
-                proposed.getCustody().atFork());
+        log.appendBulk(CommandCodec.encodeCommand(command), blocks, sharing);
         recordProposal(command, blocks);
     }
 
