@@ -31,11 +31,14 @@ final class DataDirectory implements Closeable {
     private final Path path;
     private final FileChannel lockChannel;
     private final FileStore fileStore;
+    private volatile @Nullable UUID boundRegionId;
 
     private DataDirectory(Path path, FileChannel lockChannel) throws IOException {
         this.path = path;
         this.lockChannel = lockChannel;
         fileStore = Files.getFileStore(path);
+        boundRegionId =
+                YamlFiles.read(path.resolve(IDENTITY_FILE), Identity.class).regionId();
     }
 
     /** Throws {@link IllegalArgumentException}, having changed nothing, if the directory is in use or not this node's. */
@@ -67,12 +70,18 @@ final class DataDirectory implements Closeable {
             YamlFiles.write(
                     path.resolve(IDENTITY_FILE),
                     new Identity(FORMAT_VERSION, identity.node(), identity.region(), regionId));
+            boundRegionId = regionId;
         } else if (!identity.regionId().equals(regionId)) {
             throw createRefusal(
                     path,
                     "belongs to region_id=%s, but zookeeper_members hold region_id=%s; check zookeeper_members and their disks"
                             .formatted(identity.regionId(), regionId));
         }
+    }
+
+    @Nullable
+    UUID findRegionId() {
+        return boundRegionId;
     }
 
     Path getPath() {

@@ -68,7 +68,12 @@ public final class Node {
         }
         Ensemble ensemble = new Ensemble(configuration.region(), configuration.zookeeperMembers());
         EnsembleAccess ensembleAccess = EnsembleAccess.start(
-                ensemble, nodeId.name(), configuration.bindHost(), directory.getZooKeeperPath(), Node::haltProcess);
+                ensemble,
+                nodeId.name(),
+                configuration.bindHost(),
+                directory.getZooKeeperPath(),
+                directory::findRegionId,
+                Node::haltProcess);
         DataPlane dataPlane =
                 new DataPlane(configuration, linkBytesPerSecond, security, nodeId, directory, Node::haltProcess);
         ZooKeeperRegion region = new ZooKeeperRegion(

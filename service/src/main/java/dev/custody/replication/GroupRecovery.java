@@ -66,6 +66,8 @@ public final class GroupRecovery {
     }
 
     /**
+     * Plans the next placement.
+     *
      * @param reports those of the nodes of {@link #listSurveyedNodes} that have answered, by name
      * @param acceptDataLoss allows going on from fewer than two in-sync copies, and giving up a kept copy
      */

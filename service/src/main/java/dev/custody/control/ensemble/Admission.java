@@ -1,10 +1,14 @@
 package dev.custody.control.ensemble;
 
 import dev.custody.control.ensemble.MemberReport.Phase;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +36,15 @@ sealed interface Admission {
 
     /** {@code reports} are those of the reachable members, this one included, all obtained since it restarted. */
     static Admission decideAdmission(Ensemble ensemble, Collection<MemberReport> reports) {
-        if (reports.stream().filter(report -> report.phase() == Phase.SERVING).count() >= ensemble.getQuorumSize()) {
+        if (reports.stream()
+                        .filter(report -> report.phase() == Phase.SERVING && report.isCompatible())
+                        .count()
+                >= ensemble.getQuorumSize()) {
             return new Join();
+        }
+        String conflict = describeConflict(reports);
+        if (conflict != null) {
+            return new Wait(conflict);
         }
         List<MemberReport> electing =
                 reports.stream().filter(report -> report.history() != null).toList();
@@ -68,6 +79,49 @@ sealed interface Admission {
         return new Wait(
                 "only %d of %d members have data, which may lack commits; run `custody region recover --region %s`"
                         .formatted(nonEmptyCount, ensemble.members().size(), ensemble.region()));
+    }
+
+    /** Returns the region ID of a serving member or of a majority, or null if there is neither. */
+    static @Nullable UUID findEstablishedRegion(Ensemble ensemble, Collection<MemberReport> reports) {
+        Map<UUID, List<String>> namesByRegion = groupByRegion(reports);
+        for (MemberReport report : reports) {
+            UUID regionId = report.regionId();
+            if (regionId != null
+                    && (report.phase() == Phase.SERVING
+                            || namesByRegion.getOrDefault(regionId, List.of()).size() >= ensemble.getQuorumSize())) {
+                return regionId;
+            }
+        }
+        return null;
+    }
+
+    /** Returns why these members must hold no election, even on an operator's order, or null if they may. */
+    static @Nullable String describeConflict(Collection<MemberReport> reports) {
+        List<String> outdatedNames = reports.stream()
+                .filter(report -> !report.isCompatible())
+                .map(MemberReport::name)
+                .toList();
+        if (!outdatedNames.isEmpty()) {
+            return "members %s run release 0.2.0 or earlier, which cannot share a region with this one; stop and upgrade them"
+                    .formatted(outdatedNames);
+        }
+        Map<UUID, List<String>> namesByRegion = groupByRegion(reports);
+        return namesByRegion.size() > 1
+                ? "the members' data directories belong to different regions, by region_id: %s; stop the members that have an outdated one"
+                        .formatted(namesByRegion)
+                : null;
+    }
+
+    private static Map<UUID, List<String>> groupByRegion(Collection<MemberReport> reports) {
+        Map<UUID, List<String>> namesByRegion = new TreeMap<>();
+        for (MemberReport report : reports) {
+            if (report.regionId() != null) {
+                namesByRegion
+                        .computeIfAbsent(report.regionId(), _ -> new ArrayList<>())
+                        .add(report.name());
+            }
+        }
+        return namesByRegion;
     }
 
     private static Wait createWait(Ensemble ensemble, List<String> awaitedNames) {

@@ -3,8 +3,10 @@ package dev.custody.control.ensemble;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
@@ -12,10 +14,12 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  * ZooKeeper's files, with the syncs that it omits. It syncs neither directories nor the first snapshot, and without that
  * snapshot it refuses its log, so a power loss could take the database of every member at once.
  */
-final class DurableSnapLog extends FileTxnSnapLog {
+class DurableSnapLog extends FileTxnSnapLog {
+    private final Consumer<Throwable> fatalHandler;
 
-    DurableSnapLog(Path directory) throws IOException {
+    DurableSnapLog(Path directory, Consumer<Throwable> fatalHandler) throws IOException {
         super(directory.toFile(), directory.toFile());
+        this.fatalHandler = fatalHandler;
         syncDirectory(directory);
         syncDirectory(directory.resolve(".."));
     }
@@ -28,11 +32,19 @@ final class DurableSnapLog extends FileTxnSnapLog {
         return snapshot;
     }
 
+    /** ZooKeeper would only hold another election, and then trust pages that the kernel has dropped. */
     @Override
     public void commit() throws IOException {
-        super.commit();
-        // Any append may have started a new log file.
-        syncDirectory(getDataLogDir().toPath());
+        try {
+            super.commit();
+            // Any append may have started a new log file.
+            syncDirectory(getDataLogDir().toPath());
+        } catch (ClosedChannelException stopping) {
+            throw stopping;
+        } catch (IOException failure) {
+            fatalHandler.accept(new IOException("cannot sync the ZooKeeper log in " + getDataLogDir(), failure));
+            throw failure;
+        }
     }
 
     /** A stopping server interrupts its thread, which would close a {@code FileChannel}. ZooKeeper exits the process if a snapshot fails. */

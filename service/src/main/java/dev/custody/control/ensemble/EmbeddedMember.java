@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,8 @@ public final class EmbeddedMember implements Closeable {
                         "zookeeper.nio.numSelectorThreads", "1",
                         "zookeeper.nio.numWorkerThreads", "2",
                         "zookeeper.commitProcessor.numWorkerThreads", "2",
+                        // A leader would otherwise send followers old log files, which no replay has verified.
+                        "zookeeper.snapshotSizeFactor", "-1",
                         "zookeeper.preAllocSize", "1024")
                 .forEach(System::setProperty);
         System.setProperty("zookeeper.maxCnxns", Integer.toString(DescriptorBudget.MAX_ZOOKEEPER_CLIENT_COUNT));
@@ -49,6 +53,8 @@ public final class EmbeddedMember implements Closeable {
     private final ZooKeeperMember localMember;
     private final String bindHost;
     private final MemberDirectory directory;
+    private final Supplier<@Nullable UUID> regionId;
+    private final Consumer<Throwable> fatalHandler;
     private final RecoveryPort recoveryPort;
     private final Thread thread;
     private volatile History storedHistory;
@@ -57,17 +63,25 @@ public final class EmbeddedMember implements Closeable {
     private volatile @Nullable String waitReason;
     private volatile boolean closed;
 
-    /** Loads the database and binds the recovery port. {@code fatalHandler} learns if the server fails later. */
+    /**
+     * Loads the database and binds the recovery port.
+     *
+     * @param regionId that of the region to which the node's data belongs, or null before its first contact
+     * @param fatalHandler learns if the server fails later, or if the other members belong to another region
+     */
     public EmbeddedMember(
             Ensemble ensemble,
             ZooKeeperMember localMember,
             String bindHost,
             Path dataDirectory,
+            Supplier<@Nullable UUID> regionId,
             Consumer<Throwable> fatalHandler)
             throws IOException {
         this.ensemble = ensemble;
         this.localMember = localMember;
         this.bindHost = bindHost;
+        this.regionId = regionId;
+        this.fatalHandler = fatalHandler;
         directory = new MemberDirectory(dataDirectory);
         storedHistory = directory.loadHistory();
         recoveryPort = new RecoveryPort(new InetSocketAddress(bindHost, localMember.recoveryPort()));
@@ -117,7 +131,8 @@ public final class EmbeddedMember implements Closeable {
     private void runServer() throws IOException, InterruptedException {
         while (true) {
             History requiredHistory = awaitAdmission();
-            GuardedPeer server = new GuardedPeer(ensemble, localMember, bindHost, directory, requiredHistory);
+            GuardedPeer server =
+                    new GuardedPeer(ensemble, localMember, bindHost, directory, requiredHistory, fatalHandler);
             peer = server;
             try {
                 server.start();
@@ -142,7 +157,9 @@ public final class EmbeddedMember implements Closeable {
     private History awaitAdmission() throws IOException, InterruptedException {
         String loggedReason = "";
         for (int roundCount = 0; ; roundCount++) {
-            Admission admission = Admission.decideAdmission(ensemble, RecoveryPort.fetchReports(ensemble));
+            List<MemberReport> reports = RecoveryPort.fetchReports(ensemble);
+            checkRegion(reports);
+            Admission admission = Admission.decideAdmission(ensemble, reports);
             waitReason = admission.findWaitReason();
             switch (admission) {
                 case Admission.Join _ -> {
@@ -172,6 +189,17 @@ public final class EmbeddedMember implements Closeable {
                     Thread.sleep(roundCount < 100 ? POLL_INTERVAL : MAX_POLL_INTERVAL);
                 }
             }
+        }
+    }
+
+    /** Histories of two regions cannot be compared, and joining would discard the local database. */
+    private void checkRegion(List<MemberReport> reports) {
+        UUID localId = regionId.get();
+        UUID establishedId = Admission.findEstablishedRegion(ensemble, reports);
+        if (localId != null && establishedId != null && !localId.equals(establishedId)) {
+            throw new IllegalArgumentException(
+                    "data_directory belongs to region_id=%s, but zookeeper_members hold region_id=%s; start this node with its present disk, or with an empty one"
+                            .formatted(localId, establishedId));
         }
     }
 
@@ -214,6 +242,8 @@ public final class EmbeddedMember implements Closeable {
                 localMember.name(),
                 phase,
                 history,
-                order == null ? null : new MemberReport.Recovery(order.excludedMembers()));
+                order == null ? null : new MemberReport.Recovery(order.excludedMembers()),
+                regionId.get(),
+                MemberReport.PROTOCOL_VERSION);
     }
 }

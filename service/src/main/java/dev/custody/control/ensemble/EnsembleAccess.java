@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,13 +22,19 @@ public record EnsembleAccess(Ensemble ensemble, @Nullable EmbeddedMember localMe
 
     /** Starts a member in {@code dataDirectory} if the ensemble lists {@code nodeName}. */
     public static EnsembleAccess start(
-            Ensemble ensemble, String nodeName, String bindHost, Path dataDirectory, Consumer<Throwable> fatalHandler)
+            Ensemble ensemble,
+            String nodeName,
+            String bindHost,
+            Path dataDirectory,
+            Supplier<@Nullable UUID> regionId,
+            Consumer<Throwable> fatalHandler)
             throws IOException {
         ZooKeeperMember member = ensemble.findMember(nodeName);
         if (member == null) {
             return new EnsembleAccess(ensemble, null);
         }
-        EmbeddedMember localMember = new EmbeddedMember(ensemble, member, bindHost, dataDirectory, fatalHandler);
+        EmbeddedMember localMember =
+                new EmbeddedMember(ensemble, member, bindHost, dataDirectory, regionId, fatalHandler);
         localMember.start();
         return new EnsembleAccess(ensemble, localMember);
     }
@@ -62,6 +70,6 @@ public record EnsembleAccess(Ensemble ensemble, @Nullable EmbeddedMember localMe
         }
         List<MemberReport> reports = RecoveryPort.fetchReports(ensemble);
         reasonListener.accept(Admission.decideAdmission(ensemble, reports).findWaitReason());
-        return reports.stream().anyMatch(report -> report.phase() == Phase.SERVING);
+        return reports.stream().anyMatch(report -> report.phase() == Phase.SERVING && report.isCompatible());
     }
 }

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.zookeeper.common.IOUtils;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
@@ -48,7 +49,8 @@ final class GuardedPeer extends QuorumPeer {
             ZooKeeperMember localMember,
             String bindHost,
             MemberDirectory directory,
-            History requiredHistory)
+            History requiredHistory,
+            Consumer<Throwable> fatalHandler)
             throws IOException {
         this.requiredHistory = requiredHistory;
         InetSocketAddress clientAddress = new InetSocketAddress(bindHost, localMember.clientPort());
@@ -60,7 +62,7 @@ final class GuardedPeer extends QuorumPeer {
         setSyncLimit(HEARTBEAT_TIMEOUT_TICKS);
         setMinSessionTimeout(2 * TICK_MILLIS);
         setMaxSessionTimeout(60 * TICK_MILLIS);
-        setTxnFactory(directory.openLog());
+        setTxnFactory(directory.openLog(fatalHandler));
         database = new ZKDatabase(getTxnFactory());
         setZKDatabase(database);
         setQuorumVerifier(new QuorumMaj(describeServers(ensemble)), false);

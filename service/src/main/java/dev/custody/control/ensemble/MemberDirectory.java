@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.zookeeper.common.AtomicFileWritingIdiom;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.util.ZxidUtils;
@@ -19,8 +22,8 @@ import org.slf4j.LoggerFactory;
 record MemberDirectory(Path path) {
     private static final Logger LOG = LoggerFactory.getLogger(MemberDirectory.class);
 
-    FileTxnSnapLog openLog() throws IOException {
-        return new DurableSnapLog(path);
+    FileTxnSnapLog openLog(Consumer<Throwable> fatalHandler) throws IOException {
+        return new DurableSnapLog(path, fatalHandler);
     }
 
     /** A database that cannot be loaded is set aside: the other members hold its content. */
@@ -68,7 +71,15 @@ record MemberDirectory(Path path) {
     }
 
     private long loadLastZxid() throws IOException {
-        ZKDatabase database = new ZKDatabase(openLog());
+        // A replay commits nothing.
+        FileTxnSnapLog log = new DurableSnapLog(path, _ -> {}) {
+            @Override
+            public long fastForwardFromEdits(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener)
+                    throws IOException {
+                return super.fastForwardFromEdits(tree, sessions, new ReplayVerifier(tree));
+            }
+        };
+        ZKDatabase database = new ZKDatabase(log);
         try {
             return database.loadDataBase();
         } finally {

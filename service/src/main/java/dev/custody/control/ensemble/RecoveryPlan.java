@@ -23,6 +23,10 @@ public record RecoveryPlan(boolean feasible, List<String> lostMembers, String me
                     lostMembers,
                     "region %s has a ZooKeeper quorum, and needs no recovery".formatted(ensemble.region()));
         }
+        String conflict = Admission.describeConflict(reports);
+        if (conflict != null) {
+            return new RecoveryPlan(false, lostMembers, conflict);
+        }
         if (reports.size() < ensemble.getQuorumSize()) {
             return new RecoveryPlan(
                     false,

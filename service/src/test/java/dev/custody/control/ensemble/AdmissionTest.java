@@ -1,16 +1,21 @@
 package dev.custody.control.ensemble;
 
+import static dev.custody.control.ensemble.MemberReport.PROTOCOL_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.ensemble.MemberReport.Phase;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionTest {
-    /** A member is down (-), serving (S), synchronizing (Y), or electing with the given zxid. */
+    /**
+     * A member is down (-), serving (S), synchronizing (Y), or electing with the given zxid. It may also have another region's
+     * data (F), or run release 0.2.0 and serve (s) or elect (e).
+     */
     @ParameterizedTest
     @CsvSource(textBlock = """
             # states, excluded member, expected
@@ -37,6 +42,12 @@ class AdmissionTest {
             5 9 9 0 0, , Elect
             5 9 0 0 0, , Wait
             5 9 9 - -, m4, Wait
+            5 s s,     , Wait
+            5 9 e,     , Wait
+            5 9 F,     , Wait
+            5 F -,   m2, Wait
+            5 9 9 9 F, , Wait
+            5 S S S F, , Join
             """)
     void admitsOnlyToRunningQuorumOrAfterSufficientComparison(String states, String excludedMember, String expected) {
         String[] memberStates = states.split(" ", -1);
@@ -51,8 +62,17 @@ class AdmissionTest {
             String name = "m" + index;
             switch (memberStates[index]) {
                 case "-" -> {}
-                case "S" -> reports.add(new MemberReport(ensemble, name, Phase.SERVING, null, null));
-                case "Y" -> reports.add(new MemberReport(ensemble, name, Phase.SYNCHRONIZING, null, null));
+                case "S" ->
+                    reports.add(new MemberReport(ensemble, name, Phase.SERVING, null, null, null, PROTOCOL_VERSION));
+                case "Y" ->
+                    reports.add(
+                            new MemberReport(ensemble, name, Phase.SYNCHRONIZING, null, null, null, PROTOCOL_VERSION));
+                case "s" -> reports.add(new MemberReport(ensemble, name, Phase.SERVING, null, null, null, 0));
+                case "e" ->
+                    reports.add(new MemberReport(ensemble, name, Phase.ELECTING, new History(1, 9), null, null, 0));
+                case "F" ->
+                    reports.add(new MemberReport(
+                            ensemble, name, Phase.ELECTING, new History(7, 9), null, new UUID(0, 2), PROTOCOL_VERSION));
                 default -> {
                     History history = new History(1, Long.parseLong(memberStates[index]));
                     reports.add(new MemberReport(
@@ -60,7 +80,9 @@ class AdmissionTest {
                             name,
                             Phase.ELECTING,
                             history,
-                            excluded == null ? null : new MemberReport.Recovery(excluded)));
+                            excluded == null ? null : new MemberReport.Recovery(excluded),
+                            new UUID(0, 1),
+                            PROTOCOL_VERSION));
                 }
             }
         }

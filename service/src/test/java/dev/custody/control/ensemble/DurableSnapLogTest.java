@@ -1,10 +1,14 @@
 package dev.custody.control.ensemble;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
 import org.junit.jupiter.api.Test;
@@ -13,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DurableSnapLogTest {
     @Test
     void savesSnapshotOnInterruptedThread(@TempDir Path directory) throws IOException {
-        var log = new DurableSnapLog(directory);
+        var log = new DurableSnapLog(directory, _ -> {});
         File snapshot;
         boolean isInterrupted;
 
@@ -27,5 +31,16 @@ class DurableSnapLogTest {
 
         assertThat(snapshot).isNotEmpty();
         assertThat(isInterrupted).isTrue();
+    }
+
+    @Test
+    void reportsFailedSyncAsFatal(@TempDir Path directory) throws IOException {
+        List<Throwable> failures = new ArrayList<>();
+        var log = new DurableSnapLog(directory, failures::add);
+        Files.delete(log.getDataLogDir().toPath());
+
+        assertThatIOException().isThrownBy(log::commit);
+
+        assertThat(failures).singleElement().asString().contains("cannot sync the ZooKeeper log");
     }
 }

@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,7 +72,8 @@ class EmbeddedMemberTest extends EnsembleFixture {
         injectFault(Fault.ROLLED_BACK, "b");
         Ensemble members = ensemble.getEnsemble();
         History newest = new MemberDirectory(ensemble.getDirectory("a")).loadHistory();
-        MemberReport report = new MemberReport(members, "a", MemberReport.Phase.ELECTING, newest, null);
+        MemberReport report = new MemberReport(
+                members, "a", MemberReport.Phase.ELECTING, newest, null, null, MemberReport.PROTOCOL_VERSION);
         int portNumber = members.findMember("a").recoveryPort();
         // Member a reports its history but never votes, as if it had crashed right after the comparison.
         try (RecoveryPort port =
@@ -110,6 +112,35 @@ class EmbeddedMemberTest extends EnsembleFixture {
         ensemble.startMembers("a", "b", "c");
 
         assertAllMembersHold("first", "third");
+    }
+
+    @Test
+    void refusesDirectoryFromBeforeReplacementAlthoughItsHistoryIsHigher() throws Exception {
+        ensemble.startMembers("a", "b", "c");
+        assertAllMembersHold("first", "second");
+        ensemble.stopMembers("a", "b", "c");
+        ensemble.copyDirectory("a", "old");
+        for (String name : List.of("a", "b", "c")) {
+            ensemble.wipeDirectory(name);
+            ensemble.setRegionId(name, new UUID(0, 2));
+        }
+        ensemble.startMembers("a", "b", "c");
+        ensemble.awaitServing();
+        createZnode("b", "replacement");
+        assertAllMembersHold("replacement");
+        ensemble.stopMembers("a", "b", "c");
+        injectFault(Fault.ROLLED_BACK, "a", "old");
+        ensemble.setRegionId("a", new UUID(0, 1));
+
+        ensemble.startMembers("a", "b", "c");
+
+        assertThat(ensemble.awaitFailure()).hasMessageContaining("belongs to region_id=" + new UUID(0, 1));
+        assertNotServing("a", "b", "c");
+        ensemble.stopMembers("a");
+        ensemble.wipeDirectory("a");
+        ensemble.setRegionId("a", new UUID(0, 2));
+        ensemble.startMembers("a");
+        assertAllMembersHold("replacement");
     }
 
     private void injectFault(Fault fault, String name) throws IOException {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ public final class TestEnsemble implements Closeable {
     private final Path directory;
     private final Ensemble ensemble;
     private final Map<String, EmbeddedMember> runningMembers = new ConcurrentHashMap<>();
+    private final Map<String, UUID> regionIds = new ConcurrentHashMap<>();
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
     public TestEnsemble(Path directory, String... names) {
@@ -51,8 +53,13 @@ public final class TestEnsemble implements Closeable {
 
     public void startMembers(String... names) throws IOException {
         for (String name : names) {
-            EmbeddedMember member =
-                    new EmbeddedMember(ensemble, ensemble.findMember(name), HOST, getDirectory(name), failures::add);
+            EmbeddedMember member = new EmbeddedMember(
+                    ensemble,
+                    ensemble.findMember(name),
+                    HOST,
+                    getDirectory(name),
+                    () -> regionIds.get(name),
+                    failures::add);
             runningMembers.put(name, member);
             member.start();
         }
@@ -66,6 +73,15 @@ public final class TestEnsemble implements Closeable {
 
     public void awaitServing() {
         await().atMost(TIMEOUT).until(() -> runningMembers.values().stream().allMatch(EmbeddedMember::isServing));
+    }
+
+    void setRegionId(String name, UUID regionId) {
+        regionIds.put(name, regionId);
+    }
+
+    Throwable awaitFailure() {
+        await().atMost(TIMEOUT).until(() -> !failures.isEmpty());
+        return failures.removeFirst();
     }
 
     Path getDirectory(String name) {

@@ -1,0 +1,98 @@
+package dev.custody.control.ensemble;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.apache.zookeeper.txn.CreateTxn;
+import org.apache.zookeeper.txn.TxnDigest;
+import org.apache.zookeeper.txn.TxnHeader;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A database of three log files with two transactions each. The third file starts epoch 2. */
+class MemberDirectoryTest {
+    private static final long[] ZXIDS = {
+        0x1_0000_0001L, 0x1_0000_0002L, 0x1_0000_0003L, 0x1_0000_0004L, 0x2_0000_0001L, 0x2_0000_0002L
+    };
+    private static final int DIGEST_VERSION = 2;
+
+    @TempDir
+    Path path;
+
+    private MemberDirectory directory;
+
+    @BeforeEach
+    void writeDatabase() throws IOException {
+        directory = new MemberDirectory(path);
+        FileTxnSnapLog log = directory.openLog(_ -> {});
+        var tree = new DataTree();
+        log.save(tree, new ConcurrentHashMap<>(), true);
+        for (long zxid : ZXIDS) {
+            var header = new TxnHeader(1, 1, zxid, 1, ZooDefs.OpCode.create);
+            var transaction =
+                    new CreateTxn("/node-%x".formatted(zxid), new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, false, -1);
+            tree.processTxn(header, transaction);
+            var request = new Request(1, 1, ZooDefs.OpCode.create, header, transaction, zxid);
+            request.setTxnDigest(new TxnDigest(DIGEST_VERSION, tree.getTreeDigest()));
+            log.append(request);
+            log.commit();
+            if (ZxidUtils.getCounterFromZxid(zxid) % 2 == 0) {
+                log.rollLog();
+            }
+        }
+        log.close();
+    }
+
+    @Test
+    void loadsIntactDatabase() throws IOException {
+        assertThat(directory.loadHistory()).isEqualTo(new History(2, 0x2_0000_0002L));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000001, 100000002", "100000003, 100000004"})
+    void setsDatabaseAsideIfOlderLogEndsEarly(String fileZxid, String zeroedZxid) throws IOException {
+        zeroRecords(fileZxid, zeroedZxid);
+
+        assertThat(directory.loadHistory()).isEqualTo(History.NONE);
+        assertThat(path.resolve("previous")).isNotEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"100000001", "100000003"})
+    void setsDatabaseAsideIfOlderLogIsMissing(String fileZxid) throws IOException {
+        Files.delete(getLogFile(fileZxid));
+
+        assertThat(directory.loadHistory()).isEqualTo(History.NONE);
+    }
+
+    @Test
+    void takesTornNewestLogForShorterHistory() throws IOException {
+        zeroRecords("200000001", "200000002");
+
+        assertThat(directory.loadHistory()).isEqualTo(new History(2, 0x2_0000_0001L));
+    }
+
+    private void zeroRecords(String fileZxid, String firstZxid) throws IOException {
+        byte[] content = Files.readAllBytes(getLogFile(fileZxid));
+        Arrays.fill(content, new String(content, ISO_8859_1).indexOf("/node-" + firstZxid), content.length, (byte) 0);
+        Files.write(getLogFile(fileZxid), content);
+    }
+
+    private Path getLogFile(String fileZxid) {
+        return path.resolve("version-2/log." + fileZxid);
+    }
+}
