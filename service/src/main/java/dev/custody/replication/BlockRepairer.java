@@ -1,5 +1,8 @@
 package dev.custody.replication;
 
+import org.jspecify.annotations.Nullable;
+import dev.custody.storage.GroupLog;
+import dev.custody.storage.BlockRepair;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.RepairBlocks;
 import dev.custody.replication.ReplicationMessage.RepairRefusal;
@@ -21,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces damaged blocks with those of another replica, and has the whole replica rebuilt if that fails, unless the
- * others have lost them too. Any replica in any role may supply them, because the store accepts only blocks that match
- * its recorded checksums.
+ * others have lost them too. Any replica in any role may supply them, from a prefix of the local log in which they have
+ * the local version.
  */
 final class BlockRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(BlockRepairer.class);
@@ -34,17 +37,26 @@ final class BlockRepairer {
 
     private static final class Repair {
         final CorruptDataException cause;
+        final BlockRepair blocks;
         final Set<NodeId> refusingPeers = new HashSet<>();
+
+        /** At most one for each peer. Each waits until the local replica has applied as much as its sender had. */
+        final Map<NodeId, RepairBlocks> replies = new LinkedHashMap<>();
+
+        BlockRepair.@Nullable Request request;
         long nextAttemptTick;
         int attemptCount;
 
-        Repair(CorruptDataException cause) {
+        Repair(CorruptDataException cause, BlockRepair blocks) {
             this.cause = cause;
+            this.blocks = blocks;
         }
     }
 
     private final ReplicationContext context;
     private final Replica replica;
+
+    /** The keys are the ranges that were reported. */
     private final Map<DamagedBlocks, Repair> repairs = new LinkedHashMap<>();
     private final LostBlocks lostBlocks = new LostBlocks();
 
@@ -66,13 +78,19 @@ final class BlockRepairer {
             recheckLostBlocks(range, cause);
             return false;
         }
-        if (range == null || replica.getCopy().isDamaged() || repairs.size() >= MAX_RANGE_COUNT) {
+        if (range == null
+                || replica.getCopy().isDamaged()
+                || (repairs.size() >= MAX_RANGE_COUNT && !repairs.containsKey(range))) {
             requestRebuild(cause);
             return false;
         }
-        repairs.putIfAbsent(range, new Repair(cause));
-        reconcileState();
-        return !repairs.isEmpty() && !listLivePeers().isEmpty();
+        addRepair(range, cause);
+        // A read that outlasts its layer never names one in which the block is known to be lost.
+        boolean isProbablyLost =
+                !getStore().containsLayer(range.layerId()) && lostBlocks.containsAddress(range.startAddress());
+        return !isProbablyLost
+                && !replica.getCopy().isDamaged()
+                && !listLivePeers().isEmpty();
     }
 
     /** Returns whether every current peer has answered that it cannot supply the first block of {@code range}. */
@@ -95,52 +113,44 @@ final class BlockRepairer {
         if (repairs.isEmpty()) {
             return;
         }
-        // Damage that has moved to another layer is found again by the next read or scrub.
-        repairs.keySet().removeIf(range -> !getStore().containsLayer(range.layerId()));
-        List<NodeId> peers = listLivePeers();
-        for (Map.Entry<DamagedBlocks, Repair> entry : repairs.entrySet()) {
-            Repair repair = entry.getValue();
-            if (peers.isEmpty() || context.getTickCount() < repair.nextAttemptTick) {
-                continue;
+        for (Repair repair : List.copyOf(repairs.values())) {
+            try {
+                advanceRepair(repair);
+            } catch (CorruptDataException indexDamage) {
+                requestRebuild(indexDamage);
             }
-            if (repair.attemptCount++ == MAX_ATTEMPT_COUNT) {
-                requestRebuild(repair.cause);
+            if (repairs.isEmpty()) {
                 return;
             }
-            repair.nextAttemptTick = context.getTickCount() + RETRY_TICKS;
-            peers.forEach(peer -> context.outbox().send(peer, new RepairRequest(replica.getGroupId(), entry.getKey())));
         }
     }
 
-    void answerRequest(NodeId sender, DamagedBlocks range) {
-        if (replica.getCopy().getAppliedIndex() == 0) {
-            context.outbox().send(sender, new RepairRefusal(replica.getGroupId(), range));
-        } else if (getStore().containsLayer(range.layerId())) {
+    /** A replica that trails does not answer, and is asked again. One that awaits an image would trail forever. */
+    void answerRequest(NodeId sender, RepairRequest request) {
+        DamagedBlocks range = request.range();
+        long appliedIndex = replica.getCopy().getAppliedIndex();
+        if (appliedIndex >= request.minAppliedIndex() && getStore().containsLayer(range.layerId())) {
             sendIntactBlocks(sender, range, range.endAddress());
+        } else if (appliedIndex == 0 || replica.isReceivingImage()) {
+            context.outbox().send(sender, new RepairRefusal(replica.getGroupId(), range));
         }
     }
 
     void receiveBlocks(NodeId sender, RepairBlocks reply) {
-        DamagedBlocks range = reply.range();
-        var prefix = new DamagedBlocks(range.layerId(), range.startAddress(), reply.endAddress());
-        if (repairs.containsKey(range) && getStore().repairBlocks(prefix, reply.blocks())) {
-            LOG.info(
-                    "group={}: repaired {} from node={}", replica.getPlacement().groupName(), prefix, sender.name());
-            lostBlocks.removeRange(prefix);
-            continueRepair(range, reply.endAddress());
-        }
+        listRepairs(reply.range()).forEach(repair -> repair.replies.putIfAbsent(sender, reply));
+        reconcileState();
     }
 
     void receiveRefusal(NodeId sender, DamagedBlocks range) {
-        Repair repair = repairs.get(range);
-        if (repair == null) {
-            return;
+        for (Repair repair : listRepairs(range)) {
+            repair.refusingPeers.add(sender);
+            if (repair.refusingPeers.containsAll(listCurrentPeers())
+                    && lostBlocks.addFirstBlock(range, repair.refusingPeers)) {
+                repair.blocks.skipBlock(range.startAddress());
+                repair.request = null;
+            }
         }
-        repair.refusingPeers.add(sender);
-        if (repair.refusingPeers.containsAll(listCurrentPeers())
-                && lostBlocks.addFirstBlock(range, repair.refusingPeers)) {
-            continueRepair(range, range.startAddress() + 1);
-        }
+        reconcileState();
     }
 
     LostBlocks getLostBlocks() {
@@ -151,8 +161,7 @@ final class BlockRepairer {
     private void recheckLostBlocks(DamagedBlocks range, CorruptDataException cause) {
         if (context.getTickCount() >= nextRecheckTick) {
             nextRecheckTick = context.getTickCount() + RECHECK_TICKS;
-            repairs.putIfAbsent(range, new Repair(cause));
-            reconcileState();
+            addRepair(range, cause);
         }
     }
 
@@ -163,8 +172,11 @@ final class BlockRepairer {
                     .getLayers()
                     .readChanges(
                             Layers.EMPTY, range.layerId(), range.startAddress(), endAddress, MAX_REPLY_BLOCK_COUNT);
-            context.outbox()
-                    .send(requester, new RepairBlocks(replica.getGroupId(), range, slice.endAddress(), slice.blocks()));
+            long appliedIndex = getStore().getAppliedIndex();
+            long appliedTerm = getStore().getLog().getTerm(appliedIndex);
+            var reply = new RepairBlocks(
+                    replica.getGroupId(), range, slice.endAddress(), slice.blocks(), appliedIndex, appliedTerm);
+            context.outbox().send(requester, reply);
         } catch (CorruptDataException exception) {
             // The store reports the damage to its listener, which starts the repair here.
             DamagedBlocks damaged = exception.getDamagedBlocks();
@@ -176,13 +188,82 @@ final class BlockRepairer {
         }
     }
 
-    private void continueRepair(DamagedBlocks range, long startAddress) {
-        Repair repair = Objects.requireNonNull(repairs.remove(range));
-        if (startAddress < range.endAddress()) {
-            repairs.putIfAbsent(
-                    new DamagedBlocks(range.layerId(), startAddress, range.endAddress()), new Repair(repair.cause));
-            reconcileState();
+    private void addRepair(DamagedBlocks range, CorruptDataException cause) {
+        repairs.computeIfAbsent(range, _ -> new Repair(cause, getStore().startRepair(cause)));
+        reconcileState();
+    }
+
+    private List<Repair> listRepairs(DamagedBlocks requestedRange) {
+        return repairs.values().stream()
+                .filter(repair ->
+                        repair.request != null && repair.request.range().equals(requestedRange))
+                .toList();
+    }
+
+    private void advanceRepair(Repair repair) {
+        updateRequest(repair);
+        for (NodeId sender : List.copyOf(repair.replies.keySet())) {
+            RepairBlocks reply = repair.replies.get(sender);
+            if (reply != null && reply.appliedIndex() <= getStore().getAppliedIndex()) {
+                repair.replies.remove(sender);
+                writeBlocks(repair, sender, reply);
+                updateRequest(repair);
+            }
         }
+        if (repair.request == null) {
+            repair.blocks.close();
+            repairs.values().remove(repair);
+        } else if (context.getTickCount() >= repair.nextAttemptTick) {
+            sendRequest(repair, repair.request);
+        }
+    }
+
+    /** The attempts for one block are counted across layers, so that damage that no peer can mend ends in a rebuild. */
+    private static void updateRequest(Repair repair) {
+        BlockRepair.Request request = repair.blocks.findRequest();
+        if (Objects.equals(request, repair.request)) {
+            return;
+        }
+        if (request == null
+                || repair.request == null
+                || request.range().startAddress() != repair.request.range().startAddress()) {
+            repair.attemptCount = 0;
+        }
+        repair.request = request;
+        repair.nextAttemptTick = 0;
+        repair.refusingPeers.clear();
+        repair.replies.clear();
+    }
+
+    private void sendRequest(Repair repair, BlockRepair.Request request) {
+        List<NodeId> peers = listLivePeers();
+        if (peers.isEmpty()) {
+            return;
+        }
+        if (repair.attemptCount++ == MAX_ATTEMPT_COUNT) {
+            requestRebuild(repair.cause);
+            return;
+        }
+        repair.nextAttemptTick = context.getTickCount() + RETRY_TICKS;
+        var message = new RepairRequest(replica.getGroupId(), request.range(), request.minAppliedIndex());
+        peers.forEach(peer -> context.outbox().send(peer, message));
+    }
+
+    private void writeBlocks(Repair repair, NodeId sender, RepairBlocks reply) {
+        if (hasAppliedEntry(reply.appliedIndex(), reply.appliedTerm())
+                && repair.blocks.writeBlocks(reply.blocks(), reply.endAddress(), reply.appliedIndex())) {
+            DamagedBlocks range = reply.range();
+            var prefix = new DamagedBlocks(range.layerId(), range.startAddress(), reply.endAddress());
+            LOG.info(
+                    "group={}: repaired {} from node={}", replica.getPlacement().groupName(), prefix, sender.name());
+            lostBlocks.removeRange(prefix, getStore()::containsLayer);
+        }
+    }
+
+    /** A replica may have applied entries that a recovery has abandoned since. One term has only one log. */
+    private boolean hasAppliedEntry(long index, long term) {
+        GroupLog log = getStore().getLog();
+        return log.getTerm(Math.max(index, log.getFirstIndex() - 1)) == term;
     }
 
     /** Lists the live in-sync peers or, if there is none, all live peers. One that lags may lack the layer. */
@@ -194,6 +275,7 @@ final class BlockRepairer {
     }
 
     private void requestRebuild(CorruptDataException cause) {
+        repairs.values().forEach(repair -> repair.blocks.close());
         repairs.clear();
         replica.getCopy().markDamaged(cause);
     }

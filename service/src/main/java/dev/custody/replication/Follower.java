@@ -119,6 +119,10 @@ final class Follower implements Role {
         return copyReceiver == null && joiner.isEmpty();
     }
 
+    boolean isReceivingImage() {
+        return copyReceiver != null;
+    }
+
     void abortImport() {
         if (copyReceiver != null) {
             copyReceiver.close();

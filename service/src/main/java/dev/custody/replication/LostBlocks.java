@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import java.util.function.LongPredicate;
 import dev.custody.model.NodeId;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import java.util.ArrayList;
@@ -53,10 +54,11 @@ final class LostBlocks {
         return lossesByAddress.containsKey(address);
     }
 
-    void removeRange(DamagedBlocks range) {
+    /** Also removes the losses of layers that {@code isCurrentLayer} rejects, which may be of the same blocks. */
+    void removeRange(DamagedBlocks range, LongPredicate isCurrentLayer) {
         Collection<List<Loss>> lossesInRange =
                 lossesByAddress.subMap(range.startAddress(), range.endAddress()).values();
-        lossesInRange.forEach(losses -> losses.removeIf(loss -> loss.layerId() == range.layerId()));
+        lossesInRange.forEach(losses -> losses.removeIf(loss -> loss.layerId() == range.layerId() || !isCurrentLayer.test(loss.layerId())));
         lossesInRange.removeIf(List::isEmpty);
     }
 }

@@ -209,6 +209,10 @@ final class Replica {
         replaceCopy(copy.discardData(context.store()), primaryNode, sessionId);
     }
 
+    boolean isReceivingImage() {
+        return role instanceof Follower follower && follower.isReceivingImage();
+    }
+
     void abortImport() {
         if (role instanceof Follower follower) {
             follower.abortImport();

@@ -241,7 +241,7 @@ public final class ReplicaManager {
             case FollowerMessage reply -> runOnReplica(groupId, replica -> replica.receiveFromFollower(sender, reply));
             case LogReport report -> runOnReplica(groupId, replica -> replica.receiveReport(sender, report));
             case RepairRequest request ->
-                runOnReplica(groupId, replica -> replica.getRepairer().answerRequest(sender, request.range()));
+                runOnReplica(groupId, replica -> replica.getRepairer().answerRequest(sender, request));
             case RepairBlocks reply ->
                 runOnReplica(groupId, replica -> replica.getRepairer().receiveBlocks(sender, reply));
             case RepairRefusal refusal ->

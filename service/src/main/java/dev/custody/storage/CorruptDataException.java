@@ -1,5 +1,6 @@
 package dev.custody.storage;
 
+import java.util.List;
 import dev.custody.model.Wire;
 import java.io.Serializable;
 import org.jspecify.annotations.Nullable;
@@ -14,19 +15,34 @@ public class CorruptDataException extends RuntimeException {
             @Wire(2) long startAddress,
             @Wire(3) long endAddress) implements Serializable {}
 
+    /** Where the block at {@code address} is stored. */
+    public record BlockLocation(long address, String fileName, long position) implements Serializable {}
+
     private final @Nullable DamagedBlocks damagedBlocks;
+    private final BlockLocation[] locations;
 
     public CorruptDataException(String message) {
-        this(message, null);
-    }
-
-    public CorruptDataException(String message, @Nullable DamagedBlocks damagedBlocks) {
         super(message);
-        this.damagedBlocks = damagedBlocks;
+        damagedBlocks = null;
+        locations = new BlockLocation[0];
     }
 
-    /** Returns what to give to {@link GroupStore#repairBlocks}, or null if only a new copy of the replica can help. */
+    /** {@code locations} is not empty, and sorted by address. */
+    public CorruptDataException(long layerId, List<BlockLocation> locations) {
+        BlockLocation first = locations.getFirst();
+        super("block at address=%d in file=%s at position=%d fails its checksum"
+                .formatted(first.address(), first.fileName(), first.position()));
+        damagedBlocks =
+                new DamagedBlocks(layerId, first.address(), locations.getLast().address() + 1);
+        this.locations = locations.toArray(BlockLocation[]::new);
+    }
+
+    /** Returns null if only a new copy of the replica can help, and {@link GroupStore#startRepair} cannot. */
     public @Nullable DamagedBlocks getDamagedBlocks() {
         return damagedBlocks;
+    }
+
+    public List<BlockLocation> listLocations() {
+        return List.of(locations);
     }
 }

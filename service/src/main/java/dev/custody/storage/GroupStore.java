@@ -33,12 +33,6 @@ public interface GroupStore {
     /** Returns an upper bound on the block data in a copy, without any I/O. */
     long estimateCopyBytes();
 
-    /**
-     * Overwrites damaged stored blocks with {@code blocks}: the result of {@link Layers#readChanges} against {@link
-     * Layers#EMPTY} for the same layer and range on another replica. A block is written only if it matches the checksum
-     * recorded here, so data from another state changes nothing.
-     *
-     * @return false if the range is still damaged
-     */
-    boolean repairBlocks(DamagedBlocks damagedBlocks, BlockBatch blocks);
+    /** Starts to repair {@code damage}, which has {@link CorruptDataException#getDamagedBlocks}. The caller closes it. */
+    BlockRepair startRepair(CorruptDataException damage);
 }

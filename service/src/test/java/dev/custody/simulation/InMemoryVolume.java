@@ -31,6 +31,9 @@ public final class InMemoryVolume implements Volume {
     /** An unsynced directory change, which happens as a whole or not at all. A null name is absent. */
     private record DirectoryChange(String removedName, String addedName, InMemoryFile file) {}
 
+    private record FlippedByte(String name, long position) {}
+
+    private final List<FlippedByte> flippedBytes = new ArrayList<>();
     private final Map<String, InMemoryFile> files = new TreeMap<>();
     private final Map<String, InMemoryFile> durableFiles = new TreeMap<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
@@ -41,6 +44,7 @@ public final class InMemoryVolume implements Volume {
     private long remainingChangeCount = Long.MAX_VALUE;
     private Runnable writeListener = () -> {};
     private long readByteCount;
+    private long flippedByteReadCount;
     private long cacheLookupCount;
 
     /** Models a power loss: each unsynced sector and directory change independently survives or is lost. */
@@ -81,6 +85,12 @@ public final class InMemoryVolume implements Volume {
         ByteBuffer content = readBytes(name, position, 1);
         getFile(name).write(position, content.put(0, (byte) (content.get(0) ^ 1)));
         getFile(name).sync();
+        flippedBytes.add(new FlippedByte(name, position));
+    }
+
+    /** Counts the reads of positions given to {@link #flipBit}, also after they have been overwritten. */
+    public long getFlippedByteReadCount() {
+        return flippedByteReadCount;
     }
 
     /** Sets the size from which the free space is computed. Writes beyond it still succeed. */
@@ -155,6 +165,10 @@ public final class InMemoryVolume implements Volume {
     @Override
     public void read(String name, long position, ByteBuffer target) {
         readByteCount += target.remaining();
+        for (FlippedByte flipped : flippedBytes) {
+            long offset = flipped.position() - position;
+            flippedByteReadCount += flipped.name().equals(name) && offset >= 0 && offset < target.remaining() ? 1 : 0;
+        }
         getFile(name).read(position, target);
     }
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -21,6 +22,8 @@ public final class SimulatedEventLoop implements EventLoop {
     private final long monotonicOriginMillis;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private Duration maxBackgroundDelay = Duration.ofMillis(2);
+    private LongSupplier holdCounter = () -> 0;
+    private Consumer<Runnable> callbackHolder = _ -> {};
     private long wallClockOffsetMillis;
     private long resumeMillis = -1;
     private boolean killed;
@@ -69,6 +72,12 @@ public final class SimulatedEventLoop implements EventLoop {
         maxBackgroundDelay = delay;
     }
 
+    /** Passes the callback of all background work that changes {@code counter} to {@code holder}, instead of running it. */
+    public void holdBackgroundCallbacks(LongSupplier counter, Consumer<Runnable> holder) {
+        holdCounter = counter;
+        callbackHolder = holder;
+    }
+
     /** Moves the wall clock, backwards if {@code step} is negative. The monotonic clock is unaffected. */
     public void stepWallClock(Duration step) {
         wallClockOffsetMillis += step.toMillis();
@@ -90,8 +99,13 @@ public final class SimulatedEventLoop implements EventLoop {
     @Override
     public <T> void runInBackground(Supplier<T> work, Consumer<T> callback) {
         schedule(drawBackgroundDelay(), () -> {
+            long previousCount = holdCounter.getAsLong();
             T result = work.get();
-            schedule(drawBackgroundDelay(), () -> callback.accept(result));
+            if (holdCounter.getAsLong() == previousCount) {
+                schedule(drawBackgroundDelay(), () -> callback.accept(result));
+            } else {
+                callbackHolder.accept(() -> callback.accept(result));
+            }
         });
     }
 

@@ -5,6 +5,7 @@ import static dev.custody.simulator.GroupOracle.CHECKED_BYTES;
 import static dev.custody.simulator.GroupOracle.DISK_NAMES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.simulation.EqualChecksums;
 import dev.custody.group.rpc.GroupReply.Detail;
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.group.rpc.GroupRequest;
@@ -146,6 +147,7 @@ final class DiskClient {
             byte[] data = new byte[length];
             if (!isZeroing) {
                 random.nextBytes(data);
+                EqualChecksums.embedChecksums(data, offset);
             }
             Version parent = unanswered.isEmpty() ? acknowledged : unanswered.getLast();
             byte[] image = parent.copyImage();

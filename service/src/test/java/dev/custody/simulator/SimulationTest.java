@@ -51,6 +51,11 @@ class SimulationTest {
         runSeeds(ServerMoveSimulation::new, Math.ceilDiv(SEED_COUNT, 3));
     }
 
+    @Test
+    void repairsExactVersionsUnderWrites() {
+        runSeeds(DamageSimulation::new, Math.ceilDiv(SEED_COUNT, 5));
+    }
+
     /** Guards against a schedule whose operations are all refused. */
     @Test
     void completesEveryOperationInSomeSeed() {

@@ -22,19 +22,29 @@ final class StoredBlocks {
         flipBlock(nodes, block, fileName -> !fileName.endsWith(".log"));
     }
 
+    /** Does nothing if the node has the block only in its log. */
+    static void flipCopiesOutsideLog(SimulatedNode node, byte[] block) {
+        flipCopies(node.getVolume(), block, fileName -> !fileName.endsWith(".log"));
+    }
+
     private static void flipBlock(List<SimulatedNode> nodes, byte[] block, Predicate<String> isSearched) {
         for (SimulatedNode node : nodes) {
-            InMemoryVolume volume = node.getVolume();
-            int flipCount = 0;
-            for (String fileName : volume.listFiles()) {
-                int position = isSearched.test(fileName) ? findBlock(volume, fileName, block) : -1;
-                if (position >= 0) {
-                    volume.flipBit(fileName, position);
-                    flipCount++;
-                }
-            }
-            assertThat(flipCount).as("copies on %s", node.getName()).isPositive();
+            assertThat(flipCopies(node.getVolume(), block, isSearched))
+                    .as("copies on %s", node.getName())
+                    .isPositive();
         }
+    }
+
+    private static int flipCopies(InMemoryVolume volume, byte[] block, Predicate<String> isSearched) {
+        int flipCount = 0;
+        for (String fileName : volume.listFiles()) {
+            int position = isSearched.test(fileName) ? findBlock(volume, fileName, block) : -1;
+            if (position >= 0) {
+                volume.flipBit(fileName, position);
+                flipCount++;
+            }
+        }
+        return flipCount;
     }
 
     private static int findBlock(InMemoryVolume volume, String fileName, byte[] block) {

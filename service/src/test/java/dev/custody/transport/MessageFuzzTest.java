@@ -140,10 +140,10 @@ final class MessageFuzzTest {
                                 1,
                                 new GroupReply.ResyncProgress(
                                         true, false, 2, 1, new RateHistory(List.of(1L)), 1, 1, Reprotection.RESYNCING)),
-                        new ReplicationMessage.RepairRequest(id, range),
+                        new ReplicationMessage.RepairRequest(id, range, 1),
                         new ReplicationMessage.RepairRefusal(id, range),
                         new ReplicationMessage.DiscardCopy(id, 1, 1, 1),
-                        new ReplicationMessage.RepairBlocks(id, range, 1, blocks),
+                        new ReplicationMessage.RepairBlocks(id, range, 1, blocks, 1, 1),
                         new ServerMessage.ServerDirective(
                                 id, "orders", version, 9, 1, assignments, ServerMessage.Action.STOP, true, version),
                         new ServerMessage.ServerReport(

@@ -220,7 +220,7 @@ final class DiskGroupLog implements GroupLog {
     void replayRecord(RecordHeader header, EntryLocation location, byte[] payload) {
         group.markDirty();
         switch (header.type()) {
-            case ENTRY -> {
+            case ENTRY, CRC32C_ENTRY -> {
                 checkNextIndex(header.index());
                 locations.addLocation(location);
             }

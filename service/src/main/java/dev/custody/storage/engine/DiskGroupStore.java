@@ -1,5 +1,7 @@
 package dev.custody.storage.engine;
 
+import static java.util.Objects.requireNonNull;
+import dev.custody.storage.BlockRepair;
 import dev.custody.model.BlockBatch;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
@@ -11,7 +13,6 @@ import dev.custody.storage.compaction.RewritePlanner;
 import dev.custody.storage.compaction.RewriteTarget;
 import dev.custody.storage.file.FileRegistry;
 import dev.custody.storage.file.StorageContext;
-import dev.custody.storage.layer.BlockRepair;
 import dev.custody.storage.layer.LayerTree;
 import dev.custody.storage.layer.Memtable;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     private final ShardServices shard;
     private final UUID groupId;
     private final byte[] loadedMachineState;
+    private final long loadedAppliedIndex;
     private final LayerTree tree;
     private final RewritePlanner planner;
     private final DiskGroupLog log;
@@ -44,6 +46,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     private final FileRegistry.Hold hold;
 
     private final List<DiskReplicaExport> exports = new ArrayList<>();
+    private final List<DiskBlockRepair> repairs = new ArrayList<>();
     private Supplier<byte[]> machineStateSource;
     private LongSupplier stagingLayerSource = () -> Layers.EMPTY;
     private @Nullable EncodedState preparedState;
@@ -57,6 +60,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
         this.encodedImage = encodedImage;
         groupId = image.groupId();
         appliedIndex = image.appliedIndex();
+        loadedAppliedIndex = appliedIndex;
         loadedMachineState = image.machineState();
         machineStateSource = this::getLoadedMachineState;
         hold = context.files().holdFiles(image.listFiles());
@@ -123,11 +127,26 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     }
 
     @Override
-    public boolean repairBlocks(DamagedBlocks damagedBlocks, BlockBatch blocks) {
-        checkNotRetired();
-        long layerId = damagedBlocks.layerId();
-        return tree.containsLayer(layerId)
-                && new BlockRepair(context, tree.listSources(Layers.EMPTY, layerId), damagedBlocks).repairFrom(blocks);
+    public BlockRepair startRepair(CorruptDataException damage) {
+        long layerId = requireNonNull(damage.getDamagedBlocks()).layerId();
+        var repair = new DiskBlockRepair(context, this, layerId, damage.listLocations());
+        repairs.add(repair);
+        return repair;
+    }
+
+    void removeRepair(DiskBlockRepair repair) {
+        repairs.remove(repair);
+    }
+
+    /** Records that the entry at {@code index} is writing {@code blocks} to the layer. */
+    void recordWrite(long layerId, long index, BlockBatch blocks) {
+        tree.setLastWriteIndex(layerId, index);
+        repairs.forEach(repair -> repair.recordWrite(layerId, blocks));
+    }
+
+    /** Returns an applied index after which no entry has written to the layer. */
+    long getLastWriteIndex(long layerId) {
+        return Math.max(loadedAppliedIndex, tree.getLastWriteIndex(layerId));
     }
 
     UUID getGroupId() {

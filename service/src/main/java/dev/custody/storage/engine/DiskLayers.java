@@ -75,6 +75,7 @@ final class DiskLayers implements Layers {
             EntryLocation location = log.locateEntry(entry.index());
             long position = (long) location.position() + RecordHeader.BYTES + entry.command().length;
             tree.getWritableMemtable(layerId).writeBlocks(blocks, location.fileName(), position);
+            group.recordWrite(layerId, entry.index(), blocks);
         }
     }
 

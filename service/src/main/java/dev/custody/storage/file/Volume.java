@@ -95,12 +95,12 @@ public interface Volume {
         return target.clear();
     }
 
-    /** Like {@link #read}, but leaves {@code target} unchanged where it cannot read, for its checksum to reject. */
+    /** Like {@link #read}, but fills what it cannot read with zeroes. A reused buffer's content could pass a checksum. */
     default void readIfPresent(String name, long position, ByteBuffer target) {
         try {
             read(name, position, target);
         } catch (CorruptDataException _) {
-            target.position(target.limit());
+            target.put(new byte[target.remaining()]);
         }
     }
 

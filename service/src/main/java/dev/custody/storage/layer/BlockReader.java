@@ -1,5 +1,7 @@
 package dev.custody.storage.layer;
 
+import dev.custody.storage.CorruptDataException.BlockLocation;
+import java.util.stream.IntStream;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.BlockBatch;
@@ -20,6 +22,7 @@ import java.util.List;
 public final class BlockReader {
     private static final ByteBuffer ZERO_BLOCK =
             ByteBuffer.allocate(BLOCK_BYTES).asReadOnlyBuffer();
+    private static final int ZERO_BLOCK_CHECKSUM = BlockBatch.computeChecksum(new byte[BLOCK_BYTES], 0);
 
     /** {@code damagedBlocks} have one block each, which {@code blocks} holds with its recorded checksum. */
     public record Result(BlockBatch blocks, List<Mapping.Data> damagedBlocks) {}
@@ -81,12 +84,21 @@ public final class BlockReader {
     }
 
     public static CorruptDataException describeDamage(List<Mapping.Data> damagedBlocks, long layerId) {
-        Mapping.Data first = damagedBlocks.getFirst();
         return new CorruptDataException(
-                "block at address=%d in file=%s at position=%d fails its checksum"
-                        .formatted(first.startAddress(), first.fileName(), first.position()),
-                new DamagedBlocks(
-                        layerId, first.startAddress(), damagedBlocks.getLast().endAddress()));
+                layerId,
+                damagedBlocks.stream()
+                        .map(block -> new BlockLocation(block.startAddress(), block.fileName(), block.position()))
+                        .toList());
+    }
+
+    /**
+     * A block of zeroes is never stored as data. It is what a hole or a failed read yields, and its checksum is that of
+     * every block that ends in its own CRC32C with an initial value of 0.
+     */
+    static boolean isIntact(byte[] content, int offset, int checksum) {
+        return BlockBatch.matchesChecksum(content, offset, checksum)
+                && !(checksum == ZERO_BLOCK_CHECKSUM
+                        && ByteBuffer.wrap(content, offset, BLOCK_BYTES).equals(ZERO_BLOCK));
     }
 
     /** A damaged block keeps its recorded checksum, so its copy is as detectable and repairable as the original. */
@@ -104,7 +116,7 @@ public final class BlockReader {
                     BlockBatch.encodeIndex(step.extents(), checksums, 0).array(), data.createReference());
             return new Result(
                     blocks,
-                    blocks.hasValidChecksums()
+                    blocks.hasValidChecksums() && IntStream.of(checksums).noneMatch(value -> value == ZERO_BLOCK_CHECKSUM)
                             ? List.of()
                             : findDamagedBlocks(listTransfers(step, blocks.getDataOffset(0)), blocks.getBytes()));
         }
@@ -169,7 +181,7 @@ public final class BlockReader {
             Mapping.Data data = transfer.data();
             for (int blockIndex = 0; blockIndex < data.countBlocks(); blockIndex++) {
                 int offset = transfer.offset() + blockIndex * BLOCK_BYTES;
-                if (!BlockBatch.matchesChecksum(target, offset, data.getChecksum(blockIndex))) {
+                if (!data.matchesBlock(blockIndex, target, offset)) {
                     long address = data.startAddress() + blockIndex;
                     damagedBlocks.add(data.slice(address, address + 1));
                 }

@@ -23,6 +23,9 @@ final class Layer {
     /** An upper bound on the part of {@link #undoRuns} that later undo runs hide. */
     long obsoleteUndoBytes;
 
+    /** The log index of the last write since the tree was loaded, or 0. */
+    long lastWriteIndex;
+
     /** Whether this is the root, or it or a descendant has undo runs. */
     boolean isOnTrunk;
 

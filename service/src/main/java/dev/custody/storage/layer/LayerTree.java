@@ -62,6 +62,15 @@ public final class LayerTree {
         return layer.writableMemtable;
     }
 
+    public void setLastWriteIndex(long layerId, long index) {
+        getLayer(layerId).lastWriteIndex = index;
+    }
+
+    /** Returns 0 for a layer that has not been written since the tree was loaded. */
+    public long getLastWriteIndex(long layerId) {
+        return getLayer(layerId).lastWriteIndex;
+    }
+
     public void retainLayers(Set<Long> layerIds) {
         if (layerIds.isEmpty() || !layers.keySet().containsAll(layerIds)) {
             throw new IllegalArgumentException(

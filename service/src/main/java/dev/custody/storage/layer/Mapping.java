@@ -48,6 +48,11 @@ public sealed interface Mapping {
             return new Data(from, to, fileName, slicePosition, checksums, checksumOffset + skippedCount);
         }
 
+        /** Returns whether the block at {@code offset} in {@code content} can be the one at {@code blockIndex}. */
+        public boolean matchesBlock(int blockIndex, byte[] content, int offset) {
+            return BlockReader.isIntact(content, offset, getChecksum(blockIndex));
+        }
+
         int getChecksum(int blockIndex) {
             return checksums[checksumOffset + blockIndex];
         }

@@ -1,5 +1,8 @@
 package dev.custody.storage.log;
 
+import java.nio.ByteBuffer;
+import java.util.zip.Checksum;
+import java.util.zip.CRC32;
 import dev.custody.model.BlockBatch;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.LogEntry;
@@ -24,7 +27,10 @@ public record LogRecord(
 
     public enum Type {
         /** A {@link LogEntry}; the payload is its command. */
-        ENTRY('E'),
+        ENTRY('F'),
+
+        /** An entry of 0.2.0 or earlier, whose body has a plain CRC32C. */
+        CRC32C_ENTRY('E'),
         /** An entry whose record is in a bulk file; the payload is its location. */
         BULK_ENTRY('B'),
         /** An entry in a bulk file. Its checksum ends with the index of its blocks, which has those of the data. */
@@ -43,6 +49,10 @@ public record LogRecord(
 
         Type(int code) {
             this.code = code;
+        }
+
+        boolean isLoggedEntry() {
+            return this == ENTRY || this == CRC32C_ENTRY;
         }
 
         static Type fromCode(int code) {
@@ -81,14 +91,26 @@ public record LogRecord(
     }
 
     RecordHeader createHeader(long stamp, int durableBytes) {
-        CRC32C crc = new CRC32C();
-        crc.update(payload);
-        if (blocks != null) {
-            crc.update(type == Type.INDEXED_ENTRY ? blocks.copyIndex() : blocks.getBytes());
-        }
+        byte[] checkedBlocks =
+                blocks == null ? NO_BYTES : type == Type.INDEXED_ENTRY ? blocks.copyIndex() : blocks.getBytes();
+        int bodyChecksum = computeBodyChecksum(type, ByteBuffer.wrap(payload), ByteBuffer.wrap(checkedBlocks));
         return new RecordHeader(
-                stamp, durableBytes, type, groupId, term, index, payload.length, countBlockBytes(), (int)
-                        crc.getValue());
+                stamp, durableBytes, type, groupId, term, index, payload.length, countBlockBytes(), bodyChecksum);
+    }
+
+    /**
+     * A torn write can leave a stale block of a reused segment in an entry. If both blocks end in their own CRC32C, the
+     * body's CRC32C stays the same, so an entry adds a checksum with another polynomial.
+     */
+    static int computeBodyChecksum(Type type, ByteBuffer... parts) {
+        return computeChecksum(new CRC32C(), parts) ^ (type == Type.ENTRY ? computeChecksum(new CRC32(), parts) : 0);
+    }
+
+    private static int computeChecksum(Checksum checksum, ByteBuffer[] parts) {
+        for (ByteBuffer part : parts) {
+            checksum.update(part.duplicate());
+        }
+        return (int) checksum.getValue();
     }
 
     private int countBlockBytes() {

@@ -77,8 +77,8 @@ public record RecordHeader(
                 ? BlockBatch.readDataByteCount(content, position + BYTES + payloadLength)
                 : 0;
         return excludedBytes <= blocksLength
-                && Checksums.computeChecksum(
-                                content, position + BYTES, payloadLength + blocksLength - (int) excludedBytes)
+                && LogRecord.computeBodyChecksum(
+                                type, content.slice(position + BYTES, payloadLength + blocksLength - (int) excludedBytes))
                         == bodyChecksum;
     }
 

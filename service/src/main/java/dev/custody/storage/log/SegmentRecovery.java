@@ -40,7 +40,7 @@ public final class SegmentRecovery {
             return endTornSegment(0);
         }
         for (RecordHeader header = findHeader(position); header != null; header = findHeader(position)) {
-            boolean isEntry = header.type() == LogRecord.Type.ENTRY;
+            boolean isEntry = header.type().isLoggedEntry();
             // A durable entry with a damaged body stays in its log, so that it affects no other group.
             if (!header.hasValidBody(content, position) && !(isEntry && wasDurable(position))) {
                 break;

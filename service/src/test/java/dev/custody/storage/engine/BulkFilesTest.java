@@ -144,11 +144,10 @@ class BulkFilesTest {
         fixture.finishBackgroundWork();
         volume.flipBit(fixture.getOnlyFile(FileKind.BULK), 10L * BLOCK_BYTES);
 
-        DamagedBlocks damaged = catchThrowableOfType(
-                        CorruptDataException.class, () -> fixture.read(STAGING, 0, CHUNK_BLOCK_COUNT))
-                .getDamagedBlocks();
+        CorruptDataException damage = catchThrowableOfType(
+                        CorruptDataException.class, () -> fixture.read(STAGING, 0, CHUNK_BLOCK_COUNT));
 
-        assertThat(fixture.getGroup().repairBlocks(damaged, createChunk(0))).isTrue();
+        assertThat(fixture.repairBlocks(damage, createChunk(0))).isTrue();
         assertThat(fixture.read(STAGING, 0, CHUNK_BLOCK_COUNT).getBytes())
                 .isEqualTo(createChunk(0).getBytes());
     }

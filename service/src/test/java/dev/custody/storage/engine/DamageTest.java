@@ -36,13 +36,13 @@ class DamageTest {
         long layerId = storeBlocksIn(kind);
         flipBitInMiddleBlock(kind);
 
-        DamagedBlocks damaged = expectDamage(layerId).getDamagedBlocks();
+        CorruptDataException damage = expectDamage(layerId);
 
-        assertThat(damaged).isEqualTo(new DamagedBlocks(layerId, 11, 12));
+        assertThat(damage.getDamagedBlocks()).isEqualTo(new DamagedBlocks(layerId, 11, 12));
         assertThat(fixture.read(layerId, 12, 1).getDataBlockCount()).isEqualTo(1);
-        assertThat(fixture.getGroup().repairBlocks(damaged, TestBlocks.createData(10, 3, 8)))
+        assertThat(fixture.repairBlocks(damage, TestBlocks.createData(10, 3, 8)))
                 .isFalse();
-        assertThat(fixture.getGroup().repairBlocks(damaged, BLOCKS)).isTrue();
+        assertThat(fixture.repairBlocks(damage, BLOCKS)).isTrue();
         volume.crash(new SplittableRandom(1));
         fixture.restart();
         fixture.applyAll();
@@ -57,7 +57,7 @@ class DamageTest {
         fixture.write(2, TestBlocks.createData(11, 1, 9));
         flipBitInMiddleBlock(FileKind.BASE_DATA);
 
-        assertThat(fixture.getGroup().repairBlocks(expectDamage(CHILD).getDamagedBlocks(), BLOCKS))
+        assertThat(fixture.repairBlocks(expectDamage(CHILD), BLOCKS))
                 .isTrue();
 
         assertThat(fixture.readVersions(ROOT)).isEqualTo(Map.of(10L, 7L, 11L, 7L, 12L, 7L));
@@ -78,7 +78,7 @@ class DamageTest {
                 .extracting(CorruptDataException::getDamagedBlocks)
                 .containsOnly(damaged);
         assertThat(expectDamage(ROOT).getDamagedBlocks()).isEqualTo(damaged);
-        assertThat(fixture.getGroup().repairBlocks(damaged, BLOCKS)).isTrue();
+        assertThat(fixture.repairBlocks(expectDamage(ROOT), BLOCKS)).isTrue();
     }
 
     @Test

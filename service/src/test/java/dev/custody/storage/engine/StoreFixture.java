@@ -1,5 +1,6 @@
 package dev.custody.storage.engine;
 
+import dev.custody.storage.BlockRepair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.BlockBatch;
@@ -130,6 +131,15 @@ public final class StoreFixture {
         return getLayers()
                 .readChanges(Layers.EMPTY, layerId, startAddress, startAddress + blockCount, blockCount)
                 .blocks();
+    }
+
+    /** Offers {@code blocks} as those of a replica at the same applied index, and returns whether the damage has ended. */
+    boolean repairBlocks(CorruptDataException damage, BlockBatch blocks) {
+        BlockRepair repair = getGroup().startRepair(damage);
+        repair.writeBlocks(
+                blocks, repair.findRequest().range().endAddress(), getGroup().getAppliedIndex());
+        repair.close();
+        return repair.findRequest() == null;
     }
 
     ReplicaChunk readChunk(ReplicaExport export, int maxBlockCount) {

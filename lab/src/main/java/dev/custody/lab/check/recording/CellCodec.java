@@ -4,6 +4,7 @@ import dev.custody.lab.check.history.CellRun;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * Converts between a group's bytes and cells. A cell holds a write ID and a hash of that ID, its address and the group,
@@ -75,7 +76,20 @@ final class CellCodec {
         return writeId > 0 && hash == computeHash(writeId, cell) ? writeId : CellRun.CORRUPT;
     }
 
+    /**
+     * On the first disk, the hash is the ID's CRC32C plus a constant of the cell. All versions of a fully written block
+     * then have the same CRC32C, like blocks that end in their own.
+     */
     private int computeHash(int writeId, int cell) {
+        if (cell >= CELLS_PER_DISK) {
+            return mixBits(writeId, cell);
+        }
+        CRC32C crc = new CRC32C();
+        crc.update(ByteBuffer.allocate(Integer.BYTES).putInt(writeId).array());
+        return Integer.reverseBytes((int) crc.getValue()) ^ mixBits(0, cell);
+    }
+
+    private int mixBits(int writeId, int cell) {
         return (int) ((((((long) writeId << Integer.SIZE) | cell) ^ groupSalt) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
     }
 }

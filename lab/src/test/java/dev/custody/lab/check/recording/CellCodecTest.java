@@ -1,5 +1,6 @@
 package dev.custody.lab.check.recording;
 
+import dev.custody.model.BlockBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.lab.check.history.CellRun;
@@ -15,6 +16,16 @@ class CellCodecTest {
         byte[] data = Arrays.copyOf(codec.encodeCells(CELLS), 5 * CellCodec.CELL_BYTES);
 
         assertThat(codec.decodeCells(10, data)).containsExactly(CELLS, new CellRun(13, 15, CellRun.ZERO));
+    }
+
+    @Test
+    void givesAllVersionsOfBlockOnFirstDiskTheSameChecksum() {
+        int cellCount = CellCodec.BLOCK_BYTES / CellCodec.CELL_BYTES;
+        byte[] first = codec.encodeCells(new CellRun(0, cellCount, 7));
+        byte[] second = codec.encodeCells(new CellRun(0, cellCount, 8));
+
+        assertThat(second).isNotEqualTo(first);
+        assertThat(BlockBatch.computeChecksum(second, 0)).isEqualTo(BlockBatch.computeChecksum(first, 0));
     }
 
     @Test
