@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.simulation.EqualChecksums;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -251,7 +252,7 @@ class RestartTest extends GroupFixture {
     private static void flipLastValue(InMemoryVolume volume, String fileName) {
         byte[] content = new byte[(int) volume.getFileSize(fileName)];
         volume.read(fileName, 0, ByteBuffer.wrap(content));
-        byte[] block = ByteBuffer.allocate(BLOCK_BYTES).putLong(4).array();
+        byte[] block = EqualChecksums.embedChecksums(ByteBuffer.allocate(BLOCK_BYTES).putLong(4).array(), 0);
         for (int position = 0; position + BLOCK_BYTES <= content.length; position++) {
             if (Arrays.equals(content, position, position + BLOCK_BYTES, block, 0, BLOCK_BYTES)) {
                 volume.flipBit(fileName, position);

@@ -34,6 +34,7 @@ public final class InMemoryVolume implements Volume {
     private record FlippedByte(String name, long position) {}
 
     private final List<FlippedByte> flippedBytes = new ArrayList<>();
+    private final List<FlippedByte> bytesFlippedUnderCache = new ArrayList<>();
     private final Map<String, InMemoryFile> files = new TreeMap<>();
     private final Map<String, InMemoryFile> durableFiles = new TreeMap<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
@@ -86,6 +87,11 @@ public final class InMemoryVolume implements Volume {
         getFile(name).write(position, content.put(0, (byte) (content.get(0) ^ 1)));
         getFile(name).sync();
         flippedBytes.add(new FlippedByte(name, position));
+    }
+
+    /** Like {@link #flipBit}, but only {@link #readUncached} sees it, as while the page cache has the page. */
+    public void flipBitUnderCache(String name, long position) {
+        bytesFlippedUnderCache.add(new FlippedByte(name, position));
     }
 
     /** Counts the reads of positions given to {@link #flipBit}, also after they have been overwritten. */
@@ -170,6 +176,18 @@ public final class InMemoryVolume implements Volume {
             flippedByteReadCount += flipped.name().equals(name) && offset >= 0 && offset < target.remaining() ? 1 : 0;
         }
         getFile(name).read(position, target);
+    }
+
+    @Override
+    public void readUncached(String name, long position, ByteBuffer target) {
+        ByteBuffer content = target.slice();
+        read(name, position, target);
+        for (FlippedByte flipped : bytesFlippedUnderCache) {
+            long offset = flipped.position() - position;
+            if (flipped.name().equals(name) && offset >= 0 && offset < content.limit()) {
+                content.put((int) offset, (byte) (content.get((int) offset) ^ 1));
+            }
+        }
     }
 
     /** Misses regularly, so that both the inline and the background path run. */

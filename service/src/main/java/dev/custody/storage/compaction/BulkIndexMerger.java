@@ -92,6 +92,7 @@ final class BulkIndexMerger {
                 group.markDirty();
                 group.holdFiles(BlockSource.listFiles(merged));
                 group.getTree().replaceRuns(inputs, merged);
+                group.getPlanner().recordReplacement(inputs, merged);
             }
             hold.releaseAll();
             context.files().discardFiles(output.getCreatedNames());

@@ -142,6 +142,12 @@ public final class RewritePlanner {
         };
     }
 
+    /** Returns whether a fold is planned, running or interrupted, so that the base's files may differ from its counts. */
+    public boolean hasUnfinishedFold() {
+        return claimedTasks.stream().anyMatch(RewriteTask.Fold.class::isInstance)
+                || isPartlyFolded(tree.listRootRuns());
+    }
+
     boolean isClaimed(Run run) {
         return claimedRuns.contains(run);
     }

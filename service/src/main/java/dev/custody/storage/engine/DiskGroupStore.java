@@ -1,5 +1,6 @@
 package dev.custody.storage.engine;
 
+import dev.custody.storage.layer.Base;
 import static java.util.Objects.requireNonNull;
 import dev.custody.storage.BlockRepair;
 import dev.custody.model.BlockBatch;
@@ -52,6 +53,12 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     private @Nullable EncodedState preparedState;
     private long appliedIndex;
     private byte[] encodedImage;
+    private boolean isRecountRequested;
+    private boolean isRecounting;
+
+    /** Whether the last recount failed, so that repeating it at once would not help. */
+    private boolean hasLostBaseBlocks;
+
     private boolean retired;
 
     DiskGroupStore(StorageContext context, ShardServices shard, GroupImage image, byte[] encodedImage) {
@@ -228,7 +235,32 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     /** An export reads the base as it was, so the root is compacted instead of folded while one is open. */
     @Override
     public boolean allowsFolds() {
-        return exports.isEmpty();
+        return exports.isEmpty() && !isRecounting;
+    }
+
+    void requestRecount() {
+        isRecountRequested = !tree.getBase().fileNumbers().isEmpty();
+    }
+
+    boolean isRecountDue() {
+        return isRecountRequested || (!hasLostBaseBlocks && !tree.getBase().hasExactCount());
+    }
+
+    /** Returns the base, which no fold changes until {@link #finishRecount}. */
+    Base startRecount() {
+        isRecountRequested = false;
+        isRecounting = true;
+        return tree.getBase();
+    }
+
+    void finishRecount(Base countedBase) {
+        isRecounting = false;
+        hasLostBaseBlocks = !countedBase.hasExactCount();
+        if (!retired && !(countedBase.equals(tree.getBase()) && tree.listRootRuns().isEmpty())) {
+            // The checkpoint stores the count, and resumes folds.
+            markDirty();
+            tree.replaceBase(countedBase, List.of());
+        }
     }
 
     @Override

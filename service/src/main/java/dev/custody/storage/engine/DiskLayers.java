@@ -196,6 +196,11 @@ final class DiskLayers implements Layers {
                 : estimate;
     }
 
+    /** Returns a view of these layers that reads through {@code readContext}. */
+    DiskLayers withContext(StorageContext readContext) {
+        return new DiskLayers(readContext, group, tree, log, isLost);
+    }
+
     /**
      * Reads one layer's own blocks only so that their damage is reported, and passes on the address at which to
      * continue. Damage to an index ends the layer, because the extents behind it are unknown.

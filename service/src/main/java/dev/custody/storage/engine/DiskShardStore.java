@@ -68,8 +68,9 @@ public final class DiskShardStore implements ShardStore {
         DiskShardStore store = new DiskShardStore(StorageContext.create(loop, volume, options), manifest, activity);
         manifest.groupImages().forEach(image -> store.addGroup(GroupImage.decode(image), image));
         store.replayLog(manifest);
+        ScrubPosition scrubPosition = ScrubPosition.readOrCreate(volume, loop.getWallClockMillis());
         store.reconcileFiles();
-        loop.execute(() -> store.startBackgroundWork(manifest));
+        loop.execute(() -> store.startBackgroundWork(manifest, scrubPosition));
         return store;
     }
 
@@ -203,7 +204,7 @@ public final class DiskShardStore implements ShardStore {
         }
     }
 
-    /** Deletes the files of interrupted work, and reports the groups whose files are missing. */
+    /** Deletes the files of interrupted work, and reports the groups whose files are missing or truncated. */
     private void reconcileFiles() {
         Set<String> fileNames = new TreeSet<>(context.volume().listFiles());
         fileNames.stream()
@@ -212,18 +213,32 @@ public final class DiskShardStore implements ShardStore {
                 .forEach(context.volume()::deleteFile);
         context.volume().syncDirectory();
         for (DiskGroupStore group : groups.values()) {
-            for (String name : group.listFiles()) {
-                if (!fileNames.contains(name)) {
-                    context.files().reserveFileNumber(FileKind.parseNumber(name));
-                    group.reportDamage(new CorruptDataException("file=%s is missing".formatted(name)));
-                }
+            List<String> missingNames = group.listFiles().stream()
+                    .filter(name -> !fileNames.contains(name))
+                    .toList();
+            for (String name : missingNames) {
+                context.files().reserveFileNumber(FileKind.parseNumber(name));
+                group.reportDamage(new CorruptDataException("file=%s is missing".formatted(name)));
+            }
+            if (missingNames.isEmpty()) {
+                verifyBase(group);
             }
         }
     }
 
-    private void startBackgroundWork(Manifest manifest) {
+    private void verifyBase(DiskGroupStore group) {
+        try {
+            group.getTree().getBase().verifyFileSizes(context);
+            group.requestRecount();
+        } catch (CorruptDataException damage) {
+            group.reportDamage(damage);
+        }
+    }
+
+    private void startBackgroundWork(Manifest manifest, ScrubPosition scrubPosition) {
         maintenance.start(manifest.firstSegmentNumber());
         services.checkpointer().start();
-        new Scrubber(context, groups.values()).schedulePass();
+        new Scrubber(context, groups.values()).schedulePass(scrubPosition);
+        new BaseCounter(context, groups.values()).countNextBase();
     }
 }

@@ -112,6 +112,13 @@ public final class FileVolume implements Volume, AutoCloseable {
     }
 
     @Override
+    public void readUncached(String name, long position, ByteBuffer target) {
+        if (!access("read", name, path -> LinuxFileCalls.tryReadUncached(path, position, target))) {
+            read(name, position, target);
+        }
+    }
+
+    @Override
     public boolean readIfCached(String name, long position, ByteBuffer target) {
         try (OpenFile file = openFiles.acquireIfOpen(name)) {
             return file != null

@@ -1,5 +1,6 @@
 package dev.custody.storage.file;
 
+import dev.custody.storage.CorruptDataException;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -56,7 +57,7 @@ final class LinuxFileCalls {
     private record CallMemory(MemorySegment state, MemorySegment vector, MemorySegment buffer) {
         static CallMemory allocate() {
             Arena arena = Arena.ofAuto();
-            MemorySegment buffer = arena.allocate(MAX_READ_BYTES);
+            MemorySegment buffer = arena.allocate(MAX_READ_BYTES, Volume.UNCACHED_ALIGNMENT_BYTES);
             MemorySegment vector = arena.allocateFrom(JAVA_LONG, buffer.address(), 0);
             return new CallMemory(arena.allocate(CALL_STATE), vector, buffer);
         }
@@ -103,6 +104,42 @@ final class LinuxFileCalls {
         } finally {
             // The vectors hold only addresses, which do not keep the buffers allocated.
             Reference.reachabilityFence(sources);
+            closeFile(descriptor);
+        }
+    }
+
+    /**
+     * Fills {@code target} with {@code O_DIRECT}, and with zeroes beyond the end of the file. Returns false, without advancing
+     * it, if the file system does not support that at this alignment.
+     *
+     * @throws CorruptDataException if a sector is unreadable
+     */
+    static boolean tryReadUncached(Path path, long position, ByteBuffer target) throws IOException {
+        long openResult = callOpen(path, O_DIRECT);
+        if (openResult == -EINVAL) {
+            return false;
+        }
+        int descriptor = (int) checkResult("open", openResult);
+        try {
+            int skippedBytes = (int) (position % Volume.UNCACHED_ALIGNMENT_BYTES);
+            ByteBuffer pages = ByteBuffer.allocate(
+                    Math.ceilDiv(skippedBytes + target.remaining(), Volume.UNCACHED_ALIGNMENT_BYTES)
+                            * Volume.UNCACHED_ALIGNMENT_BYTES);
+            while (pages.hasRemaining()) {
+                long result = callRead(descriptor, position - skippedBytes + pages.position(), pages, 0);
+                if (result == -EINVAL) {
+                    return false;
+                }
+                if (result < 0) {
+                    throw new CorruptDataException(
+                            "cannot read path=%s at position=%d: errno=%d".formatted(path, position, -result));
+                }
+                boolean isEndOfFile = result == 0 || result % Volume.UNCACHED_ALIGNMENT_BYTES != 0;
+                pages.position(isEndOfFile ? pages.limit() : pages.position() + (int) result);
+            }
+            target.put(pages.slice(skippedBytes, target.remaining()));
+            return true;
+        } finally {
             closeFile(descriptor);
         }
     }

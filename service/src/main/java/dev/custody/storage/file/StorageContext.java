@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
  * What the parts of one shard's store share.
  *
  * @param mayBlock false for a read that must throw {@link CacheMissException} instead of waiting for the disk
+ * @param usesPageCache false for a read that must verify what the disk holds
  */
 public record StorageContext(
         EventLoop loop,
@@ -16,7 +17,10 @@ public record StorageContext(
         BackgroundReads reads,
         FileRegistry files,
         IndexCache indexCache,
-        boolean mayBlock) {
+        boolean mayBlock,
+        boolean usesPageCache) {
+    private static final long UNCACHED_INDEX_BYTES = 4 << 20;
+
 
     public static StorageContext create(EventLoop loop, Volume volume, StorageOptions options) {
         BackgroundReads reads = new BackgroundReads(loop);
@@ -27,11 +31,17 @@ public record StorageContext(
                 reads,
                 new FileRegistry(volume, reads, new GarbageFiles(loop, volume)),
                 new IndexCache(options.computeIndexCacheBytes()),
+                true,
                 true);
     }
 
     public StorageContext withoutBlocking() {
-        return new StorageContext(loop, volume, options, reads, files, indexCache, false);
+        return new StorageContext(loop, volume, options, reads, files, indexCache, false, usesPageCache);
+    }
+
+    /** Returns a context that bypasses the page cache, and has a small, empty cache of indexes of its own. */
+    public StorageContext withoutCaches() {
+        return new StorageContext(loop, volume, options, reads, files, new IndexCache(UNCACHED_INDEX_BYTES), true, false);
     }
 
     public void checkMayBlock() {
@@ -41,11 +51,12 @@ public record StorageContext(
     }
 
     public ByteBuffer readBytes(String fileName, long position, int length) {
-        if (mayBlock) {
-            return volume.readBytes(fileName, position, length);
-        }
         ByteBuffer content = ByteBuffer.allocate(length);
-        if (!volume.readIfCached(fileName, position, content)) {
+        if (!usesPageCache) {
+            volume.readUncached(fileName, position, content);
+        } else if (mayBlock) {
+            volume.read(fileName, position, content);
+        } else if (!volume.readIfCached(fileName, position, content)) {
             throw new CacheMissException();
         }
         return content.clear();

@@ -39,6 +39,9 @@ public interface Volume {
     /** Fills {@code target}. Bytes beyond the end of the file read as zero. */
     void read(String name, long position, ByteBuffer target);
 
+    /** Like {@link #read}, but from the device and not from the page cache, where the file system allows that. */
+    void readUncached(String name, long position, ByteBuffer target);
+
     /**
      * Fills {@code target}, whose position is then unspecified, unless that might wait for the disk. It may return false
      * for any reason, and does so in place of every failure.

@@ -1,5 +1,8 @@
 package dev.custody.storage.layer;
 
+import static java.util.Objects.requireNonNull;
+import dev.custody.storage.CorruptDataException;
+import org.jspecify.annotations.Nullable;
 import dev.custody.model.Extent;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
@@ -16,12 +19,16 @@ import java.util.stream.Stream;
  * but only at addresses that the runs being folded still hide from readers.
  *
  * @param fileNumbers the number of the two files of each partition index
- * @param dataBlockCount an upper bound, which is exact unless a crash has interrupted a fold
+ * @param dataBlockCount an upper bound, which an interrupted fold raises until the next {@link BaseRecount}
+ * @param minDataBlockCount a lower bound, which holds whenever no fold is unfinished
+ * @param entryCounts the least number of entries in the checksum file of each partition index, if it is known
  */
 public record Base(
         @Stored("fileNumbers") NavigableMap<Long, Long> fileNumbers,
-        @Stored("dataBlockCount") long dataBlockCount) implements BlockSource {
-    public static final Base EMPTY = new Base(Collections.emptyNavigableMap(), 0);
+        @Stored("dataBlockCount") long dataBlockCount,
+        @Stored("minDataBlockCount") long minDataBlockCount,
+        @Stored("entryCounts") @Nullable NavigableMap<Long, Long> entryCounts) implements BlockSource {
+    public static final Base EMPTY = new Base(Collections.emptyNavigableMap(), 0, 0, null);
     public static final long PARTITION_BLOCK_COUNT = 1L << 28;
 
     /** An entry is the integer 1 followed by the checksum, because a data block's checksum can itself be 0. */
@@ -55,5 +62,35 @@ public record Base(
             address = mapping.endAddress();
         }
         return blockCount;
+    }
+
+    public boolean hasExactCount() {
+        return minDataBlockCount == dataBlockCount;
+    }
+
+    /** Throws {@link CorruptDataException} if a checksum file is missing, or has lost its end. */
+    public void verifyFileSizes(StorageContext context) {
+        fileNumbers.keySet().forEach(partitionIndex -> verifyFileSize(context, partitionIndex));
+    }
+
+    /** A read beyond the end of a file yields zeroes, which would pass for holes. */
+    void verifyFileSize(StorageContext context, long partitionIndex) {
+        String fileName = FileKind.BASE_CHECKSUMS.formatName(requireNonNull(fileNumbers.get(partitionIndex)));
+        long sizeBytes = context.volume().getFileSize(fileName);
+        long minSizeBytes = getEntryCounts().getOrDefault(partitionIndex, 0L) * ENTRY_BYTES;
+        if (sizeBytes < minSizeBytes) {
+            throw new CorruptDataException(
+                    "file=%s has sizeBytes=%d, expected at least %d".formatted(fileName, sizeBytes, minSizeBytes));
+        }
+    }
+
+    NavigableMap<Long, Long> getEntryCounts() {
+        return entryCounts == null ? Collections.emptyNavigableMap() : entryCounts;
+    }
+
+    /** Records that the block before {@code endAddress} has an entry. */
+    static void recordEntries(NavigableMap<Long, Long> entryCounts, long endAddress) {
+        long lastAddress = endAddress - 1;
+        entryCounts.merge(lastAddress / PARTITION_BLOCK_COUNT, lastAddress % PARTITION_BLOCK_COUNT + 1, Math::max);
     }
 }

@@ -49,8 +49,11 @@ final class BaseCursor implements BlockSource.Cursor {
             Arrays.setAll(checksums, blockIndex -> (int) getEntry(address + blockIndex));
             return new Mapping.Data(address, mappingEnd, dataFileName, position, checksums, 0);
         }
-        if (mappingEnd == entriesEndAddress && mappingEnd < endAddress) {
-            mappingEnd = findHoleEnd(checksumFileName, partitionIndex * Base.PARTITION_BLOCK_COUNT, mappingEnd);
+        if (mappingEnd == entriesEndAddress) {
+            if (mappingEnd < endAddress) {
+                mappingEnd = findHoleEnd(checksumFileName, partitionIndex * Base.PARTITION_BLOCK_COUNT, mappingEnd);
+            }
+            base.verifyFileSize(context, partitionIndex);
         }
         return new Mapping.Hole(address, mappingEnd, dataFileName, position);
     }

@@ -18,7 +18,9 @@ public final class BaseWriter {
     private final Base previous;
     private final boolean previousCountCoversFiles;
     private final NavigableMap<Long, Long> fileNumbers;
+    private final NavigableMap<Long, Long> entryCounts;
     private long dataBlockCount;
+    private long minDataBlockCount;
 
     /**
      * @param previousCountCoversFiles false if an interrupted fold may have allocated blocks that {@code previous} does
@@ -31,14 +33,22 @@ public final class BaseWriter {
         this.previousCountCoversFiles = previousCountCoversFiles;
         fileNumbers = new TreeMap<>(previous.fileNumbers());
         dataBlockCount = previous.dataBlockCount();
+        minDataBlockCount = previous.minDataBlockCount();
+        entryCounts = new TreeMap<>(previous.getEntryCounts());
     }
 
     /** The addresses of {@code blocks} are above those of the previous call. */
     public void writeBlocks(BlockBatch blocks) {
+        if (!previousCountCoversFiles) {
+            // A write beyond the end of a truncated file would hide the damage. Otherwise the count below finds it.
+            previous.verifyFileSizes(context);
+        }
         int dataBlockIndex = 0;
         for (Extent extent : blocks.listExtents()) {
             long replacedCount = previousCountCoversFiles ? previous.countDataBlocks(context, extent) : 0;
             dataBlockCount -= replacedCount;
+            minDataBlockCount =
+                    Math.max(0, minDataBlockCount - (previousCountCoversFiles ? replacedCount : extent.countBlocks()));
             if (!extent.zero()) {
                 writeData(extent, blocks, dataBlockIndex);
                 dataBlockIndex += (int) extent.countBlocks();
@@ -47,10 +57,11 @@ public final class BaseWriter {
             }
         }
         dataBlockCount += blocks.getDataBlockCount();
+        minDataBlockCount += blocks.getDataBlockCount();
     }
 
     public Base finishBase() {
-        return new Base(fileNumbers, dataBlockCount);
+        return new Base(fileNumbers, dataBlockCount, minDataBlockCount, entryCounts);
     }
 
     private void punchHoles(Extent extent) {
@@ -82,6 +93,7 @@ public final class BaseWriter {
             output.write(FileKind.BASE_DATA.formatName(fileNumber), from * BLOCK_BYTES, data);
             output.write(FileKind.BASE_CHECKSUMS.formatName(fileNumber), from * Base.ENTRY_BYTES, entries.flip());
             address += count;
+            Base.recordEntries(entryCounts, address);
         }
     }
 

@@ -140,6 +140,10 @@ public final class BlockReader {
     }
 
     private void readRanges(List<Transfer> transfers, ByteBuffer target) {
+        if (!context.usesPageCache()) {
+            joinTransfers(transfers).forEach(range -> readUncached(range, target));
+            return;
+        }
         Volume volume = context.volume();
         List<FileRange> missedRanges = new ArrayList<>();
         for (FileRange range : joinTransfers(transfers)) {
@@ -156,6 +160,14 @@ public final class BlockReader {
         }
         for (FileRange range : missedRanges) {
             volume.readIfPresent(range.fileName(), range.position(), range.sliceTarget(target));
+        }
+    }
+
+    private void readUncached(FileRange range, ByteBuffer target) {
+        try {
+            context.volume().readUncached(range.fileName(), range.position(), range.sliceTarget(target));
+        } catch (CorruptDataException _) {
+            range.sliceTarget(target).put(new byte[range.length()]);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.custody.storage.file;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -45,6 +46,21 @@ class FileVolumeTest {
     @AfterEach
     void closeVolume() {
         volume.close();
+    }
+
+    @Test
+    void readsUnalignedAndUnsyncedRangesWithoutPageCache() {
+        byte[] content = new byte[600_001];
+        new SplittableRandom(1).nextBytes(content);
+        volume.createFile("data");
+        volume.write("data", 0, ByteBuffer.wrap(content));
+        ByteBuffer target = ByteBuffer.allocate(content.length + 9_000);
+        Arrays.fill(target.array(), (byte) 1);
+
+        volume.readUncached("data", 5_000, target);
+
+        assertThat(target.hasRemaining()).isFalse();
+        assertThat(target.array()).isEqualTo(Arrays.copyOfRange(content, 5_000, 5_000 + target.limit()));
     }
 
     @Test

@@ -1,0 +1,20 @@
+# A base's files were trusted without a record of what they must hold
+
+**Found by** an independent, model-run test of storage and replication (rows L13 and H3).
+
+**How it showed.** With `N.base` and `N.checksums` both truncated, a replica served 2,048 blocks as zeroes. After a restart, a group of
+240 MiB counted as 480 MiB for good, and its rebuild never started.
+
+**Cause.** A read beyond a file's end yields zeroes, which pass for holes. The block count was only an upper bound: the first fold after a
+restart subtracted nothing, and nothing recounted.
+
+**Fix.** `Base` records the length of each checksum file, which the start, each read that finds a hole and each fold check. It also records a
+lower bound on its blocks. `BaseCounter` recounts after each start, interrupted fold and scrub. Fewer blocks than that bound are damage;
+otherwise the count becomes exact. Data of earlier releases gets both records from its first recount.
+
+**Rejected.** A recount inside the fold would make writers wait for 2 GiB of reads per TiB. A bitmap of allocated pages would find a hole in both
+files at the read, but adds 64 KiB per TiB to every manifest. So such a hole, in files that keep their sizes, reads as zeroes until the next recount.
+
+**Cost.** A `stat` per read that ends in a hole. Each start reads 0.2% of the stored data in the background.
+
+**Test.** `BaseIntegrityTest`.
