@@ -1,5 +1,6 @@
 package dev.custody.node;
 
+import dev.custody.config.Directories;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.custody.config.YamlFiles;
 import dev.custody.storage.file.FileVolume;
@@ -43,7 +44,7 @@ final class DataDirectory implements Closeable {
 
     /** Throws {@link IllegalArgumentException}, having changed nothing, if the directory is in use or not this node's. */
     static DataDirectory open(Path path, String nodeName, String regionName) throws IOException {
-        Files.createDirectories(path);
+        Directories.createDurably(path);
         Identity expected = new Identity(FORMAT_VERSION, nodeName, regionName, null);
         checkOwner(path, expected);
         FileChannel lockChannel =

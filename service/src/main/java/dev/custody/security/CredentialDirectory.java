@@ -1,5 +1,6 @@
 package dev.custody.security;
 
+import dev.custody.config.Directories;
 import dev.custody.config.TextFiles;
 import dev.custody.security.CertificateAuthority.Profile;
 import dev.custody.security.CertifiedKey.Kind;
@@ -76,7 +77,7 @@ public record CredentialDirectory(Path path) {
                     paths.add(holder.directory());
                 }
                 case CredentialRequest.Token token ->
-                    Files.createDirectories(getTokenFile(token.name()).getParent());
+                    Directories.createDurably(getTokenFile(token.name()).getParent());
             }
         }
         paths.addAll(tokens.writeFiles(this::getTokenFile));
@@ -211,7 +212,7 @@ public record CredentialDirectory(Path path) {
                 writer.writeObject(object);
             }
         }
-        Files.createDirectories(file.getParent());
+        Directories.createDurably(file.getParent());
         TextFiles.replaceFile(file, text.toString().getBytes(StandardCharsets.UTF_8));
     }
 }

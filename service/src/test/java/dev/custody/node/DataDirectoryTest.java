@@ -1,5 +1,7 @@
 package dev.custody.node;
 
+import jdk.jfr.consumer.RecordingFile;
+import jdk.jfr.Recording;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +16,20 @@ import org.junit.jupiter.api.io.TempDir;
 class DataDirectoryTest {
     @TempDir
     Path path;
+
+    @Test
+    void syncsParentOfEachNewDirectory() throws IOException {
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            DataDirectory.open(path.resolve("new/data"), "n1", "north").close();
+            recording.dump(path.resolve("syncs.jfr"));
+        }
+
+        assertThat(RecordingFile.readAllEvents(path.resolve("syncs.jfr")))
+                .extracting(event -> event.getString("path"))
+                .contains(path.toString(), path.resolve("new").toString());
+    }
 
     @Test
     void refusesAnotherNodeRegionOrFormat() throws IOException {

@@ -1,5 +1,6 @@
 package dev.custody.cli.client;
 
+import dev.custody.config.Directories;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.Json;
@@ -51,7 +52,7 @@ public final class BackupExporter {
                         + " already exists; choose another --output-directory or remove the file");
             }
         }
-        Path stagingDirectory = Files.createTempDirectory(Files.createDirectories(outputDirectory), STAGING_PREFIX);
+        Path stagingDirectory = Files.createTempDirectory(Directories.createDurably(outputDirectory), STAGING_PREFIX);
         List<Path> uncommittedFiles = new ArrayList<>();
         try {
             ExportManifest manifest = writeFiles(cluster.getRegion(location.getKey()), backup, stagingDirectory);
@@ -95,17 +96,32 @@ public final class BackupExporter {
         }
     }
 
-    /** Returns whether {@code directory} has every file of an export of {@code backup} that lost no range. It reads no disk. */
+    /**
+     * Returns whether {@code directory} has every file of an export of {@code backup} that lost no range. It reads no disk.
+     *
+     * @throws IOException if a file has the wrong size
+     */
     public static boolean hasIntactExport(BackupView backup, Path directory) throws IOException {
         Path manifestFile = directory.resolve(MANIFEST_FILE_NAME);
         if (!Files.exists(manifestFile)) {
             return false;
         }
         JsonNode manifest = Json.MAPPER.readTree(manifestFile.toFile());
-        return manifest.path("id").asText().equals(backup.id())
-                && manifest.path("lost_ranges").isEmpty()
-                && backup.spec().listDisks().stream()
-                        .allMatch(disk -> Files.exists(directory.resolve(formatFileName(disk))));
+        if (!manifest.path("id").asText().equals(backup.id())
+                || !manifest.path("lost_ranges").isEmpty()) {
+            return false;
+        }
+        for (DiskSpec disk : backup.spec().listDisks()) {
+            Path file = directory.resolve(formatFileName(disk));
+            if (!Files.exists(file)) {
+                return false;
+            }
+            if (Files.size(file) != disk.sizeBytes()) {
+                throw new IOException("%s has size_bytes=%d, expected %d; remove %s and repeat the export"
+                        .formatted(file, Files.size(file), disk.sizeBytes(), directory));
+            }
+        }
+        return true;
     }
 
     private ExportManifest writeFiles(ApiClient region, BackupView backup, Path directory) throws IOException {

@@ -1,5 +1,6 @@
 package dev.custody.cli.commands;
 
+import dev.custody.config.Directories;
 import static dev.custody.cli.commands.Formats.formatBytes;
 
 import dev.custody.api.model.BackupView;
@@ -57,7 +58,7 @@ final class BackupExportCommand extends BackupReadCommand {
         listing.backups()
                 .forEach(backup ->
                         backups.merge(backup.id(), backup, (first, second) -> first.isOriginal() ? first : second));
-        Files.createDirectories(outputDirectory);
+        Directories.createDurably(outputDirectory);
         return readBackups(
                 List.copyOf(backups.values()),
                 listing.isComplete()

@@ -1,5 +1,7 @@
 package dev.custody.cli.client;
 
+import jdk.jfr.consumer.RecordingFile;
+import jdk.jfr.Recording;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -151,10 +153,39 @@ class BackupExporterTest {
         assertThat(outputDirectory.resolve("data.raw")).hasContent("earlier export");
     }
 
-    private void exportBackup() throws IOException {
+    @Test
+    void doesNotTakeTruncatedFileForFinishedExport() throws IOException {
+        node.setHandler(formatContentPath("data"), request -> encodeOneChunk(parseOffset(request)));
+        BackupView backup = exportBackup().label();
+        assertThat(BackupExporter.hasIntactExport(backup, outputDirectory)).isTrue();
+
+        Files.write(outputDirectory.resolve("data.raw"), Arrays.copyOf(content, BLOCK_BYTES));
+
+        assertThatThrownBy(() -> BackupExporter.hasIntactExport(backup, outputDirectory))
+                .hasMessageContaining("data.raw has size_bytes=4096, expected " + DISK_BYTES);
+    }
+
+    @Test
+    void syncsParentOfEachNewDirectory() throws IOException {
+        node.setHandler(formatContentPath("data"), request -> encodeOneChunk(parseOffset(request)));
+        Path root = outputDirectory;
+        outputDirectory = root.resolve("new/export");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            exportBackup();
+            recording.dump(root.resolve("syncs.jfr"));
+        }
+
+        assertThat(RecordingFile.readAllEvents(root.resolve("syncs.jfr")))
+                .extracting(event -> event.getString("path"))
+                .contains(root.toString(), root.resolve("new").toString());
+    }
+
+    private ExportManifest exportBackup() throws IOException {
         ClusterClient cluster =
                 new ClusterClient(List.of(new ApiClient("north", List.of(node.getUrl()), FakeNode.TOKEN)));
-        new BackupExporter(cluster, _ -> {}, _ -> {}).exportBackup(BACKUP_ID, outputDirectory);
+        return new BackupExporter(cluster, _ -> {}, _ -> {}).exportBackup(BACKUP_ID, outputDirectory);
     }
 
     /** The stream has no end marker, as if its node had crashed. */

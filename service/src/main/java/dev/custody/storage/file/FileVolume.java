@@ -1,5 +1,6 @@
 package dev.custody.storage.file;
 
+import dev.custody.config.Directories;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.BlockBuffer;
@@ -47,7 +48,7 @@ public final class FileVolume implements Volume, AutoCloseable {
         this.directory = directory.toAbsolutePath();
         openFiles = new OpenFileCache(this.directory, MAX_OPEN_FILE_COUNT);
         try {
-            createDirectories(this.directory);
+            Directories.createDurably(this.directory);
             fileStore = Files.getFileStore(this.directory);
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot open directory=" + directory, exception);
@@ -224,7 +225,7 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     @Override
     public void syncDirectory() {
-        access("sync", "", FileVolume::forceDirectory);
+        access("sync", "", Directories::syncEntries);
     }
 
     @Override
@@ -248,22 +249,6 @@ public final class FileVolume implements Volume, AutoCloseable {
             openFiles.evictAll();
             return path;
         });
-    }
-
-    private static void createDirectories(Path path) throws IOException {
-        Path parent = path.getParent();
-        if (parent != null && !Files.isDirectory(path)) {
-            createDirectories(parent);
-            Files.createDirectories(path);
-            forceDirectory(parent);
-        }
-    }
-
-    private static Path forceDirectory(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
-        return path;
     }
 
     /** An unreadable sector is damage, which a rewrite repairs. Halting would recur at every read of it. */
