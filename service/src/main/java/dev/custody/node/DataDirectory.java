@@ -1,7 +1,7 @@
 package dev.custody.node;
 
-import dev.custody.config.Directories;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.custody.config.Directories;
 import dev.custody.config.YamlFiles;
 import dev.custody.storage.file.FileVolume;
 import java.io.Closeable;

@@ -1,14 +1,13 @@
 package dev.custody.replication;
 
-import org.jspecify.annotations.Nullable;
-import dev.custody.storage.GroupLog;
-import dev.custody.storage.BlockRepair;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.RepairBlocks;
 import dev.custody.replication.ReplicationMessage.RepairRefusal;
 import dev.custody.replication.ReplicationMessage.RepairRequest;
+import dev.custody.storage.BlockRepair;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import dev.custody.storage.GroupLog;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LostBlockException;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +58,7 @@ final class BlockRepairer {
 
     /** The keys are the ranges that were reported. */
     private final Map<DamagedBlocks, Repair> repairs = new LinkedHashMap<>();
+
     private final LostBlocks lostBlocks = new LostBlocks();
 
     private long nextRecheckTick;

@@ -1,6 +1,5 @@
 package dev.custody.replication;
 
-import java.util.function.LongPredicate;
 import dev.custody.model.NodeId;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
  * The damaged blocks that no other replica could supply either. A rebuild would not restore them, so reads of them fail
@@ -58,7 +58,8 @@ final class LostBlocks {
     void removeRange(DamagedBlocks range, LongPredicate isCurrentLayer) {
         Collection<List<Loss>> lossesInRange =
                 lossesByAddress.subMap(range.startAddress(), range.endAddress()).values();
-        lossesInRange.forEach(losses -> losses.removeIf(loss -> loss.layerId() == range.layerId() || !isCurrentLayer.test(loss.layerId())));
+        lossesInRange.forEach(losses ->
+                losses.removeIf(loss -> loss.layerId() == range.layerId() || !isCurrentLayer.test(loss.layerId())));
         lossesInRange.removeIf(List::isEmpty);
     }
 }

@@ -182,7 +182,10 @@ public sealed interface ReplicationMessage extends Message {
 
     /** Only a replica that has applied {@code minAppliedIndex} has the right versions of the blocks. */
     @Wire(21)
-    record RepairRequest(@Wire(1) UUID groupId, @Wire(2) DamagedBlocks range, @Wire(3) long minAppliedIndex) implements ReplicaMessage {}
+    record RepairRequest(
+            @Wire(1) UUID groupId,
+            @Wire(2) DamagedBlocks range,
+            @Wire(3) long minAppliedIndex) implements ReplicaMessage {}
 
     /** The first block of the requested {@code range} is damaged on the sender too, or the sender awaits an image. */
     @Wire(22)
@@ -196,7 +199,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(3) long endAddress,
             @Wire(4) BlockBatch blocks,
             @Wire(5) long appliedIndex,
-            @Wire(6) long appliedTerm) implements ReplicaMessage {
+            @Wire(6) long appliedTerm)
+            implements ReplicaMessage {
         @Override
         public boolean isBulk() {
             return true;

@@ -1,8 +1,8 @@
 package dev.custody.storage;
 
-import java.util.List;
 import dev.custody.model.Wire;
 import java.io.Serializable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Stored bytes failed their checksum or format check. The message names the file and position. */

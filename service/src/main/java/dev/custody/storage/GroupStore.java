@@ -1,7 +1,5 @@
 package dev.custody.storage;
 
-import dev.custody.model.BlockBatch;
-import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import java.util.function.Supplier;
 
 /**

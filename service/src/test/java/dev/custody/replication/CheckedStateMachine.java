@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
-import dev.custody.simulation.EqualChecksums;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
+import dev.custody.simulation.EqualChecksums;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
@@ -84,7 +84,8 @@ final class CheckedStateMachine implements StateMachine {
     static BlockBatch createBlocks(long value) {
         long address = value % ADDRESS_COUNT;
         byte[] data = ByteBuffer.allocate(BLOCK_BYTES).putLong(value).array();
-        return BlockBatch.create(List.of(new Extent(address, address + 1, false)), EqualChecksums.embedChecksums(data, 0));
+        return BlockBatch.create(
+                List.of(new Extent(address, address + 1, false)), EqualChecksums.embedChecksums(data, 0));
     }
 
     private void appendValue(long value, int paddingBytes, BiConsumer<byte[], BlockBatch> appender) {

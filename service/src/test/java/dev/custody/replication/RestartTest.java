@@ -1,6 +1,5 @@
 package dev.custody.replication;
 
-import dev.custody.simulation.EqualChecksums;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -8,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.custody.replication.GroupRecovery.Plan;
+import dev.custody.simulation.EqualChecksums;
 import dev.custody.simulation.InMemoryVolume;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -252,7 +252,8 @@ class RestartTest extends GroupFixture {
     private static void flipLastValue(InMemoryVolume volume, String fileName) {
         byte[] content = new byte[(int) volume.getFileSize(fileName)];
         volume.read(fileName, 0, ByteBuffer.wrap(content));
-        byte[] block = EqualChecksums.embedChecksums(ByteBuffer.allocate(BLOCK_BYTES).putLong(4).array(), 0);
+        byte[] block = EqualChecksums.embedChecksums(
+                ByteBuffer.allocate(BLOCK_BYTES).putLong(4).array(), 0);
         for (int position = 0; position + BLOCK_BYTES <= content.length; position++) {
             if (Arrays.equals(content, position, position + BLOCK_BYTES, block, 0, BLOCK_BYTES)) {
                 volume.flipBit(fileName, position);

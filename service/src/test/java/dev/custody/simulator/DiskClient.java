@@ -5,13 +5,13 @@ import static dev.custody.simulator.GroupOracle.CHECKED_BYTES;
 import static dev.custody.simulator.GroupOracle.DISK_NAMES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.simulation.EqualChecksums;
 import dev.custody.group.rpc.GroupReply.Detail;
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Names;
 import dev.custody.model.Protection;
+import dev.custody.simulation.EqualChecksums;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +28,8 @@ final class DiskClient {
 
     /** A reply crosses the region's network once, which may reorder it. */
     private static final long MAX_REPLY_DELAY_MILLIS = 305;
+
+    private record SentWrite(int imageOffset, byte[] data) {}
 
     private final Scheduler scheduler;
     private final SimulatedRegion region;
@@ -138,6 +140,7 @@ final class DiskClient {
         RandomGenerator random = scheduler.getRandom();
         int diskIndex = random.nextInt(DISK_NAMES.size());
         long sendMillis = scheduler.getTimeMillis();
+        List<SentWrite> burst = new ArrayList<>();
         for (int remaining = 1 + random.nextInt(3); remaining > 0 || unanswered.isEmpty(); remaining--) {
             int alignment = List.of(1, 512, BLOCK_BYTES).get(random.nextInt(3));
             int offset = random.nextInt(CHECKED_BYTES / alignment) * alignment;
@@ -156,10 +159,32 @@ final class DiskClient {
             if (version != null) {
                 unanswered.add(version);
                 Runnable scheduleLateWrites = abandoned.prepareLateWrites(current, diskIndex);
-                current.write(diskIndex, offset, length, isZeroing ? null : data, () -> {
-                    scheduleLateWrites.run();
-                    handleAcknowledgement(current, version, sendMillis);
-                });
+                burst.add(new SentWrite(diskIndex * CHECKED_BYTES + offset, data));
+                int sentCount = burst.size();
+                current.write(
+                        diskIndex,
+                        offset,
+                        length,
+                        isZeroing ? null : data,
+                        () -> {
+                            scheduleLateWrites.run();
+                            handleAcknowledgement(current, version, sendMillis);
+                        },
+                        () -> allowLaterWrites(parent, burst.subList(sentCount, burst.size())));
+            }
+        }
+    }
+
+    /** A write that is refused for lack of space does not stop those behind it, each of which may be refused too. */
+    private void allowLaterWrites(Version parent, List<SentWrite> laterWrites) {
+        for (int index = 0; index < laterWrites.size(); index++) {
+            SentWrite write = laterWrites.get(index);
+            byte[] image = parent.copyImage();
+            System.arraycopy(write.data(), 0, image, write.imageOffset(), write.data().length);
+            Version version = oracle.addVersion(parent, image);
+            if (version != null) {
+                unanswered.add(version);
+                allowLaterWrites(version, laterWrites.subList(index + 1, laterWrites.size()));
             }
         }
     }

@@ -57,7 +57,18 @@ final class DiskSet {
 
     /** Writes {@code data}, or {@code length} zeroes if it is null. */
     void write(int diskIndex, int offset, int length, byte[] data, Runnable onAcknowledged) {
-        sendWrite(diskIndex, offset, length, data, createWriteCallback(onAcknowledged));
+        write(diskIndex, offset, length, data, onAcknowledged, () -> {});
+    }
+
+    /** {@code onNoSpace} runs for that refusal, also after an earlier failure. */
+    void write(int diskIndex, int offset, int length, byte[] data, Runnable onAcknowledged, Runnable onNoSpace) {
+        Consumer<DiskError> callback = createWriteCallback(onAcknowledged);
+        sendWrite(diskIndex, offset, length, data, error -> {
+            if (error == DiskError.NO_SPACE) {
+                onNoSpace.run();
+            }
+            callback.accept(error);
+        });
     }
 
     /** Like {@link #write}, but {@code callback} receives any result, also after {@link #ignoreReplies}. */

@@ -23,6 +23,7 @@ final class GroupOracle {
     private final Version initialVersion;
     private Version mirroredVersion;
     private Version restoredVersion;
+    private int firstNumberAfterRestore;
     private String mirroredEvidence = "the initial state";
     private String enforcingRegionName = "";
     private long enforcementStartMillis = Long.MAX_VALUE;
@@ -91,11 +92,13 @@ final class GroupOracle {
     /** An operator is about to replace the disks by {@code restored}, and so gives up the mirrored writes that it lacks. */
     void recordRestore(Version restored) {
         restoredVersion = restored;
+        firstNumberAfterRestore = versionsByImage.size();
         mirroredVersion = removeReplacedWrites(mirroredVersion);
     }
 
     private Version removeReplacedWrites(Version version) {
-        return restoredVersion == null || version.includes(restoredVersion)
+        return restoredVersion == null
+                        || (version.includes(restoredVersion) && version.getNumber() >= firstNumberAfterRestore)
                 ? version
                 : version.findCommonAncestor(restoredVersion);
     }

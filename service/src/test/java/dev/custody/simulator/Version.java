@@ -16,6 +16,10 @@ final class Version {
         this.image = image;
     }
 
+    int getNumber() {
+        return number;
+    }
+
     byte[] copyImage() {
         return image.clone();
     }

@@ -1,10 +1,10 @@
 package dev.custody.cli.client;
 
-import dev.custody.config.Directories;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.SparseStreamReader;
+import dev.custody.config.Directories;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.LostRange;
 import dev.custody.model.Names;

@@ -1,6 +1,5 @@
 package dev.custody.cli.commands;
 
-import dev.custody.config.Directories;
 import static dev.custody.cli.commands.Formats.formatBytes;
 
 import dev.custody.api.model.BackupView;
@@ -9,10 +8,10 @@ import dev.custody.cli.Table;
 import dev.custody.cli.client.BackupExporter;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.ExportManifest;
+import dev.custody.config.Directories;
 import dev.custody.model.LostRange;
 import dev.custody.model.Names;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;

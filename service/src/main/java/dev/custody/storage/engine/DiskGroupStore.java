@@ -1,11 +1,10 @@
 package dev.custody.storage.engine;
 
-import dev.custody.storage.layer.Base;
 import static java.util.Objects.requireNonNull;
-import dev.custody.storage.BlockRepair;
+
 import dev.custody.model.BlockBatch;
+import dev.custody.storage.BlockRepair;
 import dev.custody.storage.CorruptDataException;
-import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
 import dev.custody.storage.ReplicaExport;
@@ -14,6 +13,7 @@ import dev.custody.storage.compaction.RewritePlanner;
 import dev.custody.storage.compaction.RewriteTarget;
 import dev.custody.storage.file.FileRegistry;
 import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.layer.Base;
 import dev.custody.storage.layer.LayerTree;
 import dev.custody.storage.layer.Memtable;
 import java.util.ArrayList;
@@ -256,7 +256,8 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     void finishRecount(Base countedBase) {
         isRecounting = false;
         hasLostBaseBlocks = !countedBase.hasExactCount();
-        if (!retired && !(countedBase.equals(tree.getBase()) && tree.listRootRuns().isEmpty())) {
+        if (!retired
+                && !(countedBase.equals(tree.getBase()) && tree.listRootRuns().isEmpty())) {
             // The checkpoint stores the count, and resumes folds.
             markDirty();
             tree.replaceBase(countedBase, List.of());

@@ -1,8 +1,8 @@
 package dev.custody.storage.file;
 
-import dev.custody.config.Directories;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
+import dev.custody.config.Directories;
 import dev.custody.model.BlockBuffer;
 import dev.custody.model.Shards;
 import dev.custody.runtime.BlockBufferPool;
@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -1,10 +1,10 @@
 package dev.custody.storage.file;
 
-import dev.custody.storage.CorruptDataException;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.custody.storage.CorruptDataException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -122,8 +122,8 @@ final class LinuxFileCalls {
         int descriptor = (int) checkResult("open", openResult);
         try {
             int skippedBytes = (int) (position % Volume.UNCACHED_ALIGNMENT_BYTES);
-            ByteBuffer pages = ByteBuffer.allocate(
-                    Math.ceilDiv(skippedBytes + target.remaining(), Volume.UNCACHED_ALIGNMENT_BYTES)
+            ByteBuffer pages =
+                    ByteBuffer.allocate(Math.ceilDiv(skippedBytes + target.remaining(), Volume.UNCACHED_ALIGNMENT_BYTES)
                             * Volume.UNCACHED_ALIGNMENT_BYTES);
             while (pages.hasRemaining()) {
                 long result = callRead(descriptor, position - skippedBytes + pages.position(), pages, 0);

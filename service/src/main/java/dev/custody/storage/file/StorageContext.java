@@ -21,7 +21,6 @@ public record StorageContext(
         boolean usesPageCache) {
     private static final long UNCACHED_INDEX_BYTES = 4 << 20;
 
-
     public static StorageContext create(EventLoop loop, Volume volume, StorageOptions options) {
         BackgroundReads reads = new BackgroundReads(loop);
         return new StorageContext(
@@ -41,7 +40,8 @@ public record StorageContext(
 
     /** Returns a context that bypasses the page cache, and has a small, empty cache of indexes of its own. */
     public StorageContext withoutCaches() {
-        return new StorageContext(loop, volume, options, reads, files, new IndexCache(UNCACHED_INDEX_BYTES), true, false);
+        return new StorageContext(
+                loop, volume, options, reads, files, new IndexCache(UNCACHED_INDEX_BYTES), true, false);
     }
 
     public void checkMayBlock() {

@@ -1,10 +1,10 @@
 package dev.custody.storage.layer;
 
 import static java.util.Objects.requireNonNull;
-import dev.custody.storage.CorruptDataException;
-import org.jspecify.annotations.Nullable;
+
 import dev.custody.model.Extent;
 import dev.custody.model.Stored;
+import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.StorageContext;
@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The oldest source of a group: for each 1 TiB partition of the address space that has held data, a sparse raw file
@@ -27,7 +28,8 @@ public record Base(
         @Stored("fileNumbers") NavigableMap<Long, Long> fileNumbers,
         @Stored("dataBlockCount") long dataBlockCount,
         @Stored("minDataBlockCount") long minDataBlockCount,
-        @Stored("entryCounts") @Nullable NavigableMap<Long, Long> entryCounts) implements BlockSource {
+        @Stored("entryCounts") @Nullable NavigableMap<Long, Long> entryCounts)
+        implements BlockSource {
     public static final Base EMPTY = new Base(Collections.emptyNavigableMap(), 0, 0, null);
     public static final long PARTITION_BLOCK_COUNT = 1L << 28;
 

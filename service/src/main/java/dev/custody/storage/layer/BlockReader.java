@@ -1,7 +1,5 @@
 package dev.custody.storage.layer;
 
-import dev.custody.storage.CorruptDataException.BlockLocation;
-import java.util.stream.IntStream;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.BlockBatch;
@@ -9,7 +7,7 @@ import dev.custody.model.BlockBuffer;
 import dev.custody.model.Extent;
 import dev.custody.model.LostBlockMarker;
 import dev.custody.storage.CorruptDataException;
-import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import dev.custody.storage.CorruptDataException.BlockLocation;
 import dev.custody.storage.LostBlockException;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.StorageContext;
@@ -17,6 +15,7 @@ import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Reads and verifies the blocks that a {@link MergeScan} finds. */
 public final class BlockReader {
@@ -116,7 +115,8 @@ public final class BlockReader {
                     BlockBatch.encodeIndex(step.extents(), checksums, 0).array(), data.createReference());
             return new Result(
                     blocks,
-                    blocks.hasValidChecksums() && IntStream.of(checksums).noneMatch(value -> value == ZERO_BLOCK_CHECKSUM)
+                    blocks.hasValidChecksums()
+                                    && IntStream.of(checksums).noneMatch(value -> value == ZERO_BLOCK_CHECKSUM)
                             ? List.of()
                             : findDamagedBlocks(listTransfers(step, blocks.getDataOffset(0)), blocks.getBytes()));
         }

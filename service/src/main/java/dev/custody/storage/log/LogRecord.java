@@ -1,14 +1,14 @@
 package dev.custody.storage.log;
 
-import java.nio.ByteBuffer;
-import java.util.zip.Checksum;
-import java.util.zip.CRC32;
 import dev.custody.model.BlockBatch;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.LogEntry;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.UUID;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /** A record of the write-ahead log, before it has a position. A field that its type does not use is 0, empty or null. */

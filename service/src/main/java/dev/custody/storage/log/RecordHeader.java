@@ -78,7 +78,8 @@ public record RecordHeader(
                 : 0;
         return excludedBytes <= blocksLength
                 && LogRecord.computeBodyChecksum(
-                                type, content.slice(position + BYTES, payloadLength + blocksLength - (int) excludedBytes))
+                                type,
+                                content.slice(position + BYTES, payloadLength + blocksLength - (int) excludedBytes))
                         == bodyChecksum;
     }
 

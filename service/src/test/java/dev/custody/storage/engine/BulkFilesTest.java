@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.custody.model.BlockBatch;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.CorruptDataException;
-import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
@@ -144,8 +143,8 @@ class BulkFilesTest {
         fixture.finishBackgroundWork();
         volume.flipBit(fixture.getOnlyFile(FileKind.BULK), 10L * BLOCK_BYTES);
 
-        CorruptDataException damage = catchThrowableOfType(
-                        CorruptDataException.class, () -> fixture.read(STAGING, 0, CHUNK_BLOCK_COUNT));
+        CorruptDataException damage =
+                catchThrowableOfType(CorruptDataException.class, () -> fixture.read(STAGING, 0, CHUNK_BLOCK_COUNT));
 
         assertThat(fixture.repairBlocks(damage, createChunk(0))).isTrue();
         assertThat(fixture.read(STAGING, 0, CHUNK_BLOCK_COUNT).getBytes())

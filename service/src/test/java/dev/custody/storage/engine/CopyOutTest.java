@@ -192,7 +192,8 @@ class CopyOutTest {
                 .extracting(CorruptDataException::getDamagedBlocks)
                 .containsOnly(damaged);
         assertThatThrownBy(() -> fixture.read(BACKUP, 11, 1)).isInstanceOf(CorruptDataException.class);
-        assertThat(fixture.repairBlocks(fixture.reportedDamage.getLast(), FORK_BLOCKS)).isTrue();
+        assertThat(fixture.repairBlocks(fixture.reportedDamage.getLast(), FORK_BLOCKS))
+                .isTrue();
         checkLayers(fixture);
     }
 

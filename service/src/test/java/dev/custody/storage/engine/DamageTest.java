@@ -57,8 +57,7 @@ class DamageTest {
         fixture.write(2, TestBlocks.createData(11, 1, 9));
         flipBitInMiddleBlock(FileKind.BASE_DATA);
 
-        assertThat(fixture.repairBlocks(expectDamage(CHILD), BLOCKS))
-                .isTrue();
+        assertThat(fixture.repairBlocks(expectDamage(CHILD), BLOCKS)).isTrue();
 
         assertThat(fixture.readVersions(ROOT)).isEqualTo(Map.of(10L, 7L, 11L, 7L, 12L, 7L));
         assertThat(fixture.readVersions(2)).isEqualTo(Map.of(10L, 7L, 11L, 9L, 12L, 7L));

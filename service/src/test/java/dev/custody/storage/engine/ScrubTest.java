@@ -1,6 +1,5 @@
 package dev.custody.storage.engine;
 
-import java.util.UUID;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.storage.engine.StoreFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import dev.custody.storage.StorageOptions;
 import dev.custody.storage.file.FileKind;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class ScrubTest {

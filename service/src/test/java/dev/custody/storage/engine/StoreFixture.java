@@ -1,11 +1,11 @@
 package dev.custody.storage.engine;
 
-import dev.custody.storage.BlockRepair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.storage.BlockRepair;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.GroupStore;

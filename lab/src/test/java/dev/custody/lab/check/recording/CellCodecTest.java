@@ -1,9 +1,9 @@
 package dev.custody.lab.check.recording;
 
-import dev.custody.model.BlockBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.lab.check.history.CellRun;
+import dev.custody.model.BlockBatch;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
