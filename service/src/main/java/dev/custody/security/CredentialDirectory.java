@@ -1,5 +1,7 @@
 package dev.custody.security;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.config.Directories;
 import dev.custody.config.TextFiles;
 import dev.custody.security.CertificateAuthority.Profile;
@@ -77,7 +79,8 @@ public record CredentialDirectory(Path path) {
                     paths.add(holder.directory());
                 }
                 case CredentialRequest.Token token ->
-                    Directories.createDurably(getTokenFile(token.name()).getParent());
+                    Directories.createDurably(
+                            requireNonNull(getTokenFile(token.name()).getParent()));
             }
         }
         paths.addAll(tokens.writeFiles(this::getTokenFile));
@@ -212,7 +215,7 @@ public record CredentialDirectory(Path path) {
                 writer.writeObject(object);
             }
         }
-        Directories.createDurably(file.getParent());
+        Directories.createDurably(requireNonNull(file.getParent()));
         TextFiles.replaceFile(file, text.toString().getBytes(StandardCharsets.UTF_8));
     }
 }
