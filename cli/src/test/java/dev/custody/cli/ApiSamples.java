@@ -1,16 +1,23 @@
 package dev.custody.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.Json;
+import dev.custody.model.Backup;
+import dev.custody.model.Blocks;
 import dev.custody.model.CustodyState;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
+import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.Reprotection;
+import dev.custody.model.ServerSpec;
 import dev.custody.model.WriteRestriction;
 import java.util.List;
 import java.util.Map;
@@ -95,5 +102,30 @@ public final class ApiSamples {
     public static JobView.Result createResult(String groupName, Outcome outcome) {
         RefusalReason reason = outcome == Outcome.REFUSED ? RefusalReason.PEER_UNREACHABLE : null;
         return new JobView.Result(groupName, outcome, reason, null, 1L, "message for " + groupName);
+    }
+
+    /** Returns a copy of north's backup, which has one disk of one block. */
+    public static BackupView createBackup(String backupId, String storedIn) {
+        String groupName = Names.findGroupOfBackup(backupId);
+        var server =
+                new ServerSpec("db", 1, null, Map.of(), Map.of(), List.of(new DiskSpec("data", Blocks.BLOCK_BYTES)));
+        var spec = new GroupSpec(groupName, 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server));
+        var label = new Backup(
+                backupId,
+                groupName,
+                "north",
+                1,
+                List.of(1L),
+                new UUID(0, 1),
+                0,
+                0,
+                "incident",
+                "ann",
+                spec,
+                0,
+                null,
+                Backup.Cause.STAND_DOWN,
+                false);
+        return BackupView.describeBackup(label, storedIn, Map.of());
     }
 }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupSelection;
 import dev.custody.control.Region;
 import dev.custody.control.jobs.JobDefinition;
 import dev.custody.group.rpc.GroupReply;
@@ -15,11 +16,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Resolves selections to the backups that this region stores. */
 record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
-    BackupList listBackups(List<GroupFinder.FoundGroup> groups, BackupSelection selection, Duration timeout) {
+    BackupList listBackups(List<GroupFinder.FoundGroup> groups, Predicate<BackupView> filter, Duration timeout) {
         Map<String, GroupReply.Detail> details = calls.readDetails(
                 groups.stream()
                         .filter(group ->
@@ -34,10 +37,9 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
         List<BackupView> backups = groupNames.stream()
                 .map(details::get)
                 .filter(Objects::nonNull)
-                .flatMap(
-                        detail -> calls.readAllBackups(detail).stream().sorted(Comparator.comparingLong(Backup::epoch)))
-                .map(backup -> BackupView.describeBackup(backup, region.getName()))
-                .filter(selection::matchesBackup)
+                .flatMap(detail -> describeBackups(calls.joinAllPages(detail), region.getName()).stream()
+                        .sorted(Comparator.comparingLong(BackupView::epoch)))
+                .filter(filter)
                 .toList();
         return new BackupList(
                 region.getName(),
@@ -46,22 +48,65 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
     }
 
     /**
-     * Returns a job's row for each selected backup, and a failed one for each group that did not answer. There may be
-     * none, because a client sends one selection to both regions. The empty job then keeps a retry from acting on later backups.
+     * Returns a job's row for each selected backup, and a failed one for each group that did not answer and each match that is
+     * not confirmed. There may be none, because a client sends one selection to both regions. The empty job then keeps a retry from acting on later backups.
      */
     List<JobDefinition.Group> resolveJobRows(BackupSelection selection) {
-        List<GroupFinder.FoundGroup> groups = finder.selectBackupOwnersForJob(selection.selectGroups());
+        Set<String> confirmedIds = selection.confirmedIds();
+        List<GroupFinder.FoundGroup> groups = finder.selectBackupOwnersForJob(omitSelector(selection.selectGroups()));
         Map<String, GroupFinder.FoundGroup> groupsByName =
                 groups.stream().collect(toMap(GroupFinder.FoundGroup::getName, group -> group));
-        BackupList list = listBackups(groups, selection, GroupCalls.COMMAND_TIMEOUT);
+        BackupList list = listBackups(
+                groups,
+                backup ->
+                        selection.matchesBackup(backup) || (confirmedIds != null && confirmedIds.contains(backup.id())),
+                GroupCalls.COMMAND_TIMEOUT);
         return Stream.concat(
                         list.backups().stream()
-                                .map(backup -> createRow(
-                                        backup,
-                                        requireNonNull(groupsByName.get(backup.group()))
-                                                .requireStatus())),
+                                .map(backup -> confirmedIds != null && !confirmedIds.contains(backup.id())
+                                        ? new JobDefinition.Group(backup.group(), null, 0, null, false, backup.id())
+                                        : createRow(
+                                                backup,
+                                                requireNonNull(groupsByName.get(backup.group()))
+                                                        .requireStatus())),
                         list.unavailableGroups().stream().map(name -> new JobDefinition.Group(name, null, 0)))
                 .toList();
+    }
+
+    /** A selector applies to each backup, whose group may not be the one that has its name now. */
+    static GroupSelection omitSelector(GroupSelection groups) {
+        GroupFinder.checkSelection(groups);
+        return new GroupSelection(
+                groups.names(), Map.of(), groups.split(), groups.names().isEmpty() && !groups.split());
+    }
+
+    /** {@code detail} must have all its pages. */
+    static List<BackupView> describeBackups(GroupReply.Detail detail, String regionName) {
+        return detail.backups().stream()
+                .map(backup -> BackupView.describeBackup(backup, regionName, findGroupLabels(backup, detail)))
+                .toList();
+    }
+
+    private static Map<String, String> findGroupLabels(Backup backup, GroupReply.Detail detail) {
+        if (backup.deletedGroup() != null) {
+            return backup.deletedGroup().labels();
+        }
+        // Releases before 0.3.0 recorded no labels at a deletion.
+        boolean isOfEarlierGroup = backup.cause() == Backup.Cause.DELETE_GROUP
+                || detail.history().stream()
+                        .anyMatch(event -> event.action().equals("create") && event.epoch() > backup.epoch());
+        if (isOfEarlierGroup) {
+            return backup.spec().labels();
+        }
+        if (detail.spec() != null) {
+            return detail.spec().labels();
+        }
+        // During a reseed, the region's last spec is in the reseed's backup.
+        return detail.backups().stream()
+                .max(Comparator.comparingLong(Backup::epoch))
+                .orElseThrow()
+                .spec()
+                .labels();
     }
 
     private static JobDefinition.Group createRow(BackupView backup, GroupReply.Status status) {

@@ -11,14 +11,12 @@ import dev.custody.control.Region;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
-import dev.custody.model.Backup;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Names;
 import dev.custody.security.Role;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Listing, showing and downloading divergence backups. */
@@ -44,9 +42,7 @@ final class BackupRoutes {
                         "ignore_missing",
                         "created_by",
                         "empty"),
-                Route.createGet(
-                        "/v1/backups/{id}",
-                        call -> BackupView.describeBackup(getBackup(call.getPathParameter("id")), region.getName())),
+                Route.createGet("/v1/backups/{id}", call -> getBackup(call.getPathParameter("id"))),
                 Route.createGet("/v1/backups/{id}/disks/{disk}/changes", this::listChanges, "offset"),
                 Route.createRawGet(
                         "/v1/backups/{id}/disks/{disk}/content",
@@ -57,17 +53,25 @@ final class BackupRoutes {
     }
 
     private BackupList listBackups(ApiCall call, GroupSelection groups, boolean ignoreMissing) {
-        var filter =
-                new BackupSelection(Set.of(), call.findQueryParameter("created_by"), Map.of(), call.getFlag("empty"));
-        return new BackupFinder(region, finder, calls)
-                .listBackups(finder.selectBackupOwners(groups, ignoreMissing), filter, GroupCalls.QUERY_TIMEOUT);
+        var filter = new BackupSelection(
+                Set.of(), call.findQueryParameter("created_by"), groups.selector(), call.getFlag("empty"));
+        BackupList list = new BackupFinder(region, finder, calls)
+                .listBackups(
+                        finder.selectBackupOwners(BackupFinder.omitSelector(groups), ignoreMissing),
+                        filter::matchesBackup,
+                        GroupCalls.QUERY_TIMEOUT);
+        if (!ignoreMissing && list.backups().isEmpty() && !groups.selector().isEmpty()) {
+            // Throws if no group has the labels either.
+            finder.selectBackupOwners(groups, false);
+        }
+        return list;
     }
 
-    private Backup getBackup(String backupId) {
+    private BackupView getBackup(String backupId) {
         String groupName = Names.findGroupOfBackup(backupId);
-        List<Backup> backups = groupName == null || region.findPlacement(groupName) == null
+        List<BackupView> backups = groupName == null || region.findPlacement(groupName) == null
                 ? List.of()
-                : calls.readAllBackups(calls.readDetail(groupName));
+                : BackupFinder.describeBackups(calls.joinAllPages(calls.readDetail(groupName)), region.getName());
         return backups.stream()
                 .filter(backup -> backup.id().equals(backupId))
                 .findFirst()
@@ -78,7 +82,7 @@ final class BackupRoutes {
     }
 
     private BackupChanges listChanges(ApiCall call) {
-        Backup backup = getBackup(call.getPathParameter("id"));
+        BackupView backup = getBackup(call.getPathParameter("id"));
         Attachment attachment = attachDisk(backup, call.getPathParameter("disk"));
         var request =
                 new GroupRequest.ListBackupChanges(attachment, call.getInteger("offset", 0, attachment.sizeBytes()));
@@ -97,7 +101,7 @@ final class BackupRoutes {
 
     private void serveContent(Context context) throws IOException {
         ApiCall call = new ApiCall(context);
-        Backup backup = getBackup(call.getPathParameter("id"));
+        BackupView backup = getBackup(call.getPathParameter("id"));
         Attachment attachment = attachDisk(backup, call.getPathParameter("disk"));
         long offset = call.getInteger("offset", 0, attachment.sizeBytes());
         boolean skipsLostBlocks = call.getFlag("skip_lost");
@@ -108,7 +112,7 @@ final class BackupRoutes {
                 .writeContent(offset, context.res().getOutputStream());
     }
 
-    private Attachment attachDisk(Backup backup, String diskName) {
+    private Attachment attachDisk(BackupView backup, String diskName) {
         List<String> diskNames =
                 backup.spec().listDisks().stream().map(DiskSpec::name).toList();
         if (!diskNames.contains(diskName)) {

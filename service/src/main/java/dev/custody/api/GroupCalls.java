@@ -107,10 +107,6 @@ final class GroupCalls {
     }
 
     /** Returns the backups of {@code firstPage} and of all later pages, oldest first. */
-    List<Backup> readAllBackups(GroupReply.Detail firstPage) {
-        return joinAllPages(firstPage).backups();
-    }
-
     GroupReply.Detail joinAllPages(GroupReply.Detail firstPage) {
         Map<String, Backup> backupsById = new LinkedHashMap<>();
         Map<String, Long> storedBytesById = new LinkedHashMap<>();

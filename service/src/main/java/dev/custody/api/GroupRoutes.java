@@ -1,7 +1,6 @@
 package dev.custody.api;
 
 import dev.custody.api.model.ApiError;
-import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupDiff;
 import dev.custody.api.model.GroupFile;
@@ -75,9 +74,7 @@ final class GroupRoutes {
                 region.getName(),
                 describeGroup(new GroupFinder.FoundGroup(group.placement(), detail.status())),
                 detail.spec(),
-                detail.backups().stream()
-                        .map(backup -> BackupView.describeBackup(backup, region.getName()))
-                        .toList(),
+                BackupFinder.describeBackups(detail, region.getName()),
                 detail.backupStoredBytes());
     }
 

@@ -17,6 +17,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -117,6 +118,10 @@ final class JobRequests {
             checkRequestId(backups.createdBy());
         }
         GroupFinder.checkSelection(ApiException.validateInput(backups::selectGroups));
+        Set<String> confirmedIds = backups.confirmedIds();
+        if (confirmedIds != null) {
+            ApiException.validateInput(new BackupSelection(confirmedIds, null, Map.of(), false)::selectGroups);
+        }
     }
 
     private static void checkTarget(JobRequest request) {
@@ -138,6 +143,21 @@ final class JobRequests {
         }
         if (target.requirePeerCopy() && action != JobAction.DELETE_BACKUP) {
             throw ApiException.createInvalidRequest("target.require_peer_copy applies only to action delete_backup");
+        }
+        if (target.allCopies() && (action != JobAction.DELETE_BACKUP || target.requirePeerCopy())) {
+            throw ApiException.createInvalidRequest(
+                    "target.all_copies applies only to action delete_backup, without target.require_peer_copy");
+        }
+        if (target.restoreRequestId() != null) {
+            if (action != JobAction.COPY_BACKUP || backupId == null) {
+                throw ApiException.createInvalidRequest(
+                        "target.restore_request_id applies only to action copy_backup with target.backup_id");
+            }
+            checkRequestId(target.restoreRequestId());
+        }
+        if (target.backupInPeer() && !(action == JobAction.RESTORE_IN_PLACE && request.dryRun())) {
+            throw ApiException.createInvalidRequest(
+                    "target.backup_in_peer applies only to a dry run of action restore_in_place");
         }
         if (target.purge() && action != JobAction.DELETE_GROUP) {
             throw ApiException.createInvalidRequest("target.purge applies only to action delete_group");

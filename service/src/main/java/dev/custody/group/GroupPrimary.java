@@ -1,6 +1,6 @@
 package dev.custody.group;
 
-import dev.custody.group.backup.BackupDeletions;
+import dev.custody.group.backup.BackupExpiry;
 import dev.custody.group.backup.CloneBlocks;
 import dev.custody.group.backup.CloneCompletion;
 import dev.custody.group.backup.CloneRequests;
@@ -66,7 +66,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final CloneSource cloneSource;
     private final CloneRequests cloneRequests;
     private final CloneCompletion cloneCompletion;
-    private final BackupDeletions backupDeletions;
+    private final BackupExpiry backupExpiry;
     private final GroupChanges changes;
     private final UnmanagedClientCheck clientCheck;
     private final AutomaticTakeover automaticTakeover;
@@ -108,7 +108,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest, otherGroups);
         this.writer = new DiskWriter(context, lag, cloneRequests);
         this.cloneCompletion = new CloneCompletion(context, cloneBlocks, otherGroups);
-        this.backupDeletions = new BackupDeletions(context, mirror);
+        this.backupExpiry = new BackupExpiry(context);
         this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());
         this.changes = new GroupChanges(context, mirror, servers, cloneSource, clientCheck);
         this.automaticTakeover = new AutomaticTakeover(context, mirror, commands);
@@ -241,7 +241,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         audit.advance();
         cloneSource.advance();
         cloneCompletion.advance();
-        backupDeletions.expireBackups();
+        backupExpiry.advance(nowMillis);
         new StateLimits(context).trimHistory();
         divergence.compareNewBackups(nowMillis);
         digests.releaseIdlePins(nowMillis);

@@ -17,4 +17,5 @@ public record BranchReport(
         @Wire(1) boolean acceptsChunks,
         @Wire(2) List<UUID> sealedSnapshotIds,
         @Wire(3) @Nullable CopyOffer offer,
-        @Wire(4) @Nullable CopyProgress progress) {}
+        @Wire(4) @Nullable CopyProgress progress,
+        @Wire(5) BackupUsage usage) {}

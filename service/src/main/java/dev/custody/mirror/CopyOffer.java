@@ -4,6 +4,7 @@ import dev.custody.model.Backup;
 import dev.custody.model.Wire;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the peer to store a backup, which then crosses as a delta from a snapshot that both regions hold.
@@ -12,6 +13,7 @@ import java.util.UUID;
  * @param reseeded whether a reseed sealed them; the regions' copies may then differ, so none can be the base
  * @param automatic whether no operator waits for the copy, so that it may use spare space only
  * @param dataBytes an upper bound on the delta's data
+ * @param restoreRequestId the receiver's restore in place that needs the copy, if any
  */
 public record CopyOffer(
         @Wire(1) UUID copyId,
@@ -21,4 +23,5 @@ public record CopyOffer(
         @Wire(5) List<UUID> historyIds,
         @Wire(6) boolean reseeded,
         @Wire(7) boolean automatic,
-        @Wire(8) long dataBytes) {}
+        @Wire(8) long dataBytes,
+        @Wire(9) @Nullable String restoreRequestId) {}

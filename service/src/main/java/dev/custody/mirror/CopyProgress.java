@@ -5,12 +5,18 @@ import dev.custody.model.Wire;
 import java.util.List;
 import java.util.UUID;
 
-/** The receiver's answer to a {@link CopyOffer}. {@code lostRanges} are those of a complete copy. */
+/**
+ * The receiver's answer to a {@link CopyOffer}.
+ *
+ * @param lostRanges those of a complete copy
+ * @param offerLogIndex the position in the sender's log at which it made the offer that is answered
+ */
 public record CopyProgress(
         @Wire(1) UUID copyId,
         @Wire(2) State state,
         @Wire(3) long stagedAddress,
-        @Wire(4) List<LostRange> lostRanges) {
+        @Wire(4) List<LostRange> lostRanges,
+        @Wire(5) long offerLogIndex) {
 
     public enum State {
         @Wire(1)
@@ -29,6 +35,9 @@ public record CopyProgress(
         AWAITING_BRANCH,
         /** The label lacks its {@code differingBytes}, which the receiver cannot compute without the fork. */
         @Wire(7)
-        AWAITING_COMPARISON
+        AWAITING_COMPARISON,
+        /** The copy was complete, and has been deleted since. */
+        @Wire(8)
+        DELETED
     }
 }

@@ -2,6 +2,7 @@ package dev.custody.model;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param held whether deletion is refused, and expiry suspended
  * @param replacedBy for a restore in place, the backup that was restored; it takes the fork's place in both sizes
  * @param lostRanges the first ranges that this region is known to have lost
+ * @param hasForkSpec whether {@code spec} is known to equal the fork's; false in the labels of releases before 0.3.0
+ * @param deletedGroup null until the backup's group is deleted
  */
 public record Backup(
         @Wire(1) @Stored("id") String id,
@@ -33,8 +36,13 @@ public record Backup(
         @Wire(14) @Stored("cause") Cause cause,
         @Wire(15) @Stored("held") boolean held,
         @Wire(16) @Stored("replacedBy") @Nullable String replacedBy,
-        @Wire(17) @Stored("lostRanges") List<LostRange> lostRanges) {
+        @Wire(17) @Stored("lostRanges") List<LostRange> lostRanges,
+        @Wire(18) @Stored("hasForkSpec") boolean hasForkSpec,
+        @Wire(19) @Stored("deletedGroup") @Nullable DeletedGroup deletedGroup) {
     public static final Duration DELETED_GROUP_RETENTION = Duration.ofHours(24);
+
+    /** The labels that a group had at its deletion. A later group of the same name has its own. */
+    public record DeletedGroup(@Wire(1) @Stored("labels") Map<String, String> labels) {}
 
     public Backup {
         lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
@@ -73,7 +81,9 @@ public record Backup(
                 cause,
                 held,
                 null,
-                List.of());
+                List.of(),
+                false,
+                null);
     }
 
     /** What ended the state that the backup holds. */
@@ -98,6 +108,14 @@ public record Backup(
         PEER_BRANCH
     }
 
+    /**
+     * Returns whether the backup equals a fork, in its disks and its spec. A restore's or a deletion's backup is compared
+     * with no fork, and can be the last copy of its content whatever its {@code divergedBytes}.
+     */
+    public boolean equalsFork() {
+        return (cause == Cause.STAND_DOWN || cause == Cause.PEER_BRANCH) && divergedBytes == 0 && hasForkSpec;
+    }
+
     public boolean hasExpired(long nowMillis) {
         Long expiryTimeMillis = findExpiryTimeMillis();
         return expiryTimeMillis != null && nowMillis >= expiryTimeMillis;
@@ -109,7 +127,7 @@ public record Backup(
     }
 
     public Backup withState(long newDivergedBytes, @Nullable Long newDifferingBytes, boolean newHeld) {
-        return copyLabel(spec, newDivergedBytes, newDifferingBytes, newHeld, lostRanges);
+        return copyLabel(spec, newDivergedBytes, newDifferingBytes, newHeld, lostRanges, deletedGroup);
     }
 
     private Backup copyLabel(
@@ -117,7 +135,8 @@ public record Backup(
             long newDivergedBytes,
             @Nullable Long newDifferingBytes,
             boolean newHeld,
-            List<LostRange> newLostRanges) {
+            List<LostRange> newLostRanges,
+            @Nullable DeletedGroup newDeletedGroup) {
         return new Backup(
                 id,
                 group,
@@ -135,14 +154,20 @@ public record Backup(
                 cause,
                 newHeld,
                 replacedBy,
-                newLostRanges);
+                newLostRanges,
+                hasForkSpec,
+                newDeletedGroup);
     }
 
     public Backup withLostRanges(List<LostRange> newLostRanges) {
-        return copyLabel(spec, divergedBytes, differingBytes, held, newLostRanges);
+        return copyLabel(spec, divergedBytes, differingBytes, held, newLostRanges, deletedGroup);
     }
 
     public Backup withSpec(GroupSpec newSpec) {
-        return copyLabel(newSpec, divergedBytes, differingBytes, held, lostRanges);
+        return copyLabel(newSpec, divergedBytes, differingBytes, held, lostRanges, deletedGroup);
+    }
+
+    public Backup withDeletedGroup(@Nullable DeletedGroup newDeletedGroup) {
+        return copyLabel(spec, divergedBytes, differingBytes, held, lostRanges, newDeletedGroup);
     }
 }

@@ -10,22 +10,49 @@ import org.jspecify.annotations.Nullable;
  * @param startServers whether a restored group or drill keeps its drivers; otherwise its servers are managed externally
  * @param requirePeerCopy whether a backup may be deleted only while the peer region keeps a complete copy
  * @param purge whether a group is deleted without a backup of its final state
+ * @param allCopies whether the deletion of a backup is one of two that delete it in both regions, so that whatever
+ *     protects the peer's copy refuses it too
+ * @param restoreRequestId the restore in place, in the peer region, for which a backup is copied
+ * @param backupInPeer whether the dry run of a restore in place assumes that the backup is first copied from the peer
  */
 public record JobTarget(
         @Wire(1) @Stored("backupId") @Nullable String backupId,
         @Wire(2) @Stored("newGroup") @Nullable String newGroup,
         @Wire(3) @Stored("startServers") boolean startServers,
         @Wire(4) @Stored("requirePeerCopy") boolean requirePeerCopy,
-        @Wire(5) @Stored("purge") boolean purge) {
+        @Wire(5) @Stored("purge") boolean purge,
+        @Wire(6) @Stored("allCopies") boolean allCopies,
+        @Wire(7) @Stored("restoreRequestId") @Nullable String restoreRequestId,
+        @Wire(8) @Stored("backupInPeer") boolean backupInPeer) {
     public static final JobTarget NONE = new JobTarget(null, null, false);
     public static final JobTarget PURGE = new JobTarget(null, null, false, false, true);
+
+    public static final JobTarget ALL_COPIES = new JobTarget(null, null, false, false, false, true, null, false);
+
+    public JobTarget(
+            @Nullable String backupId,
+            @Nullable String newGroup,
+            boolean startServers,
+            boolean requirePeerCopy,
+            boolean purge) {
+        this(backupId, newGroup, startServers, requirePeerCopy, purge, false, null, false);
+    }
 
     public JobTarget(@Nullable String backupId, @Nullable String newGroup, boolean startServers) {
         this(backupId, newGroup, startServers, false, false);
     }
 
     public JobTarget withBackup(String newBackupId) {
-        return new JobTarget(newBackupId, newGroup, startServers, requirePeerCopy, purge);
+        return new JobTarget(
+                newBackupId, newGroup, startServers, requirePeerCopy, purge, allCopies, restoreRequestId, backupInPeer);
+    }
+
+    public static JobTarget selectBackupForRestore(String backupId, String restoreRequestId) {
+        return new JobTarget(backupId, null, false, false, false, false, restoreRequestId, false);
+    }
+
+    public static JobTarget selectBackupInPeer(String backupId) {
+        return new JobTarget(backupId, null, false, false, false, false, null, true);
     }
 
     public static JobTarget selectBackup(String backupId) {

@@ -89,6 +89,9 @@ public enum RefusalReason {
     @Wire(26)
     @Stored("BLOCKS_LOST")
     BLOCKS_LOST,
+    @Wire(40)
+    @Stored("COPY_IN_PROGRESS")
+    COPY_IN_PROGRESS,
     @Wire(29)
     @Stored("CLIENTS_ATTACHED")
     CLIENTS_ATTACHED;
@@ -98,6 +101,7 @@ public enum RefusalReason {
         return this == PEER_UNREACHABLE
                 || this == LIMIT_EXCEEDED
                 || this == TAKEOVER_PENDING
+                || this == COPY_IN_PROGRESS
                 || this == NOT_PROTECTED
                 || this == CLIENTS_ATTACHED;
     }

@@ -496,7 +496,7 @@ components:
       description: Sends a frame of type 5 for each lost block. Otherwise the first one ends the stream with an error
       schema: {type: boolean}
     CreatedBy: {name: created_by, in: query, description: Only the backups that this request ID made, schema: {type: string}}
-    Empty: {name: empty, in: query, description: Only the backups with no diverged bytes, schema: {type: boolean}}
+    Empty: {name: empty, in: query, description: Only the backups that equal their fork, schema: {type: boolean}}
     BackupId: {name: id, in: path, required: true, schema: {type: string}}
     DiskName: {name: disk, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     AuditGroup: {name: group, in: query, schema: {type: string}}
@@ -591,7 +591,7 @@ components:
              stand_down_in_progress, invalid_spec_change, unknown_driver, servers_not_running,
              not_standby, split_brain_risk, group_exists,
              restore_in_progress, unknown_backup, backup_held, backup_in_use, not_protected, takeover_pending,
-             no_peer_copy, limit_exceeded, blocks_lost, clients_attached]
+             no_peer_copy, limit_exceeded, blocks_lost, copy_in_progress, clients_attached]
     JobAction:
       type: string
       enum: [takeover, release, resync, reseed, failover, pause_mirror, resume_mirror, delete_group, start_drill,
@@ -615,6 +615,17 @@ components:
           type: boolean
         purge:
           description: Makes delete_group keep no backup of the final state
+          type: boolean
+        all_copies:
+          description: >-
+            For a delete_backup that is sent to both regions. It is refused while the backup is being copied, or the peer
+            answers that its copy is held or in use
+          type: boolean
+        restore_request_id:
+          description: For copy_backup, the peer's restore_in_place that will follow. Both regions keep the backup for it
+          type: [string, 'null']
+        backup_in_peer:
+          description: For a dry run of restore_in_place, whether to assume that the backup is first copied from the peer
           type: boolean
     ApiError:
       type: object
@@ -709,13 +720,20 @@ components:
           description: For cause restore_in_place, the backup that was restored, with which both sizes compare this one
           type: [string, 'null']
         expiry_time_millis:
-          description: Null unless the cause is delete_group and the backup is not held
+          description: The earliest time of expiry. Null unless the cause is delete_group and the backup is not held
           type: [integer, 'null']
           format: int64
         lost_ranges:
           description: The first 32 ranges that a read has found lost in this region
           type: array
           items: {$ref: '#/components/schemas/LostRange'}
+        empty:
+          description: Whether the backup is known to equal its fork in disks and spec, and so holds nothing unique
+          type: boolean
+        group_labels:
+          description: The labels that the backup's group has now, or had when it was deleted. A selector matches these
+          type: object
+          additionalProperties: {type: string}
     LostRange:
       type: object
       properties:
@@ -998,7 +1016,11 @@ components:
           description: Labels that the group has now, or had when it was deleted
           type: object
           additionalProperties: {type: string}
-        empty: {type: boolean, description: Only the backups with no diverged bytes}
+        empty: {type: boolean, description: Only the backups that equal their fork in disks and spec}
+        confirmed_ids:
+          description: If not null, a new job acts on exactly these backups, and any other match fails unchanged
+          type: [array, 'null']
+          items: {type: string}
     PlanRow:
       type: object
       additionalProperties: false

@@ -14,12 +14,14 @@ import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
+import dev.custody.model.Outcome;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
@@ -81,9 +83,10 @@ class BackupRoutesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            {'created_by': 'r1', 'empty': true}            | 1
+            {'created_by': 'r1'}                           | 1
+            {'created_by': 'r1', 'empty': true}            | 0
             {'selector': {'id': 'orders.v2'}}              | 1
-            {'created_by': 'r2', 'empty': true}            | 0
+            {'created_by': 'r2'}                           | 0
             {'created_by': 'r1', 'selector': {'id': 'x'}}  | 0
             {'ids': ['orders.v2.e1-0000002b', 'x.e1-0']}   | 0
             """)
@@ -109,6 +112,51 @@ class BackupRoutesTest {
         api.expectError("POST", "/v1/jobs", BULK_JOB.formatted(action, selection), ApiError.Code.INVALID_REQUEST);
 
         assertThat(api.jobStore.listNewestJobs(1)).isEmpty();
+    }
+
+    @Test
+    void actsOnlyOnConfirmedBackups() {
+        JobView job = api.post(
+                "/v1/jobs",
+                BULK_JOB.formatted("delete_backup", "{'created_by': 'r1', 'confirmed_ids': ['other.e1-0000002b']}"),
+                JobView.class);
+
+        assertThat(job.results())
+                .singleElement()
+                .extracting(JobView.Result::backupId, JobView.Result::outcome)
+                .containsExactly(BACKUP_ID, Outcome.FAILED);
+    }
+
+    @Test
+    void selectsBackupOfDeletedGroupByItsLastLabels() {
+        group.backups =
+                List.of(group.backups.getFirst().withDeletedGroup(new Backup.DeletedGroup(Map.of("id", "deleted"))));
+
+        assertThat(countSelectedBackups("deleted")).containsOnly(1);
+        assertThat(countSelectedBackups("orders.v2")).containsOnly(0);
+    }
+
+    @Test
+    void selectsBackupOfGroupThatReseedHasLeftWithoutSpec() {
+        group.spec = null;
+
+        assertThat(countSelectedBackups("orders.v2")).containsOnly(1);
+    }
+
+    /** Returns the counts of a query and of a job. */
+    private List<Integer> countSelectedBackups(String labelValue) {
+        String selection = "{'selector': {'id': '%s'}}".formatted(labelValue);
+        return List.of(
+                api.post("/v1/backups/query?ignore_missing=true", selection, BackupList.class)
+                        .backups()
+                        .size(),
+                api.post(
+                                "/v1/jobs",
+                                "{'request_id': '%s', 'action': 'hold_backup', 'backups': %s}"
+                                        .formatted(labelValue, selection),
+                                JobView.class)
+                        .results()
+                        .size());
     }
 
     @Test

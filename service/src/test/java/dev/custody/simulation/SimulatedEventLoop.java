@@ -3,6 +3,8 @@ package dev.custody.simulation;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -19,11 +21,12 @@ public final class SimulatedEventLoop implements EventLoop {
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
-    private final long monotonicOriginMillis;
+    private long monotonicOriginMillis;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private Duration maxBackgroundDelay = Duration.ofMillis(2);
     private LongSupplier holdCounter = () -> 0;
     private Consumer<Runnable> callbackHolder = _ -> {};
+    private final Map<Class<?>, Duration> timerDelaysByOwner = new HashMap<>();
     private long wallClockOffsetMillis;
     private long resumeMillis = -1;
     private boolean killed;
@@ -78,6 +81,17 @@ public final class SimulatedEventLoop implements EventLoop {
         callbackHolder = holder;
     }
 
+    /** Delays the timers whose task is defined in {@code owner}, as if that class had a long queue of work. */
+    public void delayTimers(Class<?> owner, Duration delay) {
+        timerDelaysByOwner.put(owner, delay);
+    }
+
+    /** Moves both clocks forward, as a long pause does. Timers are unaffected. */
+    public void skipTime(Duration duration) {
+        monotonicOriginMillis += duration.toMillis();
+        stepWallClock(duration);
+    }
+
     /** Moves the wall clock, backwards if {@code step} is negative. The monotonic clock is unaffected. */
     public void stepWallClock(Duration step) {
         wallClockOffsetMillis += step.toMillis();
@@ -93,7 +107,9 @@ public final class SimulatedEventLoop implements EventLoop {
 
     @Override
     public void schedule(Duration delay, Runnable task) {
-        scheduler.schedule(delay, () -> execute(task));
+        scheduler.schedule(
+                delay.plus(timerDelaysByOwner.getOrDefault(task.getClass().getNestHost(), Duration.ZERO)),
+                () -> execute(task));
     }
 
     @Override

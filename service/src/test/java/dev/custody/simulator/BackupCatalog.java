@@ -86,7 +86,8 @@ final class BackupCatalog {
             }
             version = versions.identifyImage(image.join(), "backup " + label.id());
         }
-        Content content = new Content(label.withState(0, null, false).withLostRanges(List.of()), version);
+        Content content = new Content(
+                label.withState(0, null, false).withLostRanges(List.of()).withDeletedGroup(null), version);
         assertThat(content)
                 .as("backup %s in %s", label.id(), site.region().getName())
                 .isEqualTo(contentsById.computeIfAbsent(label.id(), _ -> content));

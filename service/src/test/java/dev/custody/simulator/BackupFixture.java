@@ -3,14 +3,20 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.control.jobs.JobParameters;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
 import dev.custody.model.CommandResult;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
+import dev.custody.simulation.SimulatedEventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** A resolved split in which each side wrote a range of its own. South survived, and north alone holds the backup. */
 final class BackupFixture {
@@ -26,7 +32,12 @@ final class BackupFixture {
     final ModelDisk survivor;
 
     BackupFixture(long seed) {
-        pair = new PairFixture(seed, DISK_BYTES, false);
+        this(seed, false);
+    }
+
+    /** With {@code splitMirroring}, the backup's automatic copy follows. */
+    BackupFixture(long seed, boolean splitMirroring) {
+        pair = new PairFixture(seed, DISK_BYTES, splitMirroring);
         north = pair.north;
         south = pair.south;
         pair.cutLink();
@@ -43,6 +54,40 @@ final class BackupFixture {
 
     JobTarget selectBackup() {
         return JobTarget.selectBackup(backupId);
+    }
+
+    void skipTime(Duration duration) {
+        changeClocks(loop -> loop.skipTime(duration));
+    }
+
+    void changeClocks(Consumer<SimulatedEventLoop> change) {
+        for (Site site : List.of(north, south)) {
+            site.region()
+                    .listNodes()
+                    .forEach(node -> change.accept(node.getProcess().loop()));
+        }
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+    }
+
+    /** Returns the request ID, without waiting. */
+    static String startJob(Site site, JobAction action, JobTarget target) {
+        return site.operator()
+                .submitJob(
+                        new JobParameters(action, action == JobAction.RESTORE_IN_PLACE, GROUP_NAME, target),
+                        site.awaitStatus(GROUP_NAME),
+                        null);
+    }
+
+    static CommandResult awaitResult(Site site, String requestId) {
+        site.awaitJobs();
+        return RegionRecord.getResult(site.region().getJobStore().findJob(requestId));
+    }
+
+    static void applySpec(Site site, GroupSpec spec) {
+        assertThat(site.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false))
+                        .result()
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
     }
 
     static CommandResult completeJob(Site site, JobAction action, JobTarget target) {

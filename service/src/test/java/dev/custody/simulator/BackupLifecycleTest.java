@@ -9,10 +9,12 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.jobs.JobParameters;
+import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.Backup;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
@@ -20,11 +22,13 @@ import dev.custody.model.RefusalReason;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The figures of backups, their conditional deletion, and the backups that a group's deletion makes. */
 final class BackupLifecycleTest {
@@ -107,6 +111,7 @@ final class BackupLifecycleTest {
         assertThat(findLabel(south, unchangedId))
                 .extracting(Backup::divergedBytes, Backup::differingBytes)
                 .containsOnly(0L);
+        assertThat(findLabel(south, unchangedId).equalsFork()).isFalse();
     }
 
     @Test
@@ -151,10 +156,10 @@ final class BackupLifecycleTest {
         completeJob(fixture.south, JobAction.COPY_BACKUP, finalState);
         completeJob(fixture.north, JobAction.HOLD_BACKUP, finalState);
 
-        advanceWallClocks(fixture, Duration.ofHours(24).minusMinutes(2));
+        fixture.skipTime(Duration.ofHours(24).minusMinutes(2));
         assertThat(findLabel(fixture.south, finalStateId)).isNotNull();
 
-        advanceWallClocks(fixture, Duration.ofMinutes(2));
+        fixture.skipTime(Duration.ofMinutes(2));
         assertThat(findLabel(fixture.south, finalStateId)).isNull();
         assertThat(fixture.south.region().listAuditEvents(GROUP_NAME))
                 .anyMatch(event -> event.action().equals("expire_backup"));
@@ -166,16 +171,80 @@ final class BackupLifecycleTest {
         assertThat(completeJob(fixture.north, JobAction.UNHOLD_BACKUP, finalState)
                         .message())
                 .endsWith("will now be deleted");
-        advanceWallClocks(fixture, Duration.ZERO);
+        fixture.skipTime(Duration.ZERO);
         assertThat(fixture.north.awaitDetail(GROUP_NAME).backups())
                 .extracting(Backup::id)
                 .containsExactly(fixture.backupId);
     }
 
-    private static void advanceWallClocks(BackupFixture fixture, Duration step) {
-        for (Site site : List.of(fixture.north, fixture.south)) {
-            site.region().listNodes().forEach(node -> node.getProcess().loop().stepWallClock(step));
+    @Test
+    void comparesBackupThatIsCopiedBackDuringItsComparison() {
+        var fixture = new BackupFixture(1, true);
+        Site north = fixture.north;
+        north.region()
+                .listNodes()
+                .forEach(node -> node.getProcess().loop().delayTimers(ScanQueue.class, Duration.ofSeconds(20)));
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(findLabel(north, fixture.backupId).differingBytes()).isNull();
+
+        completeJob(north, JobAction.DELETE_BACKUP, JobTarget.selectRedundantBackup(fixture.backupId));
+        completeJob(fixture.south, JobAction.COPY_BACKUP, fixture.selectBackup());
+        fixture.pair.scheduler.runFor(Duration.ofMinutes(3));
+
+        assertThat(findLabel(north, fixture.backupId).differingBytes()).isEqualTo(LOSER_BYTES);
+        new ModelDisk(north, GROUP_NAME, fixture.backupId, fixture.backupContent).checkAll();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsUnwrittenBackupAsEmptyOnlyWithSpecOfFork(boolean changesSpec) {
+        var pair = new PairFixture();
+        pair.cutLink();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        if (changesSpec) {
+            BackupFixture.applySpec(
+                    pair.north, replaceLabels(pair.north.awaitDetail(GROUP_NAME).spec(), "changed"));
         }
-        fixture.pair.scheduler.runFor(Duration.ofSeconds(10));
+        pair.link.healPartitions();
+        String backupId =
+                completeJob(pair.north, JobAction.RESYNC, JobTarget.NONE).backupId();
+        completeJob(pair.north, JobAction.COPY_BACKUP, JobTarget.selectBackup(backupId));
+
+        for (Site site : List.of(pair.north, pair.south)) {
+            assertThat(findLabel(site, backupId))
+                    .extracting(Backup::divergedBytes, Backup::equalsFork)
+                    .containsExactly(0L, !changesSpec);
+        }
+    }
+
+    @Test
+    void recordsLabelsOfDeletedGroupInBothRegions() {
+        var fixture = new BackupFixture(1, true);
+        Site south = fixture.south;
+        GroupSpec spec = south.awaitDetail(GROUP_NAME).spec();
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        BackupFixture.applySpec(south, replaceLabels(spec, "prod"));
+        assertThat(findLabel(south, fixture.backupId).deletedGroup()).isNull();
+
+        completeJob(south, JobAction.DELETE_GROUP, JobTarget.NONE);
+        BackupFixture.applySpec(south, replaceLabels(spec, "test"));
+        fixture.pair.awaitMirrored(south, GROUP_NAME);
+        completeJob(south, JobAction.DELETE_GROUP, JobTarget.PURGE);
+
+        for (Site site : List.of(fixture.north, south)) {
+            assertThat(site.awaitDetail(GROUP_NAME).backups())
+                    .extracting(Backup::deletedGroup)
+                    .containsOnly(new Backup.DeletedGroup(Map.of("env", "prod")));
+        }
+    }
+
+    private static GroupSpec replaceLabels(GroupSpec spec, String environment) {
+        return new GroupSpec(
+                spec.name(),
+                spec.priority(),
+                spec.rpoMillis(),
+                spec.rpoPolicy(),
+                Map.of("env", environment),
+                spec.servers());
     }
 }

@@ -4,6 +4,7 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.BranchReport;
 import dev.custody.mirror.ChunkPayload;
 import dev.custody.mirror.CopyOffer;
@@ -84,7 +85,8 @@ final class ReleasedBackupFiguresTest {
                 false);
         String primaryName = pair.findPrimary(pair.north).getName();
 
-        var offer = new CopyOffer(copyId, baseId, label, Layout.create(detail.spec()), List.of(), false, false, 0);
+        var offer =
+                new CopyOffer(copyId, baseId, label, Layout.create(detail.spec()), List.of(), false, false, 0, null);
         var report = new PeerReport(
                 southReport.record(),
                 southReport.protection(),
@@ -98,7 +100,7 @@ final class ReleasedBackupFiguresTest {
                 0,
                 List.of(),
                 List.of(),
-                new BranchReport(false, List.of(), offer, null),
+                new BranchReport(false, List.of(), offer, null, BackupUsage.NONE),
                 List.of(),
                 null,
                 List.of());

@@ -80,7 +80,9 @@ class BackupExporterTest {
                         "north",
                         null,
                         null,
-                        List.of()));
+                        List.of(),
+                        false,
+                        Map.of()));
         node.setHandler(formatContentPath("empty"), _ -> {
             ByteArrayOutputStream stream = new ByteArrayOutputStream();
             new SparseStreamWriter(stream, 1L << 30).writeEnd();

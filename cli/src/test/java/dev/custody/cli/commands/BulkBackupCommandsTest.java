@@ -11,21 +11,15 @@ import dev.custody.api.model.Json;
 import dev.custody.api.model.SparseStreamWriter;
 import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
-import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
-import dev.custody.model.DiskSpec;
-import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
-import dev.custody.model.Names;
 import dev.custody.model.Outcome;
-import dev.custody.model.ServerSpec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,30 +131,7 @@ class BulkBackupCommandsTest {
     }
 
     private BackupView serveBackup(String backupId) {
-        String groupName = Names.findGroupOfBackup(backupId);
-        var server =
-                new ServerSpec("db", 1, null, Map.of(), Map.of(), List.of(new DiskSpec("data", Blocks.BLOCK_BYTES)));
-        var spec = new GroupSpec(groupName, 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server));
-        var backup = new BackupView(
-                backupId,
-                groupName,
-                "north",
-                1,
-                List.of(1L),
-                new UUID(0, 1),
-                0,
-                0,
-                0,
-                null,
-                "incident",
-                "ann",
-                spec,
-                Backup.Cause.STAND_DOWN,
-                false,
-                "north",
-                null,
-                null,
-                List.of());
+        BackupView backup = ApiSamples.createBackup(backupId, "north");
         cluster.north.setHandler("/v1/backups/" + backupId, _ -> backup);
         cluster.north.setHandler("/v1/backups/" + backupId + "/disks/data/content", _ -> {
             ByteArrayOutputStream stream = new ByteArrayOutputStream();

@@ -2,10 +2,13 @@ package dev.custody.api.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.custody.model.Names;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +16,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param createdBy the request ID of the resync, plan, restore or deletion that made them
  * @param selector labels that their group has now, or had when it was deleted
- * @param empty only backups with no diverged bytes
+ * @param empty only backups that equal their fork, in their disks and their spec
+ * @param confirmedIds if not null, a new job acts on exactly these backups, and any other match fails unchanged. A
+ *     retry need not repeat them
  */
 public record BackupSelection(
-        Set<String> ids, @Nullable String createdBy, Map<String, String> selector, boolean empty) {
+        Set<String> ids,
+        @Nullable String createdBy,
+        Map<String, String> selector,
+        boolean empty,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Set<String> confirmedIds) {
+    public BackupSelection(Set<String> ids, @Nullable String createdBy, Map<String, String> selector, boolean empty) {
+        this(ids, createdBy, selector, empty, null);
+    }
+
     public BackupSelection {
         ids = requireNonNullElse(ids, Set.of());
         selector = requireNonNullElse(selector, Map.of());
+    }
+
+    public static BackupSelection selectIds(Collection<String> backupIds) {
+        return new BackupSelection(new TreeSet<>(backupIds), null, Map.of(), false);
+    }
+
+    public BackupSelection withConfirmedIds(Collection<String> backupIds) {
+        return new BackupSelection(ids, createdBy, selector, empty, new TreeSet<>(backupIds));
     }
 
     public boolean hasCriteria() {
@@ -37,11 +58,11 @@ public record BackupSelection(
         return new GroupSelection(groupNames, selector, false, ids.isEmpty() && selector.isEmpty());
     }
 
-    /** Applies the criteria that {@link #selectGroups} does not. */
     public boolean matchesBackup(BackupView backup) {
         return (ids.isEmpty() || ids.contains(backup.id()))
                 && (createdBy == null || createdBy.equals(backup.requestId()))
-                && (!empty || backup.divergedBytes() == 0);
+                && (!empty || backup.empty())
+                && backup.groupLabels().entrySet().containsAll(selector.entrySet());
     }
 
     private static String parseGroupName(@Nullable String backupId) {

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.LostRange;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param differingBytes null until the diverged blocks have been compared with the fork
  * @param storedIn the region that holds this backup or copy; {@code region} is the one whose writes it keeps
+ * @param empty see {@link Backup#equalsFork}
+ * @param groupLabels the labels that the backup's group has now, or had when it was deleted
  * @param spec the group at the seal; {@link GroupSpec#listDisks} lists the backup's disks
  */
 public record BackupView(
@@ -34,7 +38,14 @@ public record BackupView(
         String storedIn,
         @Nullable String replacedBy,
         @Nullable Long expiryTimeMillis,
-        List<LostRange> lostRanges) {
+        List<LostRange> lostRanges,
+        boolean empty,
+        Map<String, String> groupLabels) {
+    /** Orders a backup's copies for reading: by their known losses, and then the original first. */
+    public static final Comparator<BackupView> PREFERRED_FIRST = Comparator.comparingLong((BackupView copy) ->
+                    copy.lostRanges.stream().mapToLong(LostRange::lengthBytes).sum())
+            .thenComparing(copy -> !copy.isOriginal());
+
     @JsonIgnore
     public boolean isOriginal() {
         return storedIn.equals(region);
@@ -60,10 +71,12 @@ public record BackupView(
                 storedIn,
                 replacedBy,
                 expiryTimeMillis,
-                newLostRanges);
+                newLostRanges,
+                empty,
+                groupLabels);
     }
 
-    public static BackupView describeBackup(Backup backup, String regionName) {
+    public static BackupView describeBackup(Backup backup, String regionName, Map<String, String> groupLabels) {
         return new BackupView(
                 backup.id(),
                 backup.group(),
@@ -83,6 +96,8 @@ public record BackupView(
                 regionName,
                 backup.replacedBy(),
                 backup.findExpiryTimeMillis(),
-                backup.lostRanges());
+                backup.lostRanges(),
+                backup.equalsFork(),
+                groupLabels);
     }
 }

@@ -17,8 +17,11 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
                 ? new CommandResult(
                         Outcome.FAILED,
                         null,
-                        "the group's primary did not answer at submission, so nothing was changed; check `custody group show %s`, then submit it with a new request ID"
-                                .formatted(group.name()),
+                        group.backupId() != null
+                                ? "backup %s was not among the confirmed backups, so it was not changed; repeat the command with a new request ID"
+                                        .formatted(group.backupId())
+                                : "the group's primary did not answer at submission, so nothing was changed; check `custody group show %s`, then submit it with a new request ID"
+                                        .formatted(group.name()),
                         0,
                         null,
                         null)

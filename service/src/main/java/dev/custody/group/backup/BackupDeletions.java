@@ -6,13 +6,45 @@ import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
-import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.BackupUsage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Deletes backups on an operator's request, and those of deleted groups when they expire. */
+/** Deletes backups on an operator's request. */
 public record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
+    /** How long the peer refuses to hold or restore its copy after this one is deleted. Its own job arrives meanwhile. */
+    private static final Duration PEER_DELETION_TIMEOUT = Duration.ofSeconds(30);
+
+    /**
+     * Deletes this region's copy as part of a deletion in both regions. The query tells the peer of the deletion, so a
+     * hold or a restore there is either in the answer or refused. Without an answer, the client's dry run in the peer
+     * region is the only check, so that a cut does not prevent freeing space.
+     */
+    public void deleteWithPeerCopy(AttemptRun run, String backupId) {
+        if (!isAllowedWithPeerCopy(run, backupId)) {
+            return;
+        }
+        if (!mirror.mayLinkBeUp()) {
+            logDeletion(run, backupId, "");
+            return;
+        }
+        List<String> deletingIds = run.attempt().dryRun() ? new ArrayList<>() : context.getAllCopiesDeletionIds();
+        deletingIds.add(backupId);
+        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
+            BackupUsage peerUsage =
+                    report == null ? BackupUsage.NONE : report.branch().usage();
+            if (isAllowedWithPeerCopy(run, backupId)
+                    && !run.refuseIfPresent(
+                            new ChangeRules(context).checkPeerBackupDeletion(backupId, peerUsage), null)) {
+                logDeletion(run, backupId, "");
+                context.getLoop().schedule(PEER_DELETION_TIMEOUT, () -> deletingIds.remove(backupId));
+            } else {
+                deletingIds.remove(backupId);
+            }
+        });
+    }
 
     /**
      * A conditional deletion withdraws the backup from this region's reports before it asks the peer. Of two that
@@ -40,19 +72,9 @@ public record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
         });
     }
 
-    /** A backup outlasts its expiry time while a restore or a copy reads it. */
-    public void expireBackups() {
-        GroupState state = context.getProposed();
-        for (StoredBackup backup : state.listBackups()) {
-            String backupId = backup.label().id();
-            if (backup.label().hasExpired(context.getLoop().getWallClockMillis())
-                    && new ChangeRules(context).checkBackupDeletion(backup) == null
-                    && state.getCopies().listOutgoing().stream()
-                            .noneMatch(copy -> copy.backupId().equals(backupId))) {
-                context.propose(new GroupCommand.ExpireBackup(
-                        backupId, context.getLoop().getWallClockMillis()));
-            }
-        }
+    private boolean isAllowedWithPeerCopy(AttemptRun run, String backupId) {
+        return isAllowed(run, backupId)
+                && !run.refuseIfPresent(mirror.getCopyQueue().checkNoCopyInProgress(backupId), null);
     }
 
     private boolean isAllowed(AttemptRun run, String backupId) {

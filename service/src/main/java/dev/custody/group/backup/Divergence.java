@@ -177,9 +177,18 @@ public final class Divergence {
         };
         Runnable retryAfterRepair = () -> context.getLoop().schedule(RETRY_DELAY, () -> isComparingBackup = false);
         context.startScan(() -> {
-            isComparingBackup = context.getCommitted().findBackup(backup.label().id()) != null;
+            // A backup that is deleted and copied back has the same ID and other layers.
+            isComparingBackup =
+                    hasSameLayers(context.getCommitted(), backup) && hasSameLayers(context.getProposed(), backup);
             return isComparingBackup && runStep(comparison, backup.layerId(), logResult, retryAfterRepair);
         });
+    }
+
+    private static boolean hasSameLayers(GroupState state, StoredBackup backup) {
+        StoredBackup current = state.findBackup(backup.label().id());
+        return current != null
+                && current.layerId() == backup.layerId()
+                && current.forkLayerId() == backup.forkLayerId();
     }
 
     private boolean runStep(LayerComparison comparison, long layerId, Runnable onFinished, Runnable onCorruption) {

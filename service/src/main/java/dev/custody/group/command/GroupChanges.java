@@ -9,6 +9,7 @@ import dev.custody.group.backup.CloneSource;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.BackupLosses;
+import dev.custody.group.primary.BackupRetention;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
@@ -21,6 +22,7 @@ import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
@@ -55,8 +57,12 @@ public final class GroupChanges {
     }
 
     public void runChange(AttemptRun run, JobTarget target, boolean force) {
+        if (target.backupInPeer()) {
+            previewRestoreAfterCopy(run, requireNonNull(target.backupId()), force);
+            return;
+        }
         String backupId = target.backupId();
-        if (!isAllowed(run, () -> backupId == null ? null : rules.checkBackupExists(backupId))
+        if (!isAllowed(run, () -> backupId == null ? null : checkBackup(run.action(), backupId))
                 || !isAllowed(run, () -> new StateLimits(context).checkChange(run.action()))) {
             return;
         }
@@ -68,13 +74,13 @@ public final class GroupChanges {
             case START_DRILL -> clones.startDrill(run, target);
             case HOLD_BACKUP -> setHold(run, getBackup(target), true);
             case UNHOLD_BACKUP -> setHold(run, getBackup(target), false);
-            case DELETE_BACKUP ->
-                new BackupDeletions(context, mirror)
-                        .deleteBackup(run, requireNonNull(backupId), target.requirePeerCopy());
+            case DELETE_BACKUP -> deleteBackup(run, requireNonNull(backupId), target);
             case KEEP_BRANCH -> keepBranch(run);
-            case COPY_BACKUP -> copyBackup(run, requireNonNull(backupId));
+            case COPY_BACKUP -> copyBackup(run, requireNonNull(backupId), target.restoreRequestId());
             case RESTORE_IN_PLACE -> {
                 StoredBackup backup = getBackup(target);
+                new BackupRetention(context)
+                        .pinForAttempt(run.attempt(), backup.label().id());
                 // The first check avoids stopping the managed servers for a restore that will be refused.
                 runUnlessSplit(
                         run,
@@ -104,10 +110,60 @@ public final class GroupChanges {
         }
     }
 
-    private void copyBackup(AttemptRun run, String backupId) {
+    private void previewRestoreAfterCopy(AttemptRun run, String backupId, boolean force) {
+        var limits = new StateLimits(context);
+        Supplier<@Nullable Refusal> check = () -> Stream.of(
+                        limits.checkChange(run.action()),
+                        rules.checkOwnership(run.attempt().expectedEpoch()),
+                        limits.checkCopyAndRestore())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        runUnlessSplit(
+                run,
+                () -> runWithoutUnmanagedClients(run, force, check, () -> {
+                    if (isAllowed(run, check)) {
+                        run.finish(
+                                createDone("backup %s is copied from %s, and then restored"
+                                        .formatted(
+                                                backupId, context.getRegions().peerRegion())),
+                                GroupCommand.CloseAttempt::new);
+                    }
+                }));
+    }
+
+    private void deleteBackup(AttemptRun run, String backupId, JobTarget target) {
+        var deletions = new BackupDeletions(context, mirror);
+        if (target.allCopies()) {
+            deletions.deleteWithPeerCopy(run, backupId);
+        } else {
+            deletions.deleteBackup(run, backupId, target.requirePeerCopy());
+        }
+    }
+
+    /** A hold or a restore that exists already makes the peer refuse its deletion. */
+    private @Nullable Refusal checkBackup(JobAction action, String backupId) {
+        Refusal refusal = rules.checkBackupExists(backupId);
+        if (refusal != null
+                || action == JobAction.DELETE_BACKUP
+                || !mirror.isPeerReachable()
+                || rules.checkBackupDeletion(
+                                requireNonNull(context.getProposed().findBackup(backupId)))
+                        != null) {
+            return refusal;
+        }
+        return rules.checkBackupNotBeingDeleted(backupId);
+    }
+
+    private void copyBackup(AttemptRun run, String backupId, @Nullable String restoreRequestId) {
         mirror.runAfterContactAttempt(() -> {
-            if (isAllowed(run, () -> rules.checkBackupExists(backupId))) {
-                mirror.getCopyQueue().copyBackup(run, backupId);
+            if (isAllowed(run, () -> rules.checkBackupExists(backupId))
+                    && (restoreRequestId == null
+                            || isAllowed(
+                                    run,
+                                    () -> rules.checkBackupHasDisks(
+                                            requireNonNull(context.getProposed().findBackup(backupId)))))) {
+                mirror.getCopyQueue().copyBackup(run, backupId, restoreRequestId);
             }
         });
     }
@@ -137,14 +193,15 @@ public final class GroupChanges {
 
     private void setHold(AttemptRun run, StoredBackup backup, boolean held) {
         String backupId = backup.label().id();
-        Backup label = backup.label();
-        Backup unheldLabel = label.withState(label.divergedBytes(), label.differingBytes(), false);
-        String unheldText = unheldLabel.hasExpired(context.getLoop().getWallClockMillis())
+        String unheldText = new BackupRetention(context).isDueToExpire(backup.label())
                 ? "not held; it has expired, and will now be deleted"
                 : "not held";
         run.finish(
                 createDone("backup %s is %s".formatted(backupId, held ? "held" : unheldText)),
                 entry -> new GroupCommand.SetHold(entry, backupId, held));
+        if (!run.attempt().dryRun()) {
+            mirror.getCopyQueue().recordHoldChange();
+        }
     }
 
     /** A drill exists in one region only, so its peer is not asked. */

@@ -2,7 +2,10 @@ package dev.custody.group.delta;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.custody.PeerRecord;
+import dev.custody.custody.Refusal;
 import dev.custody.group.primary.AttemptRun;
+import dev.custody.group.primary.BackupRetention;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
@@ -45,14 +48,43 @@ public final class CopyQueue {
     /** A seal's copy waits for the job's other stand-downs. An offer is never withdrawn, which would discard its progress. */
     private boolean isOfferDeferred;
 
+    /** No hold has changed after this log index. A copy ends only when the peer has answered an offer from there on. */
+    private long holdLogIndex;
+
     public CopyQueue(PrimaryContext context, PeerChannel channel, TransferScheduler transfers, BranchBudget budget) {
         this.context = context;
         this.channel = channel;
         this.budget = budget;
         this.slot = new TransferSlot(transfers, channel);
+        this.holdLogIndex = context.getProposed().getLogIndex();
     }
 
-    public void copyBackup(AttemptRun run, String backupId) {
+    /** Call it after a hold's entry is proposed. */
+    public void recordHoldChange() {
+        holdLogIndex = context.getProposed().getLogIndex();
+    }
+
+    /**
+     * A deletion cannot recall the chunks that are in flight, and the peer would keep its branch of the backup's history
+     * as a backup of its own.
+     */
+    public @Nullable Refusal checkNoCopyInProgress(String backupId) {
+        GroupState state = context.getProposed();
+        PeerRecord peer = state.getCustody().peer();
+        boolean isInProgress = state.getCopies().listOutgoing(backupId).stream()
+                .anyMatch(copy -> !copy.isAutomatic()
+                        || (copy.equals(findCurrentCopy()) && !isAutomaticCopyRefused)
+                        || (peer != null && copy.history().findSnapshot(peer.branchSnapshotId()) != null));
+        return isInProgress
+                ? context.getRules()
+                        .refuse(
+                                RefusalReason.COPY_IN_PROGRESS,
+                                "backup " + backupId
+                                        + " is still being copied to {peer}. Next: repeat this command later, or delete only this copy with --region {local}, after which {peer} keeps what has arrived of a split as a peer_branch backup")
+                : null;
+    }
+
+    public void copyBackup(AttemptRun run, String backupId, @Nullable String restoreRequestId) {
         if (!run.refuseIfPresent(new ChangeRules(context).checkBackupCopy(channel.findReachablePeer() != null), null)) {
             long epoch = context.getProposed().getCustody().current().epoch();
             String message = "copying backup %s to %s"
@@ -64,20 +96,18 @@ public final class CopyQueue {
                             ? CommandResults.createDone(message, epoch)
                             : CommandResults.createRunning(message, epoch),
                     entry -> new GroupCommand.BeginOutgoingCopy(
-                            entry, createCopy(entry.requestId(), backupId, history)));
+                            entry, createCopy(entry.requestId(), backupId, history, restoreRequestId)));
         }
     }
 
     /** Ends the copies of a backup that is about to be deleted. */
     public void cancelCopies(String backupId) {
-        for (BackupCopies.Outgoing copy : context.getProposed().getCopies().listOutgoing()) {
-            if (copy.backupId().equals(backupId)) {
-                finishCopy(
-                        copy,
-                        Outcome.FAILED,
-                        null,
-                        "backup %s was deleted before its copy was complete".formatted(backupId));
-            }
+        for (BackupCopies.Outgoing copy : context.getProposed().getCopies().listOutgoing(backupId)) {
+            finishCopy(
+                    copy,
+                    Outcome.FAILED,
+                    null,
+                    "backup %s was deleted before its copy was complete".formatted(backupId));
         }
     }
 
@@ -101,7 +131,8 @@ public final class CopyQueue {
                 copy.history().reseeded(),
                 copy.isAutomatic(),
                 ChangeSize.estimateChanges(context.getLayers(), copy.baseLayerId(), backup.layerId())
-                        .dataBytes());
+                        .dataBytes(),
+                copy.restoreRequestId());
     }
 
     public void advance(long nowMillis, @Nullable PeerReport report) {
@@ -122,7 +153,7 @@ public final class CopyQueue {
         switch (progress.state()) {
             case STAGING -> sendBackup(copy, progress.stagedAddress(), peerNode);
             case AWAITING_BRANCH -> sendBranchDelta(copy, report, peerNode);
-            case COMPLETE -> completeCopy(copy, progress.lostRanges());
+            case COMPLETE, DELETED -> completeCopy(copy, progress);
             case UNUSABLE_BASE -> changeBase(copy);
             case NO_SPACE, LIMIT_EXCEEDED -> handleRefusal(copy, progress.state());
             case AWAITING_COMPARISON -> slot.closeTransfer();
@@ -177,8 +208,11 @@ public final class CopyQueue {
                     .deductStagedBytes(report.stagedBytes());
         } else if (requireNonNull(slot.findTransfer()).isBlockedByDamage()) {
             // Only the backup's own delta records lost blocks in the label.
-            replaceCopy(
-                    createCopy(copy.requestId(), copy.backupId(), copy.history().withoutSnapshot(target)));
+            replaceCopy(createCopy(
+                    copy.requestId(),
+                    copy.backupId(),
+                    copy.history().withoutSnapshot(target),
+                    copy.restoreRequestId()));
         }
     }
 
@@ -199,7 +233,7 @@ public final class CopyQueue {
     private void changeBase(BackupCopies.Outgoing copy) {
         slot.closeTransfer();
         if (!chooseBase(copy.history()).snapshot().id().equals(copy.baseSnapshotId())) {
-            replaceCopy(createCopy(copy.requestId(), copy.backupId(), copy.history()));
+            replaceCopy(createCopy(copy.requestId(), copy.backupId(), copy.history(), copy.restoreRequestId()));
         }
     }
 
@@ -230,11 +264,28 @@ public final class CopyQueue {
         }
     }
 
-    private void completeCopy(BackupCopies.Outgoing copy, List<LostRange> lostRanges) {
+    private void completeCopy(BackupCopies.Outgoing copy, CopyProgress progress) {
         slot.completeTransfer();
+        if (progress.offerLogIndex() < holdLogIndex) {
+            channel.verifyContact();
+            return;
+        }
+        // The automatic copy that this one has overtaken would bring the backup back after its deletion.
+        context.getProposed().getCopies().listOutgoing(copy.backupId()).stream()
+                .filter(other -> other.isAutomatic() && !other.equals(copy))
+                .forEach(other -> context.propose(new GroupCommand.EndAutomaticCopy(other.backupId())));
+        new BackupRetention(context).postponeExpiry(copy.backupId());
+        List<LostRange> lostRanges = progress.lostRanges();
         String message = "backup %s is stored in %s too"
                 .formatted(copy.backupId(), context.getRegions().peerRegion());
-        if (lostRanges.isEmpty()) {
+        if (progress.state() == CopyProgress.State.DELETED) {
+            finishCopy(
+                    copy,
+                    Outcome.FAILED,
+                    null,
+                    "backup %s was copied, and then deleted in %s"
+                            .formatted(copy.backupId(), context.getRegions().peerRegion()));
+        } else if (lostRanges.isEmpty()) {
             finishCopy(copy, Outcome.DONE, null, message);
         } else {
             finishCopy(
@@ -250,6 +301,7 @@ public final class CopyQueue {
             BackupCopies.Outgoing copy, Outcome outcome, @Nullable RefusalReason reason, String message) {
         slot.closeTransfer();
         if (copy.isAutomatic()) {
+            isAutomaticCopyRefused = false;
             context.propose(new GroupCommand.EndAutomaticCopy(copy.backupId()));
             return;
         }
@@ -261,10 +313,17 @@ public final class CopyQueue {
                         .withResult(result, context.getLoop().getWallClockMillis())));
     }
 
-    private BackupCopies.Outgoing createCopy(String requestId, String backupId, BackupCopies.SealedHistory history) {
+    private BackupCopies.Outgoing createCopy(
+            String requestId, String backupId, BackupCopies.SealedHistory history, @Nullable String restoreRequestId) {
         Retained base = chooseBase(history);
         return new BackupCopies.Outgoing(
-                requestId, backupId, context.generateId(), base.snapshot().id(), base.layerId(), history);
+                requestId,
+                backupId,
+                context.generateId(),
+                base.snapshot().id(),
+                base.layerId(),
+                history,
+                restoreRequestId);
     }
 
     private Retained chooseBase(BackupCopies.SealedHistory history) {

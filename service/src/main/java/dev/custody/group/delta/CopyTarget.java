@@ -3,6 +3,7 @@ package dev.custody.group.delta;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.primary.BackupLosses;
+import dev.custody.group.primary.BackupRetention;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.StateLimits;
@@ -39,6 +40,7 @@ final class CopyTarget implements ChunkReceiver.Target {
     private final BranchBudget budget;
     private final BooleanSupplier canBranchGrow;
     private @Nullable CopyOffer offer;
+    private long offerLogIndex;
     private @Nullable State refusal;
 
     CopyTarget(PrimaryContext context, PeerChannel channel, BranchBudget budget, BooleanSupplier canBranchGrow) {
@@ -48,11 +50,15 @@ final class CopyTarget implements ChunkReceiver.Target {
         this.canBranchGrow = canBranchGrow;
     }
 
-    void handleOffer(@Nullable CopyOffer newOffer) {
+    void handleOffer(@Nullable CopyOffer newOffer, long newOfferLogIndex) {
         offer = newOffer;
+        offerLogIndex = newOfferLogIndex;
         refusal = newOffer == null ? null : acceptOffer(newOffer);
         if (newOffer == null && context.getProposed().getCopies().getIncoming() != null) {
             context.propose(new GroupCommand.DiscardIncomingCopy());
+        }
+        if (newOffer == null && context.getProposed().getCopies().hasArrivals()) {
+            context.propose(new GroupCommand.ForgetArrivals());
         }
     }
 
@@ -64,16 +70,23 @@ final class CopyTarget implements ChunkReceiver.Target {
         }
         StoredBackup stored = context.getCommitted().findBackup(offer.label().id());
         if (stored != null) {
-            return new CopyProgress(
-                    offer.copyId(), State.COMPLETE, 0, stored.label().lostRanges());
+            boolean isSettled = !lacksHoldChange(context.getCommitted(), offer)
+                    && findUnpinnedRestore(context.getCommitted(), offer) == null;
+            return isSettled
+                    ? new CopyProgress(
+                            offer.copyId(), State.COMPLETE, 0, stored.label().lostRanges(), offerLogIndex)
+                    : null;
+        }
+        if (hasArrived(context.getCommitted(), offer)) {
+            return new CopyProgress(offer.copyId(), State.DELETED, 0, List.of(), offerLogIndex);
         }
         if (refusal != null) {
-            return new CopyProgress(offer.copyId(), refusal, 0, List.of());
+            return new CopyProgress(offer.copyId(), refusal, 0, List.of(), offerLogIndex);
         }
         BackupCopies.Incoming incoming = context.getCommitted().getCopies().findIncoming(offer.copyId());
         return incoming == null
                 ? null
-                : new CopyProgress(offer.copyId(), State.STAGING, incoming.endAddress(), List.of());
+                : new CopyProgress(offer.copyId(), State.STAGING, incoming.endAddress(), List.of(), offerLogIndex);
     }
 
     void advance() {
@@ -128,7 +141,8 @@ final class CopyTarget implements ChunkReceiver.Target {
                 chunk.endAddress(),
                 context.getLoop().getWallClockMillis(),
                 lostRanges.isEmpty() ? null : lostRanges,
-                held);
+                held,
+                true);
     }
 
     @Override
@@ -140,6 +154,10 @@ final class CopyTarget implements ChunkReceiver.Target {
     private @Nullable State acceptOffer(CopyOffer current) {
         GroupState state = context.getProposed();
         if (state.findBackup(current.label().id()) != null) {
+            settleCopy(current);
+            return null;
+        }
+        if (hasArrived(state, current)) {
             return null;
         }
         boolean hasBegun = state.getCopies().findIncoming(current.copyId()) != null;
@@ -158,6 +176,39 @@ final class CopyTarget implements ChunkReceiver.Target {
             return State.NO_SPACE;
         }
         return hasBegun ? null : beginCopy(current);
+    }
+
+    /** Logs what a complete copy needs before its sender may end it. */
+    private void settleCopy(CopyOffer current) {
+        String backupId = current.label().id();
+        if (lacksHoldChange(context.getProposed(), current)) {
+            context.propose(new GroupCommand.InheritHold(
+                    backupId, current.label().held(), context.getLoop().getWallClockMillis()));
+        }
+        String restoreRequestId = findUnpinnedRestore(context.getProposed(), current);
+        if (restoreRequestId != null) {
+            new BackupRetention(context).pinForExpectedRestore(restoreRequestId, backupId);
+        }
+    }
+
+    /** Only an operator's later copy, which has another ID, stores a deleted copy again. */
+    private static boolean hasArrived(GroupState state, CopyOffer current) {
+        BackupCopies.Arrival arrival =
+                state.getCopies().findArrival(current.label().id());
+        return arrival != null && (current.automatic() || arrival.copyId().equals(current.copyId()));
+    }
+
+    private static boolean lacksHoldChange(GroupState state, CopyOffer current) {
+        String backupId = current.label().id();
+        return hasArrived(state, current)
+                && requireNonNull(state.getCopies().findArrival(backupId)).inheritsHold()
+                && requireNonNull(state.findBackup(backupId)).label().held()
+                        != current.label().held();
+    }
+
+    private static @Nullable String findUnpinnedRestore(GroupState state, CopyOffer current) {
+        String requestId = current.restoreRequestId();
+        return requestId != null && BackupRetention.needsPin(state, requestId) ? requestId : null;
     }
 
     private @Nullable State beginCopy(CopyOffer current) {

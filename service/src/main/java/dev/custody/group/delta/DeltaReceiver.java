@@ -56,7 +56,8 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
         PeerBranch branch = context.getCommitted().getBranch();
         peerDivergedBytes = report.unmirroredBytes()
                 + (branch.findSnapshot() == null ? 0 : branch.estimateDataBytes(context.getLayers()));
-        copyTarget.handleOffer(report.branch().offer());
+        context.setPeerBackupUsage(report.branch().usage());
+        copyTarget.handleOffer(report.branch().offer(), report.record().logIndex());
     }
 
     public @Nullable CopyProgress describeCopyProgress() {

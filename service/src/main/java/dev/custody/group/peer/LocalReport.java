@@ -2,9 +2,11 @@ package dev.custody.group.peer;
 
 import dev.custody.custody.CustodyRecord;
 import dev.custody.group.delta.DeltaReceiver;
+import dev.custody.group.primary.BackupRetention;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.state.GroupState;
+import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.BranchReport;
 import dev.custody.mirror.CopyOffer;
 import dev.custody.mirror.CopyProgress;
@@ -33,7 +35,8 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
             boolean hasBranchSnapshot,
             @Nullable UUID offeredCopyId,
             @Nullable Backup offeredLabel,
-            CopyProgress.@Nullable State incomingCopyState) {}
+            CopyProgress.@Nullable State incomingCopyState,
+            BackupUsage backupUsage) {}
 
     Announcement buildAnnouncement() {
         GroupState state = context.getCommitted();
@@ -48,7 +51,8 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 state.getBranch().findSnapshot() != null,
                 offer == null ? null : offer.copyId(),
                 offer == null ? null : offer.label(),
-                progress == null ? null : progress.state());
+                progress == null ? null : progress.state(),
+                new BackupRetention(context).describeUsage());
     }
 
     PeerReport buildReport() {
@@ -76,7 +80,8 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                         receiver.canBranchGrow(state),
                         state.getCopies().listSealedSnapshotIds(),
                         mirror.getCopyQueue().buildOffer(),
-                        receiver.describeCopyProgress()),
+                        receiver.describeCopyProgress(),
+                        new BackupRetention(context).describeUsage()),
                 context.getLog().listEntryNodes(),
                 mirror.getSender().describeBacklog(LagControl.computeMaxStartAgeMillis(state)),
                 state.getCustody().current().isStandby()

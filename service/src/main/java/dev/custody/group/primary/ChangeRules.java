@@ -6,6 +6,7 @@ import dev.custody.custody.RegionCustody;
 import dev.custody.group.state.CloneOrigin;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.PeerReport;
 import dev.custody.model.Backup;
 import dev.custody.model.Names;
@@ -175,6 +176,13 @@ public record ChangeRules(PrimaryContext context) {
                     RefusalReason.BACKUP_HELD,
                     "backup " + backupId + " is held. Next: custody backup unhold " + backupId);
         }
+        String restoreRequestId = new BackupRetention(context).findRestoreRequestId(backupId);
+        if (restoreRequestId != null) {
+            return refuse(
+                    RefusalReason.BACKUP_IN_USE,
+                    "the restore with request ID %s needs backup %s. Next: repeat this command after it has ended"
+                            .formatted(restoreRequestId, backupId));
+        }
         return context.getProposed().getBackups().listClones().stream()
                 .filter(clone -> clone.backupId().equals(backupId))
                 .findFirst()
@@ -183,6 +191,30 @@ public record ChangeRules(PrimaryContext context) {
                         "group %1$s is still being copied from backup %2$s. Next: custody group wait %1$s --for protected"
                                 .formatted(clone.groupName(), backupId)))
                 .orElse(null);
+    }
+
+    /** Checks that nothing protects the peer's copy of a backup that is to be deleted in both regions. */
+    public @Nullable Refusal checkPeerBackupDeletion(String backupId, BackupUsage peerUsage) {
+        if (peerUsage.heldIds().contains(backupId)) {
+            return refuse(
+                    RefusalReason.BACKUP_HELD,
+                    "backup " + backupId + " is held in {peer}. Next: custody backup unhold " + backupId);
+        }
+        return peerUsage.usedIds().contains(backupId)
+                ? refuse(
+                        RefusalReason.BACKUP_IN_USE,
+                        "a restore in {peer} needs backup " + backupId
+                                + ". Next: repeat this command after it has ended")
+                : null;
+    }
+
+    /** The peer may already have deleted its copy, in the belief that nothing protects this one. */
+    public @Nullable Refusal checkBackupNotBeingDeleted(String backupId) {
+        return context.getPeerBackupUsage().deletingIds().contains(backupId)
+                ? refuse(
+                        RefusalReason.UNKNOWN_BACKUP,
+                        "backup " + backupId + " is being deleted in both regions. Next: custody backup list {group}")
+                : null;
     }
 
     /** {@code report} is the peer's fresh answer, or null. */

@@ -8,6 +8,7 @@ import dev.custody.group.state.CommandCodec;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
@@ -47,6 +48,8 @@ public final class PrimaryContext {
     private final AdmissionQueue chunkQueue;
 
     private final List<String> pendingDeletionIds = new ArrayList<>();
+    private final List<String> allCopiesDeletionIds = new ArrayList<>();
+    private BackupUsage peerBackupUsage = BackupUsage.NONE;
     private boolean stopped;
     private boolean isRepairExpected;
 
@@ -125,6 +128,20 @@ public final class PrimaryContext {
     /** Returns one backup ID for each deletion that awaits the peer's answer. Such a deletion ends with the term. */
     public List<String> getPendingDeletionIds() {
         return pendingDeletionIds;
+    }
+
+    /** Returns the list that is reported as {@link BackupUsage#deletingIds}. */
+    public List<String> getAllCopiesDeletionIds() {
+        return allCopiesDeletionIds;
+    }
+
+    /** Returns that of the peer's last report in this term. */
+    public BackupUsage getPeerBackupUsage() {
+        return peerBackupUsage;
+    }
+
+    public void setPeerBackupUsage(BackupUsage usage) {
+        peerBackupUsage = usage;
     }
 
     StateBudget getStateBudget() {

@@ -50,6 +50,11 @@ public record StateLimits(PrimaryContext context) {
         return checkBackups(MAX_BACKUP_COUNT, MAX_STATE_BYTES);
     }
 
+    /** Checks that there is room for a copy, and then for the backup that its restore makes. */
+    public @Nullable Refusal checkCopyAndRestore() {
+        return checkBackups(MAX_BACKUP_COUNT - 1, MAX_STATE_BYTES);
+    }
+
     public @Nullable Refusal checkIncomingCopy(GroupSpec spec) {
         Refusal refusal = checkNewBackup();
         return refusal != null ? refusal : checkNewSpec(spec);

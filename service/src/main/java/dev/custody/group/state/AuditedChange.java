@@ -53,6 +53,12 @@ public record AuditedChange(
                                 "%s no longer retains its branch, which is now backup %s"
                                         .formatted(keep.peerRegion(), keep.backupId()));
             case GroupCommand.SetHold hold -> describeResult(hold.request());
+            case GroupCommand.InheritHold hold ->
+                describeAutomaticChange(
+                        hold.held() ? "hold_backup" : "unhold_backup",
+                        hold.timeMillis(),
+                        "the copy of backup %s is %s, like its original"
+                                .formatted(hold.backupId(), hold.held() ? "held" : "not held"));
             case GroupCommand.SetPaused pause -> describeResult(pause.request());
             case GroupCommand.ObservePeer observation ->
                 before.state() == after.state()
@@ -82,6 +88,10 @@ public record AuditedChange(
                     GroupCommand.RecordComparison _,
                     GroupCommand.ResetComparison _,
                     GroupCommand.RecordLostRanges _,
+                    GroupCommand.PinBackup _,
+                    GroupCommand.UnpinBackup _,
+                    GroupCommand.SetRetention _,
+                    GroupCommand.ForgetArrivals _,
                     GroupCommand.BeginOutgoingCopy _,
                     GroupCommand.RebaseOutgoingCopy _,
                     GroupCommand.BeginIncomingCopy _,

@@ -57,14 +57,18 @@ public final class BackupCopies {
         }
     }
 
-    /** {@code copyId} changes with the base, so that the receiver never mixes chunks against two bases. */
+    /**
+     * @param copyId changes with the base, so that the receiver never mixes chunks against two bases
+     * @param restoreRequestId the peer's restore in place that needs the copy, if any
+     */
     public record Outgoing(
             @Stored("requestId") String requestId,
             @Stored("backupId") String backupId,
             @Stored("copyId") UUID copyId,
             @Stored("baseSnapshotId") UUID baseSnapshotId,
             @Stored("baseLayerId") long baseLayerId,
-            @Stored("history") SealedHistory history) {
+            @Stored("history") SealedHistory history,
+            @Stored("restoreRequestId") @Nullable String restoreRequestId) {
 
         public Outgoing {
             history = Objects.requireNonNullElse(history, SealedHistory.NONE);
@@ -83,6 +87,19 @@ public final class BackupCopies {
             @Stored("endAddress") long endAddress,
             @Stored("timeMillis") long timeMillis,
             @Stored("automatic") boolean automatic) {}
+
+    /**
+     * A complete incoming copy that its sender may still offer. It outlives the backup, so that a deleted copy is not sent
+     * again.
+     *
+     * @param inheritsHold false once an operator has held or unheld this copy itself
+     */
+    public record Arrival(
+            @Stored("copyId") UUID copyId,
+            @Stored("inheritsHold") boolean inheritsHold) {}
+
+    @Stored("arrivalsByBackupId")
+    private final Map<String, Arrival> arrivalsByBackupId = new LinkedHashMap<>();
 
     @Stored("outgoingByRequestId")
     private final Map<String, Outgoing> outgoingByRequestId = new LinkedHashMap<>();
@@ -103,6 +120,35 @@ public final class BackupCopies {
         return incoming != null && incoming.copyId().equals(copyId) ? incoming : null;
     }
 
+    public @Nullable Arrival findArrival(String backupId) {
+        return arrivalsByBackupId.get(backupId);
+    }
+
+    public boolean hasArrivals() {
+        return !arrivalsByBackupId.isEmpty();
+    }
+
+    public List<Outgoing> listOutgoing(String backupId) {
+        return outgoingByRequestId.values().stream()
+                .filter(copy -> copy.backupId().equals(backupId))
+                .toList();
+    }
+
+    void stopInheritingHold(String backupId) {
+        arrivalsByBackupId.computeIfPresent(backupId, (_, arrival) -> new Arrival(arrival.copyId(), false));
+    }
+
+    void recordGroupDeletion(Backup.DeletedGroup group) {
+        if (incoming != null) {
+            incoming = new Incoming(
+                    incoming.copyId(),
+                    incoming.backup().withDeletedGroup(group),
+                    incoming.endAddress(),
+                    incoming.timeMillis(),
+                    incoming.automatic());
+        }
+    }
+
     public SealedHistory findHistory(String backupId) {
         Outgoing copy = outgoingByRequestId.get(formatAutomaticKey(backupId));
         return copy == null ? SealedHistory.NONE : copy.history();
@@ -118,7 +164,7 @@ public final class BackupCopies {
     void queueAutomaticCopy(String backupId, UUID copyId, Retained base, SealedHistory history) {
         String key = formatAutomaticKey(backupId);
         outgoingByRequestId.put(
-                key, new Outgoing(key, backupId, copyId, base.snapshot().id(), base.layerId(), history));
+                key, new Outgoing(key, backupId, copyId, base.snapshot().id(), base.layerId(), history, null));
     }
 
     void collectLayerIds(Set<Long> layerIds) {
@@ -156,6 +202,8 @@ public final class BackupCopies {
             }
             case GroupCommand.StageCopyChunk chunk -> stageChunk(chunk, state.getBackups(), branch, editor);
             case GroupCommand.DiscardIncomingCopy _ -> incoming = null;
+            case GroupCommand.InheritHold hold -> state.getBackups().setHold(hold.backupId(), hold.held());
+            case GroupCommand.ForgetArrivals _ -> arrivalsByBackupId.clear();
         }
     }
 
@@ -193,6 +241,9 @@ public final class BackupCopies {
         if (chunk.endAddress() == Blocks.END_ADDRESS) {
             backups.addBackup(chunk.held() == null ? backup : backup.withHold(chunk.held()));
             branch.closeIfReplacedBy(backup.label().id());
+            if (chunk.recordsArrival()) {
+                arrivalsByBackupId.put(backup.label().id(), new Arrival(current.copyId(), true));
+            }
             incoming = null;
         }
     }

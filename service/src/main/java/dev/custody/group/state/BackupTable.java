@@ -27,6 +27,24 @@ public final class BackupTable {
             @Stored("startServers") boolean startServers,
             @Stored("created") boolean created) {}
 
+    /**
+     * Keeps a backup for one attempt of a restore in place.
+     *
+     * @param attemptNumber 0, like {@code term}, for a restore that has yet to follow the backup's copy
+     */
+    public record Pin(
+            @Stored("requestId") String requestId,
+            @Stored("attemptNumber") int attemptNumber,
+            @Stored("term") long term,
+            @Stored("backupId") String backupId,
+            @Stored("timeMillis") long timeMillis) {}
+
+    @Stored("pinsByRequestId")
+    private final Map<String, Pin> pinsByRequestId = new LinkedHashMap<>();
+
+    @Stored("retentionMillisByBackupId")
+    private final Map<String, Long> retentionMillisByBackupId = new LinkedHashMap<>();
+
     @Stored("backups")
     private final Map<String, StoredBackup> backups = new LinkedHashMap<>();
 
@@ -51,6 +69,23 @@ public final class BackupTable {
 
     public @Nullable Clone findClone(String requestId) {
         return clonesByRequestId.get(requestId);
+    }
+
+    public List<Pin> listPins() {
+        return List.copyOf(pinsByRequestId.values());
+    }
+
+    public boolean hasPin(String requestId) {
+        return pinsByRequestId.containsKey(requestId);
+    }
+
+    /** Returns the time that primaries must still count on their monotonic clocks before a deletion's backup may expire. */
+    public long getRetentionMillis(String backupId) {
+        return retentionMillisByBackupId.getOrDefault(backupId, Backup.DELETED_GROUP_RETENTION.toMillis());
+    }
+
+    void recordGroupDeletion(Backup.DeletedGroup group) {
+        backups.replaceAll((_, backup) -> backup.withDeletedGroup(group));
     }
 
     void collectLayerIds(Set<Long> layerIds) {
@@ -83,13 +118,17 @@ public final class BackupTable {
             case GroupCommand.EndClone(String requestId) -> removeClone(requestId);
             case GroupCommand.SetHold(RequestTable.Entry request, String backupId, boolean held) -> {
                 requests.putEntry(request);
-                backups.computeIfPresent(backupId, (_, backup) -> backup.withHold(held));
+                setHold(backupId, held);
             }
             case GroupCommand.DeleteBackup(RequestTable.Entry request, String backupId) -> {
                 requests.putEntry(request);
-                backups.remove(backupId);
+                removeBackup(backupId);
             }
-            case GroupCommand.ExpireBackup expiry -> backups.remove(expiry.backupId());
+            case GroupCommand.ExpireBackup expiry -> removeBackup(expiry.backupId());
+            case GroupCommand.PinBackup(Pin pin) -> pinsByRequestId.put(pin.requestId(), pin);
+            case GroupCommand.UnpinBackup(String requestId) -> pinsByRequestId.remove(requestId);
+            case GroupCommand.SetRetention(String backupId, long retentionMillis) ->
+                retentionMillisByBackupId.put(backupId, retentionMillis);
             case GroupCommand.RecordLostRanges(String backupId, List<LostRange> ranges) ->
                 backups.computeIfPresent(backupId, (_, backup) -> backup.withLostRanges(ranges));
             case GroupCommand.ResetComparison(String backupId) ->
@@ -99,6 +138,15 @@ public final class BackupTable {
             case GroupCommand.RecordComparison(String backupId, long divergedBytes, long differingBytes) ->
                 backups.computeIfPresent(backupId, (_, backup) -> backup.withSizes(divergedBytes, differingBytes));
         }
+    }
+
+    void setHold(String backupId, boolean held) {
+        backups.computeIfPresent(backupId, (_, backup) -> backup.withHold(held));
+    }
+
+    private void removeBackup(String backupId) {
+        backups.remove(backupId);
+        retentionMillisByBackupId.remove(backupId);
     }
 
     private void recordCloneCreation(String requestId, boolean created) {

@@ -179,13 +179,26 @@ public sealed interface GroupCommand {
             @Stored("automatic") boolean automatic)
             implements CopyCommand {}
 
+    /** {@code recordsArrival} is false only in the entries of releases before 0.3.0. */
     @Stored("StageCopyChunk")
     record StageCopyChunk(
             @Stored("endAddress") long endAddress,
             @Stored("timeMillis") long timeMillis,
             @Stored("lostRanges") @Nullable List<LostRange> lostRanges,
-            @Stored("held") @Nullable Boolean held)
+            @Stored("held") @Nullable Boolean held,
+            @Stored("recordsArrival") boolean recordsArrival)
             implements CopyCommand {}
+
+    /** Gives a copy that has arrived the hold that its original has now. */
+    @Stored("InheritHold")
+    record InheritHold(
+            @Stored("backupId") String backupId,
+            @Stored("held") boolean held,
+            @Stored("timeMillis") long timeMillis) implements CopyCommand {}
+
+    /** The peer has ended all its copies. */
+    @Stored("ForgetArrivals")
+    record ForgetArrivals() implements CopyCommand {}
 
     @Stored("DiscardIncomingCopy")
     record DiscardIncomingCopy() implements CopyCommand {}
@@ -337,6 +350,18 @@ public sealed interface GroupCommand {
     record RecordLostRanges(
             @Stored("backupId") String backupId,
             @Stored("ranges") List<LostRange> ranges) implements BackupCommand {}
+
+    @Stored("PinBackup")
+    record PinBackup(@Stored("pin") BackupTable.Pin pin) implements BackupCommand {}
+
+    @Stored("UnpinBackup")
+    record UnpinBackup(@Stored("requestId") String requestId) implements BackupCommand {}
+
+    /** See {@link BackupTable#getRetentionMillis}. */
+    @Stored("SetRetention")
+    record SetRetention(
+            @Stored("backupId") String backupId,
+            @Stored("retentionMillis") long retentionMillis) implements BackupCommand {}
 
     @Stored("ExpireBackup")
     record ExpireBackup(

@@ -12,6 +12,7 @@ import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.model.Backup;
 import dev.custody.model.Cbor;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Stored;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -288,7 +290,12 @@ public final class GroupState {
     public void apply(long index, GroupCommand command, LayerEditor editor) {
         CustodyRecord before = custody.current();
         long previousActiveSinceEpoch = custody.activeSinceEpoch();
+        Layout previousLayout = chain.getLayout();
         applyCommand(index, command, editor);
+        if (!Objects.equals(previousLayout, chain.getLayout())) {
+            recordGroupDeletion(previousLayout);
+            recordGroupDeletion(chain.getLayout());
+        }
         if (strictPolicy.updateSuspension(command, this)) {
             enforcing = false;
         }
@@ -304,6 +311,15 @@ public final class GroupState {
     /** Returns whether writes are paced and held. The strict policy does so outside enforcement too. */
     public boolean holdsObjective() {
         return enforcing || isStrictPolicyInEffect();
+    }
+
+    /** The layout before a change counts too, for the backups that arrived while the group was deleted. */
+    private void recordGroupDeletion(@Nullable Layout layout) {
+        if (layout != null && layout.spec().describesDeletedGroup()) {
+            var group = new Backup.DeletedGroup(layout.spec().labels());
+            backups.recordGroupDeletion(group);
+            copies.recordGroupDeletion(group);
+        }
     }
 
     private void applyCommand(long index, GroupCommand command, LayerEditor editor) {
@@ -337,7 +353,12 @@ public final class GroupState {
             case GroupCommand.FillGap(long timeMillis) -> chain.writeHead(timeMillis, editor);
             case GroupCommand.CloneCommand cloneCommand -> clone.apply(cloneCommand);
             case GroupCommand.BeginClone begin -> beginTransition(editor).applyBeginClone(begin);
-            case GroupCommand.BackupCommand backupCommand -> backups.apply(backupCommand, requests);
+            case GroupCommand.BackupCommand backupCommand -> {
+                backups.apply(backupCommand, requests);
+                if (backupCommand instanceof GroupCommand.SetHold hold) {
+                    copies.stopInheritingHold(hold.backupId());
+                }
+            }
             case GroupCommand.DeleteGroup deletion -> {
                 custody = beginTransition(editor).applyDeletion(deletion);
                 clone.detachOrigin();

@@ -8,6 +8,7 @@ import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Backup;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.LostRange;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
@@ -54,7 +55,9 @@ public record StoredBackup(
                 order.cause(),
                 false,
                 order.replacedBy(),
-                List.of());
+                List.of(),
+                hasSpec(fork, layout.spec()),
+                null);
         return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId());
     }
 
@@ -101,8 +104,24 @@ public record StoredBackup(
                 0,
                 null,
                 Backup.Cause.PEER_BRANCH,
-                false);
+                false,
+                null,
+                List.of(),
+                hasSpec(fork, layout.spec()),
+                null);
         return new StoredBackup(label, layout, newest.layerId(), fork.layerId());
+    }
+
+    private static boolean hasSpec(SnapshotChain.Retained retained, GroupSpec spec) {
+        Layout snapshotLayout = retained.snapshot().layout();
+        return snapshotLayout != null && snapshotLayout.spec().equals(spec);
+    }
+
+    /** Changes nothing if the backup belongs to a group of this name that was deleted earlier. */
+    StoredBackup withDeletedGroup(Backup.DeletedGroup group) {
+        return label.deletedGroup() != null
+                ? this
+                : new StoredBackup(label.withDeletedGroup(group), layout, layerId, forkLayerId);
     }
 
     public StoredBackup withSizes(long divergedBytes, @Nullable Long differingBytes) {

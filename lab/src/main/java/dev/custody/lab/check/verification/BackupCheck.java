@@ -64,6 +64,7 @@ final class BackupCheck {
                 heldIds.remove(backupId);
             } else if (answer.action() == JobAction.DELETE_BACKUP) {
                 expectedIds.remove(backupId);
+                optionalIds.remove(backupId);
                 if (heldIds.remove(backupId)) {
                     record.reportViolation(Promise.KEPT_BACKUP, "a held backup was deleted: %s", answer);
                 }
@@ -76,10 +77,6 @@ final class BackupCheck {
                         && record.listCompletedRequests(JobAction.DELETE_BACKUP).stream()
                                 .anyMatch(deletion -> deletion.region().equals(label.region())))
                 .forEach(label -> optionalIds.add(label.id()));
-        // A requested copy ends after the automatic one, so nothing may recreate it after a deletion.
-        record.listCompletedRequests(JobAction.COPY_BACKUP).stream()
-                .filter(copy -> !copy.region().equals(stored.region()))
-                .forEach(copy -> optionalIds.remove(copy.targetBackupId()));
         optionalIds.retainAll(stored.backupIds());
         expectedIds.addAll(optionalIds);
         if (!expectedIds.equals(new HashSet<>(stored.backupIds()))) {

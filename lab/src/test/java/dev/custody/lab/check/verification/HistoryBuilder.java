@@ -226,7 +226,9 @@ final class HistoryBuilder {
                 cause == Backup.Cause.PEER_BRANCH ? NORTH : labelRegion,
                 null,
                 null,
-                List.of());
+                List.of(),
+                false,
+                Map.of());
     }
 
     void failConnection(String region, String gateway) {

@@ -1,0 +1,124 @@
+package dev.custody.group.primary;
+
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.BackupCopies;
+import dev.custody.group.state.BackupTable;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.RequestTable;
+import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.BackupUsage;
+import dev.custody.model.Backup;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a backup while a restore or a copy needs it. A restore in place from the peer's backup is a copy followed by a
+ * restore: the outgoing copy keeps the original, and the receiver pins its copy before it reports it as complete.
+ */
+public record BackupRetention(PrimaryContext context) {
+    /** A backup outlasts a copy or a restore by this time, so that the next step or a retry still finds it. */
+    private static final Duration EXPIRY_DELAY = Duration.ofHours(1);
+
+    /** Ends a pin whose restore does not reach this primary. */
+    private static final Duration PIN_TIMEOUT = Duration.ofMinutes(10);
+
+    public void pinForAttempt(GroupRequest.Attempt attempt, String backupId) {
+        if (!attempt.dryRun()) {
+            logPin(attempt.requestId(), attempt.number(), context.getLog().getTerm(), backupId);
+        }
+    }
+
+    /** Returns whether {@code state} lacks both a pin for the restore and the restore's result. */
+    public static boolean needsPin(GroupState state, String restoreRequestId) {
+        return !state.getBackups().hasPin(restoreRequestId)
+                && state.getRequests().findEntry(restoreRequestId) == null;
+    }
+
+    public void pinForExpectedRestore(String restoreRequestId, String backupId) {
+        logPin(restoreRequestId, 0, 0, backupId);
+    }
+
+    public void removeEndedPins() {
+        for (BackupTable.Pin pin : context.getProposed().getBackups().listPins()) {
+            if (!isInEffect(pin)) {
+                postponeExpiry(pin.backupId());
+                context.propose(new GroupCommand.UnpinBackup(pin.requestId()));
+            }
+        }
+    }
+
+    /** Call it before the entry that ends a use of the backup is proposed. */
+    public void postponeExpiry(String backupId) {
+        if (context.getProposed().getBackups().getRetentionMillis(backupId) < EXPIRY_DELAY.toMillis()) {
+            context.propose(new GroupCommand.SetRetention(backupId, EXPIRY_DELAY.toMillis()));
+        }
+    }
+
+    /** Returns whether only a hold or a clone can still keep the backup. */
+    public boolean isDueToExpire(Backup label) {
+        GroupState state = context.getProposed();
+        String backupId = label.id();
+        return state.getBackups().getRetentionMillis(backupId) == 0
+                && label.withState(0, null, false).hasExpired(getNowMillis())
+                && state.getBackups().listPins().stream()
+                        .noneMatch(pin -> pin.backupId().equals(backupId))
+                && state.getCopies().listOutgoing(backupId).isEmpty()
+                && state.getCopies().findArrival(backupId) == null
+                && !context.getPeerBackupUsage().usedIds().contains(backupId);
+    }
+
+    /** Returns the request ID of a restore in place, in either region, that needs this region's copy. */
+    @Nullable
+    String findRestoreRequestId(String backupId) {
+        GroupState state = context.getProposed();
+        return Stream.concat(
+                        state.getBackups().listPins().stream()
+                                .filter(pin -> pin.backupId().equals(backupId) && isInEffect(pin))
+                                .map(BackupTable.Pin::requestId),
+                        state.getCopies().listOutgoing(backupId).stream().map(BackupCopies.Outgoing::restoreRequestId))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** A hold or a use counts from its proposal, so that no deletion overtakes it. */
+    public BackupUsage describeUsage() {
+        GroupState state = context.getProposed();
+        BackupTable backups = state.getBackups();
+        return new BackupUsage(
+                Stream.of(context.getCommitted(), state)
+                        .flatMap(version -> version.listBackups().stream())
+                        .map(StoredBackup::label)
+                        .filter(Backup::held)
+                        .map(Backup::id)
+                        .distinct()
+                        .toList(),
+                Stream.concat(
+                                backups.listPins().stream()
+                                        .filter(this::isInEffect)
+                                        .map(BackupTable.Pin::backupId),
+                                backups.listClones().stream().map(BackupTable.Clone::backupId))
+                        .toList(),
+                List.copyOf(context.getAllCopiesDeletionIds()));
+    }
+
+    private boolean isInEffect(BackupTable.Pin pin) {
+        RequestTable.Entry entry = context.getProposed().getRequests().findEntry(pin.requestId());
+        return (entry == null || !entry.answersAttempt(pin.attemptNumber()))
+                && (pin.term() == context.getLog().getTerm()
+                        || getNowMillis() - pin.timeMillis() < PIN_TIMEOUT.toMillis());
+    }
+
+    private void logPin(String requestId, int attemptNumber, long term, String backupId) {
+        context.propose(new GroupCommand.PinBackup(
+                new BackupTable.Pin(requestId, attemptNumber, term, backupId, getNowMillis())));
+    }
+
+    private long getNowMillis() {
+        return context.getLoop().getWallClockMillis();
+    }
+}

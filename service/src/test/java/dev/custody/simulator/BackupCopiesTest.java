@@ -1,0 +1,149 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.BackupFixture.awaitResult;
+import static dev.custody.simulator.BackupFixture.completeJob;
+import static dev.custody.simulator.BackupFixture.findLabel;
+import static dev.custody.simulator.BackupFixture.startJob;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.mirror.CopyProgress;
+import dev.custody.mirror.MirrorMessage;
+import dev.custody.mirror.PeerReport;
+import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import dev.custody.transport.Message;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Holds and deletions of a backup that both regions store, or that is crossing the link. */
+final class BackupCopiesTest {
+    static LongStream listSeeds() {
+        return LongStream.range(0, 24);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void deletesBothCopiesOrNoneDuringConcurrentHold(long seed) {
+        var fixture = new BackupFixture(seed);
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        JobTarget allCopies = JobTarget.ALL_COPIES.withBackup(fixture.backupId);
+
+        startJob(fixture.north, JobAction.DELETE_BACKUP, allCopies);
+        fixture.pair.scheduler.runFor(Duration.ofMillis(seed % 2 * seed * 10));
+        CommandResult hold =
+                awaitResult(fixture.south, startJob(fixture.south, JobAction.HOLD_BACKUP, fixture.selectBackup()));
+        fixture.north.awaitJobs();
+        fixture.south.runJob(GROUP_NAME, JobAction.DELETE_BACKUP, false, allCopies);
+
+        boolean isStored = findLabel(fixture.south, fixture.backupId) != null;
+        assertThat(findLabel(fixture.north, fixture.backupId) != null).isEqualTo(isStored);
+        assertThat(hold.outcome()).isEqualTo(isStored ? Outcome.DONE : Outcome.REFUSED);
+    }
+
+    @Test
+    void refusesDeletionOfAllCopiesThatPeerHolds() {
+        var fixture = new BackupFixture(1);
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        completeJob(fixture.south, JobAction.HOLD_BACKUP, fixture.selectBackup());
+
+        assertThat(tryDeletingAllCopies(fixture.north, fixture.backupId)).isEqualTo(RefusalReason.BACKUP_HELD);
+    }
+
+    @Test
+    void refusesDeletionOfAllCopiesWhileSecondCopyRunsInNewSplit() {
+        var pair = new PairFixture();
+        pair.cutLink();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.writeBytes(pair.north, 8192);
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk chunk
+                && chunk.delta().isBackupCopy());
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        String backupId =
+                completeJob(pair.north, JobAction.RESYNC, JobTarget.NONE).backupId();
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+
+        assertThat(tryDeletingAllCopies(pair.north, backupId)).isEqualTo(RefusalReason.COPY_IN_PROGRESS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesHoldChangeToCopyWhoseArrivalIsUnconfirmed(boolean held) {
+        var fixture = new BackupFixture(1);
+        completeJob(fixture.north, held ? JobAction.UNHOLD_BACKUP : JobAction.HOLD_BACKUP, fixture.selectBackup());
+        fixture.pair.link.setDropFilter(BackupCopiesTest::reportsCompleteCopy);
+        String copyId = startJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        cutLinkAfterArrival(fixture.pair, fixture.backupId);
+
+        completeJob(fixture.north, held ? JobAction.HOLD_BACKUP : JobAction.UNHOLD_BACKUP, fixture.selectBackup());
+        fixture.pair.link.healPartitions();
+
+        assertThat(awaitResult(fixture.north, copyId).outcome()).isEqualTo(Outcome.DONE);
+        assertThat(findLabel(fixture.south, fixture.backupId).held()).isEqualTo(held);
+    }
+
+    @Test
+    void keepsOwnHoldOfCopyWhoseArrivalIsUnconfirmed() {
+        var fixture = new BackupFixture(1);
+        fixture.pair.link.setDropFilter(BackupCopiesTest::reportsCompleteCopy);
+        startJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        cutLinkAfterArrival(fixture.pair, fixture.backupId);
+
+        completeJob(fixture.south, JobAction.HOLD_BACKUP, fixture.selectBackup());
+        fixture.pair.link.healPartitions();
+        fixture.north.awaitJobs();
+
+        assertThat(findLabel(fixture.south, fixture.backupId).held()).isTrue();
+    }
+
+    @Test
+    void copiesDeletedSecondCopyAgainOnlyOnRequest() {
+        var pair = new PairFixture();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.writeBytes(pair.north, 8192);
+        pair.link.setDropFilter(BackupCopiesTest::reportsCompleteCopy);
+        String backupId =
+                completeJob(pair.north, JobAction.RESYNC, JobTarget.NONE).backupId();
+        cutLinkAfterArrival(pair, backupId);
+
+        completeJob(pair.south, JobAction.DELETE_BACKUP, JobTarget.selectBackup(backupId));
+        pair.restartRegion(pair.south, _ -> {});
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(findLabel(pair.south, backupId)).isNull();
+
+        completeJob(pair.north, JobAction.COPY_BACKUP, JobTarget.selectBackup(backupId));
+        assertThat(findLabel(pair.south, backupId)).isNotNull();
+    }
+
+    private static RefusalReason tryDeletingAllCopies(Site site, String backupId) {
+        return site.runJob(GROUP_NAME, JobAction.DELETE_BACKUP, false, JobTarget.ALL_COPIES.withBackup(backupId))
+                .reason();
+    }
+
+    private static void cutLinkAfterArrival(PairFixture pair, String backupId) {
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(findLabel(pair.south, backupId)).isNotNull();
+        pair.cutLink();
+        pair.link.setDropFilter(_ -> false);
+    }
+
+    private static boolean reportsCompleteCopy(Message message) {
+        PeerReport report = switch (message) {
+            case MirrorMessage.CustodyQuery query -> query.report();
+            case MirrorMessage.CustodyAnswer answer -> answer.report();
+            default -> null;
+        };
+        CopyProgress progress = report == null ? null : report.branch().progress();
+        return progress != null && progress.state() == CopyProgress.State.COMPLETE;
+    }
+}
