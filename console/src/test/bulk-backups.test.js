@@ -57,11 +57,69 @@ testPage('holds, copies and deletes the selected backups of both regions', 'back
 
   await cluster.runCommand('backup', 'hold', billingId, '--region=south');
   await waitForText(findRow(page, 'billing'), 'Held in south');
-  await runAction(page, 'Delete', 'Done for only 2 of 3 backup copies:', 'delete 2');
+  await runAction(page, 'Delete', 'Done for only 2 of 4 backup copies:', 'delete 2');
   assert.deepEqual(await listBackups(), ['billing north', 'billing south held']);
   await waitForText(page, '1 of 1 backup');
   await saveScreenshots(page, 'bulk-backups');
 });
+
+testPage('deletes both copies after a hold is removed under the dialog', 'backups', async (page) => {
+  const backupId = await createCopiedBackup('orders');
+  await cluster.runCommand('backup', 'hold', backupId, '--region=north');
+  await waitForText(findRow(page, 'orders'), 'Held in north');
+  await openDeletion(page, 'orders');
+  await waitForText(page.getByRole('dialog'), 'would be refused now');
+  await cluster.runCommand('backup', 'unhold', backupId);
+  await findButton(page, 'Check again').click();
+  await waitForText(page.getByRole('dialog'), 'would accept this');
+  await submitAction(page, 'Delete');
+  await waitForText(page.getByLabel('Outcome', { exact: true }), 'Done:');
+  assert.deepEqual(await listBackups(), ['billing north', 'billing south held']);
+});
+
+testPage('deletes nothing after a copy is held under the dialog during a cut', 'backups', async (page) => {
+  const backupId = await createCopiedBackup('idle');
+  await waitForText(findRow(page, 'idle'), /north, south/);
+  await openDeletion(page, 'idle');
+  await waitForText(page.getByRole('dialog'), 'would accept this for 2 backup copies');
+  await cluster.runLocalCommand('link', 'cut');
+  await cluster.runCommand('backup', 'hold', backupId, '--region=north');
+  await submitAction(page, 'Delete');
+  await waitForText(page.getByRole('dialog'), 'Nothing is deleted while only one copy');
+  assert.deepEqual(await listBackups(), ['billing north', 'billing south held', 'idle north held', 'idle south']);
+});
+
+testPage('refuses bulk actions while a region is silent', 'backups', async (page) => {
+  await cluster.killNodes('south-1', 'south-2', 'south-3');
+  await page.reload();
+  await page.getByLabel('Select all 2 matching').check();
+  for (const label of ['Delete', 'Hold', 'Remove hold']) {
+    await findButton(page, `${label}…`).click();
+    await waitForText(page.getByRole('dialog'), 'The check failed.');
+    assert.ok(await page.getByRole('dialog').getByRole('button', { name: label, exact: true }).isDisabled());
+    await findButton(page, 'Cancel').click();
+  }
+});
+
+/** Returns the ID of north's new backup, once south stores it too. @param {string} group */
+async function createCopiedBackup(group) {
+  await cluster.runCommand('failover', group, '--to=north', '--yes');
+  const backupId = await cluster.createBackup(group);
+  await cluster.runCommand('backup', 'copy', backupId, '--to=south');
+  return backupId;
+}
+
+/** @param {Page} page @param {string} group */
+async function openDeletion(page, group) {
+  await findRow(page, group).getByRole('checkbox').check();
+  await findButton(page, 'Delete…').click();
+  await page.getByLabel('Type delete 1 to confirm').fill('delete 1');
+}
+
+/** @param {Page} page @param {string} label */
+function submitAction(page, label) {
+  return page.getByRole('dialog').getByRole('button', { name: label, exact: true }).click();
+}
 
 /** South stands down for billing, and north for the others. Nobody writes to idle. */
 async function createBackups() {
@@ -76,7 +134,7 @@ async function runAction(page, label, expectedOutcome, confirmationText) {
   if (confirmationText) {
     await page.getByLabel(`Type ${confirmationText} to confirm`).fill(confirmationText);
   }
-  await page.getByRole('dialog').getByRole('button', { name: label, exact: true }).click();
+  await submitAction(page, label);
   await waitForText(page.getByLabel('Outcome', { exact: true }), expectedOutcome);
 }
 

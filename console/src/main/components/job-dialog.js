@@ -2,6 +2,7 @@ import { h } from 'preact';
 import { useLayoutEffect, useMemo, useRef, useState } from 'preact/hooks';
 import { useOperation, useQuery } from '../api/hooks.js';
 import { getClient } from '../api/session.js';
+import { mayLeaveCopy } from '../model/backups.js';
 import { formatCount } from '../model/format.js';
 import { ErrorNotice, Notice } from './basics.js';
 import { readValue } from './filters.js';
@@ -23,7 +24,7 @@ import { ResultTable } from './job-tables.js';
  */
 
 /**
- * A job acts on groups in one region, or on backups in each region that stores one.
+ * A job acts on groups in one region, or on backups: a copy where each is listed first, and any other action in both regions.
  * @typedef {JobDescription & ({region: string, groupNames: string[]} | {backups: Schema<'BackupView'>[]})} JobProposal
  */
 
@@ -44,9 +45,10 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   const [checkCount, setCheckCount] = useState(0);
   const requestId = useMemo(() => crypto.randomUUID(), [newGroupName, checkCount]);
   const noun = 'backups' in proposal ? 'backup copy' : 'group';
-  const scopes = listScopes(proposal);
+  const scopes = listScopes(proposal, session);
   const regionText = scopes.map((scope) => scope.region).join(' and ');
   const needsName = proposal.action === 'restore_as_group';
+  const deletesAllCopies = 'backups' in proposal && proposal.action === 'delete_backup';
 
   /** @param {JobScope} scope @param {boolean} dryRun */
   const submitJob = ({ region, names }, dryRun) =>
@@ -54,7 +56,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       request_id: requestId,
       action: proposal.action,
       ...('backups' in proposal
-        ? { backups: { ids: names, created_by: null, selector: {}, empty: false } }
+        ? { backups: { ids: names, created_by: null, selector: {}, empty: false, confirmed_ids: null } }
         : { groups: { names, selector: {}, split: false, all: false } }),
       target: {
         backup_id: proposal.backupId ?? null,
@@ -62,13 +64,17 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         start_servers: false,
         require_peer_copy: proposal.requiresPeerCopy ?? false,
         purge: false,
+        all_copies: deletesAllCopies,
+        restore_request_id: null,
+        backup_in_peer: false,
       },
       dry_run: dryRun,
     });
   const isNameMissing = needsName && newGroupName === '';
-  const check = useQuery(requestId, async () =>
-    isNameMissing ? null : Promise.all(scopes.map((scope) => submitJob(scope, true))),
-  );
+  /** @param {boolean} dryRun */
+  const submitJobs = (dryRun) => Promise.all(scopes.map((scope) => submitJob(scope, dryRun)));
+  const check = useQuery(requestId, async () => (isNameMissing ? null : submitJobs(true)));
+  const submittedRequestId = useRef('');
   const checkedJobs = check.data ?? [];
   const acceptedCount = checkedJobs.flatMap((job) => job.results).filter(({ outcome }) => outcome === 'done').length;
   const refusals = [...checkedJobs.flatMap((job) => job.results), ...listMissingBackups(proposal, checkedJobs)].filter(
@@ -86,13 +92,20 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       [check.error !== null, 'Nothing can be submitted until the check succeeds.'],
       [check.data === null, 'Checking…'],
       [acceptedCount === 0, `${regionText} would accept this for no ${noun}.`],
+      [deletesAllCopies && mayLeaveCopy(checkedJobs), 'Nothing is deleted while only one copy of a backup could be.'],
       [typedText.trim() !== (proposal.confirmationText ?? ''), `Enter exactly “${proposal.confirmationText}” above.`],
     ];
     return conditions.find(([isBlocking]) => isBlocking)?.[1] ?? null;
   }
 
   async function runJob() {
-    const jobs = await Promise.all(scopes.map((scope) => submitJob(scope, false)));
+    // The check may be minutes old, and the regions cannot ask each other while the link is down.
+    if (deletesAllCopies && submittedRequestId.current !== requestId && mayLeaveCopy(await submitJobs(true))) {
+      setCheckCount(checkCount + 1);
+      return;
+    }
+    submittedRequestId.current = requestId;
+    const jobs = await submitJobs(false);
     onSubmit({
       title: proposal.title,
       noun,
@@ -171,10 +184,14 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   );
 }
 
-/** @param {JobProposal} proposal @returns {JobScope[]} */
-function listScopes(proposal) {
+/** @param {JobProposal} proposal @param {import('../api/session.js').Session} session @returns {JobScope[]} */
+function listScopes(proposal, session) {
   if (!('backups' in proposal)) {
     return [{ region: proposal.region, names: proposal.groupNames }];
+  }
+  if (proposal.action !== 'copy_backup') {
+    // Each region finds its copies itself, because the page's list may be old or lack a region.
+    return session.clients.map(({ region }) => ({ region, names: proposal.backups.map((backup) => backup.id) }));
   }
   return [...new Set(proposal.backups.map((backup) => backup.stored_in))].map((region) => ({
     region,
@@ -187,23 +204,20 @@ function listScopes(proposal) {
  * @param {JobProposal} proposal @param {Schema<'JobView'>[]} jobs @returns {Schema<'JobView.Result'>[]}
  */
 function listMissingBackups(proposal, jobs) {
-  return jobs.flatMap(({ region, results }) => {
-    const foundIds = new Set(results.map((result) => result.backup_id));
-    const unavailableGroups = new Set(results.filter((result) => !result.backup_id).map((result) => result.group));
-    return ('backups' in proposal ? proposal.backups : [])
-      .filter(
-        (backup) => backup.stored_in === region && !foundIds.has(backup.id) && !unavailableGroups.has(backup.group),
-      )
-      .map(({ id, group }) => ({
-        group,
-        outcome: 'refused',
-        reason: 'unknown_backup',
-        backup_id: id,
-        epoch: null,
-        message: `${region} no longer stores backup ${id}`,
-        downtime_seconds: null,
-      }));
-  });
+  const results = jobs.flatMap((job) => job.results);
+  const foundIds = new Set(results.map((result) => result.backup_id));
+  const unavailableGroups = new Set(results.filter((result) => !result.backup_id).map((result) => result.group));
+  return ('backups' in proposal && jobs.length > 0 ? proposal.backups : [])
+    .filter((backup) => !foundIds.has(backup.id) && !unavailableGroups.has(backup.group))
+    .map(({ id, group, stored_in: region }) => ({
+      group,
+      outcome: 'refused',
+      reason: 'unknown_backup',
+      backup_id: id,
+      epoch: null,
+      message: `${region} no longer stores backup ${id}`,
+      downtime_seconds: null,
+    }));
 }
 
 /** @param {{label: string, disabled: boolean, onChange: (value: string) => void}} props */

@@ -15,3 +15,18 @@ export function mergeBackups(views) {
 export function listHeldCopies(backup) {
   return backup.copies.filter((copy) => copy.held);
 }
+
+/**
+ * Returns whether a deletion could remove one copy of a backup and leave the other, or one that is crossing the link.
+ * @param {Schema<'JobView'>[]} jobs its dry run in each region
+ */
+export function mayLeaveCopy(jobs) {
+  const results = jobs.flatMap((job) => job.results);
+  const doneResults = results.filter((result) => result.outcome === 'done');
+  const doneIds = new Set(doneResults.map((result) => result.backup_id));
+  const doneGroups = new Set(doneResults.map((result) => result.group));
+  return results.some(
+    ({ outcome, reason, group, backup_id: id }) =>
+      outcome !== 'done' && (reason === 'copy_in_progress' || (id ? doneIds.has(id) : doneGroups.has(group))),
+  );
+}

@@ -1,5 +1,4 @@
 import { h } from 'preact';
-import { listHeldCopies } from '../model/backups.js';
 import { sumBy } from '../model/collections.js';
 import { formatBytes, formatCount, formatNumber } from '../model/format.js';
 
@@ -37,17 +36,16 @@ export function BulkActions({ selected, allBackups, onPropose }) {
 function listProposals(backups) {
   const countText = formatCount(backups.length, 'backup');
   const divergedText = formatBytes(sumBy(backups, (backup) => backup.diverged_bytes));
-  const copies = backups.flatMap((backup) => backup.copies);
   return [
     {
-      backups: copies,
+      backups,
       action: 'hold_backup',
       submitLabel: 'Hold',
       title: `Hold ${countText}`,
       description: 'They can neither be deleted nor expire until the hold is removed.',
     },
     {
-      backups: copies,
+      backups,
       action: 'unhold_backup',
       submitLabel: 'Remove hold',
       title: `Remove the hold from ${countText}`,
@@ -61,8 +59,7 @@ function listProposals(backups) {
       description: 'Only what that region lacks is sent, as background traffic.',
     },
     {
-      // A hold on either copy guards both: only that copy is submitted, and is refused.
-      backups: backups.flatMap((backup) => listHeldCopies(backup)[0] ?? backup.copies),
+      backups,
       action: 'delete_backup',
       submitLabel: 'Delete',
       title: `Delete ${countText}`,

@@ -30,7 +30,7 @@ export function BackupsPage({ session }) {
     backup.region,
     backup.request_id,
     ...formatLabels(backup.spec.labels),
-  ]).filter((backup) => [ANY, backup.diverged_bytes === 0 ? EMPTY : NOT_EMPTY].includes(content));
+  ]).filter((backup) => [ANY, backup.empty ? EMPTY : NOT_EMPTY].includes(content));
   const selection = useSelection(rows, `${content}/${filterText}`);
   return h(
     Page,
