@@ -164,13 +164,13 @@ public final class ClusterClient {
         return new GroupListing(groups, source);
     }
 
-    /** Returns the backup's label by the name of a region that holds it, preferring the original to a copy. */
+    /** Returns the backup's label by the name of a region that holds it, preferring one without known losses, and then the original. */
     public Map.Entry<String, BackupView> locateBackup(String backupId) {
         return findInRegions("backup " + backupId, client -> client.findBackup(backupId))
                 .responses()
                 .entrySet()
                 .stream()
-                .max(Comparator.comparing(entry -> entry.getValue().isOriginal()))
+                .min(Map.Entry.comparingByValue(BackupView.PREFERRED_FIRST))
                 .orElseThrow();
     }
 

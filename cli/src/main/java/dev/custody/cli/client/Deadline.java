@@ -38,7 +38,7 @@ public final class Deadline {
     }
 
     /** Sleeps for {@code duration}, or until the deadline. */
-    void sleepFor(Duration duration) {
+    public void sleepFor(Duration duration) {
         try {
             Thread.sleep(limitDuration(duration));
         } catch (InterruptedException exception) {

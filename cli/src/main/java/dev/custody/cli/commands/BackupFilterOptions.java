@@ -16,7 +16,7 @@ final class BackupFilterOptions {
             description = "Select the backups that one resync, plan or other request made.")
     private @Nullable String createdBy;
 
-    @Option(names = "--empty", description = "Select the backups with no diverged bytes.")
+    @Option(names = "--empty", description = "Select the backups that equal their fork, in disks and spec.")
     private boolean empty;
 
     BackupSelection createSelection(Collection<String> ids, Map<String, String> selector) {

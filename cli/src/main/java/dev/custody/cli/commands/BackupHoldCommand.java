@@ -17,7 +17,6 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,12 +55,13 @@ abstract class BackupHoldCommand extends BulkBackupCommand {
                 .filter(entry -> entry.getValue() == 1)
                 .map(Map.Entry::getKey)
                 .collect(toSet());
-        Set<String> missedIds =
-                singleCopyIds.isEmpty() ? Set.of() : listPartlyHeldIds(regions, selectIds(singleCopyIds));
+        Set<String> missedIds = singleCopyIds.isEmpty()
+                ? Set.of()
+                : listPartlyHeldIds(regions, BackupSelection.selectIds(singleCopyIds));
         if (missedIds.isEmpty()) {
             return ExitCode.DONE;
         }
-        BackupSelection selection = selectIds(missedIds);
+        BackupSelection selection = BackupSelection.selectIds(missedIds);
         var order = new JobRunner.Order(
                 UUID.randomUUID().toString(), job.action(), selection.selectGroups(), false, false, JobTarget.NONE);
         output.printProgress("request_id %s covers the copies that arrived meanwhile".formatted(order.requestId()));
@@ -76,10 +76,6 @@ abstract class BackupHoldCommand extends BulkBackupCommand {
                 .filter(MergedBackup::isPartlyHeld)
                 .map(backup -> backup.label().id())
                 .collect(toSet());
-    }
-
-    private static BackupSelection selectIds(Set<String> backupIds) {
-        return new BackupSelection(new TreeSet<>(backupIds), null, Map.of(), false);
     }
 
     @Command(name = "hold", description = "Refuse to delete backups until they are unheld.")

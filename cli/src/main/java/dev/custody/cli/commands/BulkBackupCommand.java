@@ -2,7 +2,6 @@ package dev.custody.cli.commands;
 
 import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.JobView;
-import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
@@ -24,39 +23,35 @@ abstract class BulkBackupCommand extends BackupJobCommand {
         return selectionOptions.ids.getFirst();
     }
 
-    /** Throws if the job must not run on {@code backupIds}, which has one entry for each stored copy. Returns whether it asked the operator. */
-    boolean approveBackups(ClusterClient regions, List<String> backupIds) {
-        return false;
-    }
-
     /** Sends the selection to each of {@code regions}, after a dry run, so that an unknown ID or an empty match changes nothing. */
     final int runOnSelection(ClusterClient regions, JobAction action, FollowUp followUp) {
         BackupSelection selection = selectionOptions.requireSelection();
         JobRunner.Order order = createOrder(action, selection.selectGroups(), false, JobTarget.NONE)
                 .withBackups(selection);
         return reportErrors(regions.listRegions(), order, () -> {
-            RegionResponses<JobView> previews = reportFailures(previewJobs(regions, order));
-            previews.responses().forEach((regionName, job) -> reportUnavailableGroups(regionName, job.results()));
-            List<String> backupIds = listBackupIds(previews);
-            selectionOptions.checkMatches(backupIds, previews);
+            RegionResponses<JobView> previews = previewJobs(regions, order);
+            reportGaps(previews);
+            selectionOptions.checkMatches(listBackupIds(previews), previews);
             ClusterClient answeredRegions = regions.restrictToAnsweredRegions(previews);
-            if (approveBackups(answeredRegions, backupIds)
-                    && !backupIds.equals(listBackupIds(previewJobs(answeredRegions, order)))) {
-                throw new CommandException(
-                        "the selection changed after it was shown; nothing was changed. Run the command again");
-            }
             int exitCode = runAndReport(answeredRegions.listRegions(), order, getDeadline(), followUp);
             return exitCode == ExitCode.DONE && !previews.failures().isEmpty() ? ExitCode.INCOMPLETE : exitCode;
         });
     }
 
-    private RegionResponses<JobView> previewJobs(ClusterClient regions, JobRunner.Order order) {
+    /** Reports the regions and groups that did not answer. */
+    final void reportGaps(RegionResponses<JobView> previews) {
+        reportFailures(previews)
+                .responses()
+                .forEach((regionName, job) -> reportUnavailableGroups(regionName, job.results()));
+    }
+
+    final RegionResponses<JobView> previewJobs(ClusterClient regions, JobRunner.Order order) {
         Deadline deadline = getDeadline();
         return regions.queryRegions(
                 region -> new JobRunner(region, deadline, output::printWarning).submitJob(order.asDryRun()));
     }
 
-    private static List<String> listBackupIds(RegionResponses<JobView> previews) {
+    static List<String> listBackupIds(RegionResponses<JobView> previews) {
         return previews.responses().values().stream()
                 .flatMap(job -> job.results().stream())
                 .map(JobView.Result::backupId)

@@ -46,8 +46,6 @@ class BackupUseIT {
                 .hasToString("[{\"offset_bytes\":0,\"length_bytes\":%d},{\"offset_bytes\":%d,\"length_bytes\":4096}]"
                         .formatted(DIVERGED_BYTES, FAR_OFFSET));
 
-        // This job ends after the automatic copy, which would repeat if north learned of its end after the deletion.
-        CLUSTER.runCustody("backup", "copy", backupId, "--to", SOUTH).assertSuccess();
         CLUSTER.runCustody("backup", "delete", backupId, "--region", SOUTH, "--yes")
                 .assertSuccess();
         long linkBytes = countBytesSentByNorth();
@@ -116,6 +114,13 @@ class BackupUseIT {
             refusal.assertExitCode(ExitCode.REFUSED);
             assertThat(refusal.stdout()).contains("clients_attached", clientAddress);
             assertContent(SOUTH, "attached/data", survivorContent);
+
+            CLUSTER.runCustody("backup", "delete", backupId, "--region", SOUTH, "--yes")
+                    .assertSuccess();
+            assertRefused("clients_attached", "backup", "restore", backupId, "--in-place", "--dry-run", "--json");
+            assertRefused("clients_attached", "backup", "restore", backupId, "--in-place", "--yes", "--json");
+            assertThat(CLUSTER.runCustodyJson("backup", "show", backupId).required("copies"))
+                    .hasSize(1);
             CLUSTER.runCustody("backup", "restore", backupId, "--in-place", "--force", "--yes")
                     .assertSuccess();
             assertContent(SOUTH, "attached/data", loserContent);

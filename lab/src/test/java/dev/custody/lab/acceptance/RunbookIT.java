@@ -58,8 +58,7 @@ class RunbookIT {
         assertThat(runSection(1).stdout()).contains("done: %d of %1$d groups protected".formatted(SPLIT_GROUP_COUNT));
         JsonNode backups = cluster.runCustodyJson("backup", "list").required("backups");
         assertThat(backups).hasSize(SPLIT_GROUP_COUNT);
-        // A second copy that completes during the hold command can miss the hold, so only the originals are checked.
-        assertThat(backups).allMatch(backup -> backup.required("held").asBoolean());
+        assertThat(backups.findValuesAsText("held")).containsOnly("true");
         fleet.checkSurvivorsAndExports(backups, getFile("lost"));
         assertThat(cluster.runCustodyJson("group", "list").findValuesAsText("protection"))
                 .containsOnly("protected");

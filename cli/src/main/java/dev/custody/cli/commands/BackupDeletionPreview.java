@@ -1,0 +1,60 @@
+package dev.custody.cli.commands;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
+
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.JobView;
+import dev.custody.cli.client.RegionResponses;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * What a deletion would do to each copy of its backups.
+ *
+ * @param jobs its dry run in each region
+ * @param copies every stored copy of the backups that those have selected
+ */
+record BackupDeletionPreview(RegionResponses<JobView> jobs, BackupListing copies) {
+    /** Returns the selected backups without a copy that the deletion would miss, because it is silent or not selected. */
+    Set<String> listDeletableIds() {
+        Set<String> silentGroups = new HashSet<>();
+        copies.listUnavailableGroups().values().forEach(silentGroups::addAll);
+        mergeJobs().results().stream()
+                .filter(row -> row.backupId() == null)
+                .forEach(row -> silentGroups.add(row.group()));
+        Set<String> backupIds = BulkBackupCommand.listBackupIds(jobs).stream()
+                .filter(backupId -> !silentGroups.contains(Names.findGroupOfBackup(backupId)))
+                .collect(toCollection(TreeSet::new));
+        jobs.responses().forEach((regionName, job) -> {
+            Set<String> selectedIds =
+                    job.results().stream().map(JobView.Result::backupId).collect(toSet());
+            copies.backups().stream()
+                    .filter(copy -> copy.storedIn().equals(regionName) && !selectedIds.contains(copy.id()))
+                    .map(BackupView::id)
+                    .forEach(backupIds::remove);
+        });
+        return backupIds;
+    }
+
+    /** Returns whether one region would delete a backup that the other would keep. The regions agree unless the link is down. */
+    boolean hasPartialRefusal() {
+        Map<String, Set<Outcome>> outcomesById = mergeJobs().results().stream()
+                .filter(row -> row.backupId() != null)
+                .collect(groupingBy(JobView.Result::backupId, mapping(JobView.Result::outcome, toSet())));
+        return listDeletableIds().stream()
+                .map(backupId -> outcomesById.getOrDefault(backupId, Set.of()))
+                .anyMatch(outcomes -> outcomes.contains(Outcome.REFUSED) && outcomes.size() > 1);
+    }
+
+    JobView mergeJobs() {
+        return JobView.mergeJobs(List.copyOf(jobs.responses().values()));
+    }
+}

@@ -1,0 +1,204 @@
+package dev.custody.cli.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.BackupList;
+import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupView;
+import dev.custody.api.model.JobView;
+import dev.custody.cli.ApiSamples;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.FakeNode;
+import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
+import dev.custody.model.LostRange;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the commands that delete or restore a backup submit. Unless a test changes it, both regions store the backup. */
+@Timeout(120)
+class BackupChangeCommandsTest {
+    private static final String BACKUP_ID = "orders.e1-00000001";
+    private static final String OTHER_ID = "other.e1-00000002";
+    private static final List<LostRange> LOST_RANGES = List.of(new LostRange("data", 0, 4096));
+
+    @TempDir
+    Path directory;
+
+    @AutoClose
+    private FakeCluster cluster;
+
+    @BeforeEach
+    void storeCopies() throws IOException {
+        cluster = new FakeCluster(directory);
+        storeCopy(cluster.north, ApiSamples.createBackup(BACKUP_ID, "north"));
+        storeCopy(cluster.south, ApiSamples.createBackup(BACKUP_ID, "south"));
+        answerJobs(cluster.north, createRow(BACKUP_ID, null));
+        answerJobs(cluster.south, createRow(BACKUP_ID, null));
+        cluster.setGroups(List.of(createGroup(CustodyState.STANDBY, 2)), List.of(createGroup(CustodyState.ACTIVE, 2)));
+    }
+
+    @Test
+    void deletesOnlyBackupsWhoseCopiesAllAnswered() {
+        answerJobs(cluster.north, createRow(BACKUP_ID, null), createRow(OTHER_ID, null));
+        answerJobs(
+                cluster.south,
+                createRow(BACKUP_ID, null),
+                new JobView.Result("other", Outcome.FAILED, null, null, 0L, "silent"));
+
+        cluster.runCommand("backup delete --created-by incident --yes");
+
+        assertThat(listSubmissions()).hasSize(2).allSatisfy(request -> {
+            assertThat(request.at("/backups/confirmed_ids"))
+                    .extracting(JsonNode::asText)
+                    .containsExactly(BACKUP_ID);
+            assertThat(request.at("/target/all_copies").asBoolean()).isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BACKUP_ID, "--created-by incident"})
+    void deletesNothingWhileRegionIsSilent(String selection) {
+        cluster.south.crashNode();
+
+        assertRefusal("backup delete --yes " + selection, ExitCode.INCOMPLETE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BACKUP_ID, "--created-by incident"})
+    void deletesNothingIfOneRegionWouldRefuse(String selection) {
+        answerJobs(cluster.north, createRow(BACKUP_ID, RefusalReason.BACKUP_IN_USE));
+
+        assertRefusal("backup delete --yes " + selection, ExitCode.REFUSED);
+    }
+
+    @Test
+    void deletesNothingWhileBackupIsBeingCopied() {
+        answerJobs(cluster.north, createRow(BACKUP_ID, RefusalReason.COPY_IN_PROGRESS));
+
+        assertRefusal("backup delete --yes --timeout 3s " + BACKUP_ID, ExitCode.INCOMPLETE);
+    }
+
+    @Test
+    void deletesNothingThatOnlyOneRegionSelects() {
+        answerJobs(cluster.south);
+
+        assertRefusal("backup delete --yes --selector env=test", ExitCode.INCOMPLETE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--yes", "--dry-run"})
+    void checksRestoreBeforeItsCopy(String option) {
+        cluster.south.setHandler("/v1/backups/" + BACKUP_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_BACKUP, "absent"));
+        answerJobs(cluster.south, createRow(BACKUP_ID, RefusalReason.CLIENTS_ATTACHED));
+
+        assertRefusal("backup restore %s --in-place %s".formatted(BACKUP_ID, option), ExitCode.REFUSED);
+    }
+
+    @Test
+    void namesRestoreInItsCopy() {
+        cluster.south.setHandler("/v1/backups/" + BACKUP_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_BACKUP, "absent"));
+
+        cluster.runCommand("backup restore --in-place --yes --request-id undo " + BACKUP_ID);
+
+        assertThat(listSubmissions().getFirst().at("/target/restore_request_id").asText())
+                .isEqualTo("undo");
+    }
+
+    @Test
+    void restoresSupersededSideOnlyIfItIsChosen() {
+        cluster.setGroups(List.of(createGroup(CustodyState.ACTIVE, 3)), List.of(createGroup(CustodyState.ACTIVE, 4)));
+
+        assertRefusal("backup restore --in-place --yes " + BACKUP_ID, ExitCode.REFUSED);
+        assertThat(cluster.runCommand("backup restore --in-place --yes --region north " + BACKUP_ID)
+                        .exitCode())
+                .isEqualTo(ExitCode.DONE);
+    }
+
+    @Test
+    void restoresNothingThatSilentRegionMayHaveTakenOver() {
+        cluster.setGroups(
+                List.of(ApiSamples.createView("orders", CustodyState.ACTIVE, 1, Protection.PEER_UNREACHABLE, 0.0)),
+                List.of());
+        cluster.south.crashNode();
+
+        assertRefusal("backup restore --in-place --yes " + BACKUP_ID, ExitCode.INCOMPLETE);
+    }
+
+    @Test
+    void restoresNewGroupFromIntactCopy() {
+        storeCopy(cluster.north, ApiSamples.createBackup(BACKUP_ID, "north").withLostRanges(LOST_RANGES));
+        String command = "backup restore --as-group recovered " + BACKUP_ID;
+
+        assertThat(cluster.runCommand(command).exitCode()).isEqualTo(ExitCode.DONE);
+        assertThat(cluster.north.listRequests("/v1/jobs")).isEmpty();
+        assertThat(cluster.runCommand(command + " --region north").exitCode()).isEqualTo(ExitCode.ERROR);
+    }
+
+    @Test
+    void restoresDamagedCopyInPlaceOnlyIfItIsChosen() {
+        storeCopy(cluster.south, ApiSamples.createBackup(BACKUP_ID, "south").withLostRanges(LOST_RANGES));
+
+        assertRefusal("backup restore --in-place --yes " + BACKUP_ID, ExitCode.REFUSED);
+        assertThat(cluster.runCommand("backup restore --in-place --yes --region south " + BACKUP_ID)
+                        .exitCode())
+                .isEqualTo(ExitCode.ERROR);
+    }
+
+    private void assertRefusal(String commandLine, int expectedExitCode) {
+        FakeCluster.Result result = cluster.runCommand(commandLine);
+        assertThat(listSubmissions()).isEmpty();
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedExitCode);
+    }
+
+    /** Lists north's and then south's, without dry runs. */
+    private List<JsonNode> listSubmissions() {
+        return Stream.of(cluster.north, cluster.south)
+                .flatMap(node -> node.listRequests("/v1/jobs").stream())
+                .map(FakeNode.Request::body)
+                .filter(body -> !body.required("dry_run").asBoolean())
+                .toList();
+    }
+
+    private static void storeCopy(FakeNode node, BackupView copy) {
+        node.setHandler("/v1/backups/" + copy.id(), _ -> copy);
+        node.setHandler("/v1/backups/query", _ -> new BackupList(copy.storedIn(), List.of(copy), List.of()));
+    }
+
+    private void answerJobs(FakeNode node, JobView.Result... rows) {
+        String regionName = node.equals(cluster.north) ? "north" : "south";
+        node.setHandler(
+                "/v1/jobs", _ -> ApiSamples.createJob(regionName, JobAction.DELETE_BACKUP, null, Map.of(), rows));
+    }
+
+    /** The row is done if {@code reason} is null. */
+    private static JobView.Result createRow(String backupId, RefusalReason reason) {
+        return new JobView.Result(
+                Names.findGroupOfBackup(backupId),
+                reason == null ? Outcome.DONE : Outcome.REFUSED,
+                reason,
+                backupId,
+                1L,
+                "");
+    }
+
+    private static GroupView createGroup(CustodyState state, long epoch) {
+        return ApiSamples.createView("orders", state, epoch, Protection.PROTECTED, 0.0);
+    }
+}
