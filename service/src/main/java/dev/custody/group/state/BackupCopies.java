@@ -58,6 +58,8 @@ public final class BackupCopies {
     }
 
     /**
+     * A copy that this region has queued.
+     *
      * @param copyId changes with the base, so that the receiver never mixes chunks against two bases
      * @param restoreRequestId the peer's restore in place that needs the copy, if any
      */
