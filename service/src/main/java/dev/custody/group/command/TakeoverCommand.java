@@ -79,7 +79,9 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
             commands.sealStandDown();
         }
         long epoch = getCustody().computeNextEpoch(context.getRegions().issuesOddEpochs());
-        run.finish(describeResult(epoch), entry -> new GroupCommand.TakeOver(entry, context.generateId()));
+        StoredBackup backup = context.getProposed().findRecoveryBackup();
+        String backupId = backup == null ? null : backup.label().id();
+        run.finish(describeResult(epoch), entry -> new GroupCommand.TakeOver(entry, context.generateId(), backupId));
     }
 
     private RecoverySource getSource() {
@@ -99,9 +101,13 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
         }
         String backupId = findNewerBackupId();
         if (backupId != null) {
+            String replacedContent = context.getProposed().getResync().hasAdoptedSnapshot()
+                            || context.getProposed().findRecoveryBackup() != null
+                    ? "the disks, including all that {peer} wrote to them during the split"
+                    : "the disks";
             template +=
-                    ". The later writes of {local} are in backup %1$s. To continue from them: custody backup restore %1$s --in-place"
-                            .formatted(backupId);
+                    ". The later writes of {local} are in backup %1$s. Restoring it replaces %2$s, and keeps them as another backup: custody backup restore %1$s --in-place"
+                            .formatted(backupId, replacedContent);
         }
         return new CommandResult(Outcome.DONE, null, context.getRules().formatMessage(template), epoch, null, backupId);
     }
@@ -133,8 +139,18 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
         StoredBackup backup = getCustody().atFork() ? state.getResync().findFirstBackup(state.getBackups()) : null;
         boolean isNewer = backup != null
                 && !backup.equals(state.findRecoveryBackup())
-                && !backup.layout().spec().describesDeletedGroup();
+                && !backup.layout().spec().describesDeletedGroup()
+                && hasWrites(backup);
         return backup != null && isNewer ? backup.label().id() : null;
+    }
+
+    /** The layers of a backup whose seal has not committed are not retained yet, so it is assumed to have writes. */
+    private boolean hasWrites(StoredBackup backup) {
+        return context.getCommitted().findBackup(backup.label().id()) == null
+                || context.getLayers()
+                                .estimateChanges(backup.forkLayerId(), backup.layerId())
+                                .blockCount()
+                        > 0;
     }
 
     private RegionCustody getCustody() {

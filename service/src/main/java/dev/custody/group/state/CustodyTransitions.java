@@ -138,7 +138,7 @@ record CustodyTransitions(
 
     RegionCustody applyBeginStandDown(GroupCommand.BeginStandDown begin, ResyncState resync) {
         requests.putEntry(begin.request());
-        resync.beginResync(begin.demotion().requestId(), custody.atFork(), begin.expectedBytes());
+        resync.beginResync(begin.demotion(), custody.atFork(), begin.expectedBytes());
         branch.setAwaitsAdoption(begin.adoptsBranch());
         return custody.beginDemotion(begin.demotion());
     }

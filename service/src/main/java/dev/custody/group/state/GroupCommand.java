@@ -225,10 +225,13 @@ public sealed interface GroupCommand {
             @Stored("spec") GroupSpec spec,
             @Stored("timeMillis") long timeMillis) implements GroupCommand {}
 
+    /** {@code recoveryBackupId} is null if the region has a snapshot, and in entries of releases before 0.3.0. */
     @Stored("TakeOver")
     record TakeOver(
             @Stored("request") RequestTable.Entry request,
-            @Stored("takeoverId") UUID takeoverId) implements GroupCommand {}
+            @Stored("takeoverId") UUID takeoverId,
+            @Stored("recoveryBackupId") @Nullable String recoveryBackupId)
+            implements GroupCommand {}
 
     @Stored("Release")
     record Release(

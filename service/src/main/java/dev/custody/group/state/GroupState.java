@@ -49,6 +49,10 @@ public final class GroupState {
     @Stored("logIndex")
     private long logIndex;
 
+    /** The last entry that changed the spec or the custody record. */
+    @Stored("definitionIndex")
+    private long definitionIndex;
+
     @Stored("lastWriteMillis")
     private long lastWriteMillis = SnapshotChain.NEVER;
 
@@ -124,6 +128,10 @@ public final class GroupState {
 
     public long getLogIndex() {
         return logIndex;
+    }
+
+    public boolean hasSpecOrCustodyChangedAfter(long index) {
+        return definitionIndex > index;
     }
 
     /** Returns the time of the last write since the region was last standby, or null if there is none. */
@@ -302,6 +310,9 @@ public final class GroupState {
         if (custody.activeSinceEpoch() != previousActiveSinceEpoch) {
             owners.removeOwners();
         }
+        if (command instanceof GroupCommand.ChangeSpec || !before.equals(custody.current())) {
+            definitionIndex = index;
+        }
         AuditedChange change = AuditedChange.describeCommand(command, before, custody.current());
         if (change != null) {
             change.addToQueue(index, unconfirmedChanges);
@@ -376,12 +387,13 @@ public final class GroupState {
                 paused = isPaused;
             }
             case GroupCommand.ChangeSpec(GroupSpec spec, long timeMillis) -> chain.changeSpec(spec, timeMillis);
-            case GroupCommand.TakeOver(RequestTable.Entry request, UUID takeoverId) -> {
+            case GroupCommand.TakeOver takeOver -> {
                 if (custody.current().isStandby()) {
                     lastWriteMillis = SnapshotChain.NEVER;
                     completeUntilMillis = 0;
                 }
-                custody = beginTransition(editor).applyTakeover(request, takeoverId, findRecoveryBackup());
+                custody = beginTransition(editor)
+                        .applyTakeover(takeOver.request(), takeOver.takeoverId(), findLoggedBackup(takeOver));
             }
             case GroupCommand.Release(RequestTable.Entry request, UUID finalSnapshotId) -> {
                 custody = beginTransition(editor).applyRelease(request, finalSnapshotId);
@@ -414,6 +426,13 @@ public final class GroupState {
                 pinnedSnapshots.put(snapshotId, requireNonNull(chain.findSnapshot(snapshotId)));
             case GroupCommand.UnpinSnapshot(UUID snapshotId) -> pinnedSnapshots.remove(snapshotId);
         }
+    }
+
+    private @Nullable StoredBackup findLoggedBackup(GroupCommand.TakeOver takeOver) {
+        if (takeOver.recoveryBackupId() != null) {
+            return backups.findBackup(takeOver.recoveryBackupId());
+        }
+        return custody.atFork() && chain.getLayout() == null ? resync.findByLatestRequestId(backups) : null;
     }
 
     private CustodyTransitions beginTransition(LayerEditor editor) {

@@ -1,5 +1,6 @@
 package dev.custody.group.state;
 
+import dev.custody.custody.Demotion;
 import dev.custody.model.Backup;
 import dev.custody.model.Stored;
 import java.util.Comparator;
@@ -13,6 +14,13 @@ public final class ResyncState {
     /** The request of an earlier stand-down, if it was still incomplete when the latest one began. */
     @Stored("incompleteRequestId")
     private @Nullable String incompleteRequestId;
+
+    /** The backups of {@link #requestId} and {@link #incompleteRequestId}; null if a release before 0.3.0 stored them. */
+    @Stored("backupId")
+    private @Nullable String backupId;
+
+    @Stored("incompleteBackupId")
+    private @Nullable String incompleteBackupId;
 
     /** The data of the survivor's delta that has been staged. */
     @Stored("receivedBytes")
@@ -62,17 +70,28 @@ public final class ResyncState {
     /** Returns the backup of the latest stand-down, unless it has been deleted. */
     @Nullable
     StoredBackup findLatestBackup(BackupTable backups) {
-        return findBackup(backups, requestId);
+        return backupId == null ? findByRequestId(backups, requestId) : backups.findBackup(backupId);
     }
 
     /** Like {@link #findLatestBackup}, for the first stand-down since the region last held current data. */
     public @Nullable StoredBackup findFirstBackup(BackupTable backups) {
-        return findBackup(backups, getFirstRequestId());
+        String firstBackupId = getFirstBackupId();
+        return firstBackupId == null
+                ? findByRequestId(backups, getFirstRequestId())
+                : backups.findBackup(firstBackupId);
     }
 
-    void beginResync(String newRequestId, boolean isAtFork, long newExpectedBytes) {
+    /** Returns the backup that a takeover recovered from if a release before 0.3.0 logged it. */
+    @Nullable
+    StoredBackup findByLatestRequestId(BackupTable backups) {
+        return findByRequestId(backups, requestId);
+    }
+
+    void beginResync(Demotion demotion, boolean isAtFork, long newExpectedBytes) {
+        incompleteBackupId = isAtFork ? getFirstBackupId() : null;
         incompleteRequestId = isAtFork ? getFirstRequestId() : null;
-        requestId = newRequestId;
+        requestId = demotion.requestId();
+        backupId = demotion.backupId();
         expectedBytes = newExpectedBytes;
         receivedBytes = 0;
         adoptedSnapshot = false;
@@ -95,8 +114,12 @@ public final class ResyncState {
         return incompleteRequestId == null ? requestId : incompleteRequestId;
     }
 
-    /** A copy of the peer's backup may have the same request ID. It is then from an earlier split, at a lower epoch. */
-    private static @Nullable StoredBackup findBackup(BackupTable backups, @Nullable String standDownRequestId) {
+    private @Nullable String getFirstBackupId() {
+        return incompleteRequestId == null ? backupId : incompleteBackupId;
+    }
+
+    /** Only for data of earlier releases, because a copy of the peer's backup may have the same request ID and epoch. */
+    private static @Nullable StoredBackup findByRequestId(BackupTable backups, @Nullable String standDownRequestId) {
         return backups.listBackups().stream()
                 .filter(backup -> backup.label().cause() == Backup.Cause.STAND_DOWN
                         && backup.label().requestId().equals(standDownRequestId))
