@@ -5,18 +5,24 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.Json;
+import dev.custody.control.ChangeRequestCounter;
 import dev.custody.security.Caller;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
 
 /** The validated input of one request. Every method throws {@link ApiException} for bad input. */
@@ -27,7 +33,12 @@ final class ApiCall {
     private static final String CALLER_ATTRIBUTE = "custody.caller";
     private static final String BODY_ATTRIBUTE = "custody.body";
 
+    private static final String CHANGE_ATTRIBUTE = "custody.change";
+
     private final Context context;
+
+    /** {@code count} includes this request. */
+    private record BegunChange(ChangeRequestCounter counter, int count) {}
 
     private interface BodyParser<T> {
         T parseBytes(byte[] body) throws IOException;
@@ -44,6 +55,48 @@ final class ApiCall {
     /** Returns the holder of the request's token. A public route has none. */
     Caller getCaller() {
         return requireNonNull(context.attribute(CALLER_ATTRIBUTE));
+    }
+
+    /** Counts the request as a change, unless it has the header {@link ChangeCount#HEADER} and that is outdated. */
+    void beginChange(ChangeRequestCounter counter) {
+        String text = context.header(ChangeCount.HEADER);
+        if (text != null && (!INTEGER.matcher(text).matches() || Long.parseLong(text) >= Integer.MAX_VALUE)) {
+            throw ApiException.createInvalidRequest(
+                    "header %s=\"%s\": expected the change_count of GET /v1/change-count"
+                            .formatted(ChangeCount.HEADER, text));
+        }
+        Integer expectedCount = text == null ? null : Integer.valueOf(text);
+        if (!counter.tryIncrement(expectedCount)) {
+            throw createSupersededError();
+        }
+        if (expectedCount != null) {
+            context.attribute(CHANGE_ATTRIBUTE, new BegunChange(counter, expectedCount + 1));
+        }
+    }
+
+    /** Returns the count that this request has set, or null for a dry run and a request without that header. */
+    @Nullable
+    Integer findChangeCount() {
+        BegunChange change = context.attribute(CHANGE_ATTRIBUTE);
+        return change == null ? null : change.count();
+    }
+
+    /**
+     * Throws if another change has begun after this one. The node can be paused at any point, so call it after reading
+     * the state to be changed, and make the change conditional on that state.
+     */
+    void checkNotSuperseded() {
+        BegunChange change = context.attribute(CHANGE_ATTRIBUTE);
+        if (change != null && !change.counter().hasCount(change.count())) {
+            throw createSupersededError();
+        }
+    }
+
+    private static ApiException createSupersededError() {
+        return new ApiException(
+                ApiError.Code.SUPERSEDED,
+                "another change has begun in the region since %s was read; read it again, and repeat the request"
+                        .formatted(ChangeCount.HEADER));
     }
 
     String getPathParameter(String name) {
@@ -82,6 +135,15 @@ final class ApiCall {
         return value;
     }
 
+    /** For a route that takes no keys. One that it ignored could be {@code dry_run}. */
+    void checkEmptyBody() {
+        JsonNode body = parseBody(Json.MAPPER::readTree);
+        if (!body.isMissingNode() && !(body.isObject() && body.isEmpty())) {
+            throw ApiException.createInvalidRequest(
+                    "request body: expected none, or {}; %s takes options only in its query".formatted(context.path()));
+        }
+    }
+
     BodySummary summarizeBody(int maxTextLength) {
         return parseBody(body -> BodySummary.scanBody(body, maxTextLength));
     }
@@ -114,11 +176,21 @@ final class ApiCall {
 
     @Nullable
     String findQueryParameter(String name) {
-        List<String> values = context.queryParams(name);
+        List<String> values = parseQuery().getOrDefault(name, List.of());
         if (values.size() > 1) {
             throw createParameterError(name, values.toString(), "a single value");
         }
         return values.isEmpty() ? null : values.getFirst();
+    }
+
+    /** Javalin would decode the query with the body's charset, and drop each value that it cannot decode. */
+    Map<String, List<String>> parseQuery() {
+        try {
+            return UrlEncoded.decodeQuery(requireNonNullElse(context.queryString(), ""));
+        } catch (IllegalArgumentException exception) {
+            throw ApiException.createInvalidRequest(
+                    "the query is not percent-encoded UTF-8: " + exception.getMessage());
+        }
     }
 
     private static ApiException createParameterError(String name, String text, String expected) {

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.CallerView;
+import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.Json;
 import dev.custody.control.AuditTrail;
+import dev.custody.control.ChangeRequestCounter;
 import dev.custody.control.Maintenance;
 import dev.custody.control.Region;
 import dev.custody.control.RegionException;
@@ -64,17 +66,19 @@ public final class ApiServer implements AutoCloseable {
             AttachmentLister attachments,
             JobStore jobStore,
             AuditTrail auditTrail,
+            ChangeRequestCounter changes,
             NodeMonitor monitor) {
         this.settings = settings;
         this.monitor = monitor;
         memory = new RequestMemory(settings.maxRequestMemoryBytes());
-        auditor = new RequestAuditor(auditTrail);
+        auditor = new RequestAuditor(auditTrail, changes);
         console = new ConsolePages(region, settings.tls() != null);
         GroupCalls calls = new GroupCalls(groupClient);
         GroupFinder finder = new GroupFinder(region, calls);
         routes.addAll(new MonitoringRoutes(monitor).listRoutes());
         routes.add(Route.createRawGet("/v1/openapi.yaml", Role.VIEWER, ApiServer::serveOpenApi));
         routes.add(Route.createGet("/v1/caller", ApiServer::describeCaller).allowWhileStarting());
+        routes.add(Route.createGet("/v1/change-count", _ -> new ChangeCount(changes.readCount())));
         routes.addAll(
                 new RegionRoutes(settings.nodeName(), settings.tls() != null, region, finder, monitor).listRoutes());
         routes.addAll(new GroupRoutes(region, finder, calls).listRoutes());
@@ -96,9 +100,10 @@ public final class ApiServer implements AutoCloseable {
             AttachmentLister attachments,
             JobStore jobStore,
             AuditTrail auditTrail,
+            ChangeRequestCounter changes,
             NodeMonitor monitor) {
-        ApiServer server =
-                new ApiServer(settings, region, maintenance, groupClient, attachments, jobStore, auditTrail, monitor);
+        ApiServer server = new ApiServer(
+                settings, region, maintenance, groupClient, attachments, jobStore, auditTrail, changes, monitor);
         server.javalin.start(settings.bindHost(), settings.port());
         return server;
     }

@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.EnsembleHealth;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -27,7 +28,7 @@ final class CrossOriginAccess {
     }
 
     private static void servePreflight(Context context) {
-        context.header(Header.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type")
+        context.header(Header.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type, " + ChangeCount.HEADER)
                 .header(Header.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_CACHE_SECONDS)
                 .status(HttpStatus.NO_CONTENT);
     }

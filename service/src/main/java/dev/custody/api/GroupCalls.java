@@ -121,7 +121,8 @@ final class GroupCalls {
                         firstPage.history(),
                         List.copyOf(backupsById.values()),
                         false,
-                        storedBytesById);
+                        storedBytesById,
+                        firstPage.logIndex());
             }
             page = callGroup(
                     page.status().name(),

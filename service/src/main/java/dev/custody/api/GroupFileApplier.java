@@ -43,17 +43,23 @@ final class GroupFileApplier {
         this.calls = calls;
     }
 
-    ApplyResult applyFile(GroupFile file, boolean dryRun) {
+    /** Each group refuses its spec if it has changed since the state that was read before {@code checkNotSuperseded}. */
+    ApplyResult applyFile(GroupFile file, boolean dryRun, Runnable checkNotSuperseded) {
         Map<String, ValidGroup> groups = validateFile(file);
         Set<String> placedNames = groups.keySet().stream()
                 .filter(name -> region.findPlacement(name) != null)
                 .collect(Collectors.toSet());
-        Map<String, GroupChange> changes = planChanges(groups, placedNames);
+        Map<String, GroupReply.Detail> details = calls.readDetails(placedNames, GroupCalls.COMMAND_TIMEOUT);
+        Map<String, GroupChange> changes = planChanges(groups, placedNames, details);
+        if (!listPendingGroups(changes).isEmpty()) {
+            checkNotSuperseded.run();
+        }
         sendSpecs(
                 listPendingGroups(changes).stream()
                         .filter(placedNames::contains)
                         .toList(),
                 groups,
+                details,
                 changes,
                 true);
         if (changes.values().stream()
@@ -73,7 +79,7 @@ final class GroupFileApplier {
             if (!newNames.isEmpty()) {
                 createPlacements(newNames);
             }
-            sendSpecs(pendingNames, groups, changes, false);
+            sendSpecs(pendingNames, groups, details, changes, false);
         }
         return new ApplyResult(region.getName(), dryRun, List.copyOf(changes.values()));
     }
@@ -107,8 +113,8 @@ final class GroupFileApplier {
         }
     }
 
-    private Map<String, GroupChange> planChanges(Map<String, ValidGroup> groups, Set<String> placedNames) {
-        Map<String, GroupReply.Detail> details = calls.readDetails(placedNames, GroupCalls.COMMAND_TIMEOUT);
+    private Map<String, GroupChange> planChanges(
+            Map<String, ValidGroup> groups, Set<String> placedNames, Map<String, GroupReply.Detail> details) {
         Map<String, GroupChange> changes = new LinkedHashMap<>();
         groups.forEach((name, group) -> changes.put(
                 name, placedNames.contains(name) ? planPlacedGroup(group, details.get(name)) : planNewGroup(group)));
@@ -150,7 +156,11 @@ final class GroupFileApplier {
             return planNewGroup(group);
         }
         if (status.state() == CustodyState.STANDBY) {
-            return createChange(name, Change.SKIPPED, "region %s is the group's standby".formatted(region.getName()));
+            return new GroupChange(
+                    name,
+                    Change.SKIPPED,
+                    detail.spec() == null || status.deleted() ? null : RefusalReason.NOT_ACTIVE,
+                    "region %s is the group's standby".formatted(region.getName()));
         }
         return createChange(name, group.spec().equals(detail.spec()) ? Change.UNCHANGED : Change.UPDATED, "");
     }
@@ -165,11 +175,19 @@ final class GroupFileApplier {
 
     /** Replaces the entry in {@code changes} of every group that does not accept its spec. */
     private void sendSpecs(
-            List<String> groupNames, Map<String, ValidGroup> groups, Map<String, GroupChange> changes, boolean dryRun) {
+            List<String> groupNames,
+            Map<String, ValidGroup> groups,
+            Map<String, GroupReply.Detail> details,
+            Map<String, GroupChange> changes,
+            boolean dryRun) {
         Map<String, GroupReply.Command> replies = calls.callGroups(
                 groupNames,
                 name -> new GroupRequest.ApplySpec(
-                        requireNonNull(groups.get(name)).spec(), dryRun),
+                        requireNonNull(groups.get(name)).spec(),
+                        dryRun,
+                        details.containsKey(name)
+                                ? requireNonNull(details.get(name)).logIndex()
+                                : 0L),
                 APPLY_TIMEOUT);
         for (String name : groupNames) {
             GroupReply.Command reply = replies.get(name);

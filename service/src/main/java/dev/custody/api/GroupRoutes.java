@@ -45,7 +45,8 @@ final class GroupRoutes {
                 Route.createChange(
                         "/v1/groups/apply",
                         "apply_groups",
-                        call -> applier.applyFile(call.readBody(GroupFile.class), call.getFlag("dry_run")),
+                        call -> applier.applyFile(
+                                call.readBody(GroupFile.class), call.getFlag("dry_run"), call::checkNotSuperseded),
                         "dry_run"),
                 Route.createGet("/v1/groups/{name}", call -> showGroup(call.getPathParameter("name"))),
                 Route.createGet("/v1/groups/{name}/history", call -> showHistory(call.getPathParameter("name"))),

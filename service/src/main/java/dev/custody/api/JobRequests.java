@@ -53,6 +53,12 @@ final class JobRequests {
                     "force applies only to actions takeover, failover and restore_in_place");
         }
         checkTarget(request);
+        if (request.groups() == null && (request.confirmedGroups() != null || request.peerEpochs() != null)) {
+            throw ApiException.createInvalidRequest("confirmed_groups and peer_epochs apply only together with groups");
+        }
+        if (request.peerEpochs() != null) {
+            checkHasTransfers(request.action(), "peer_epochs");
+        }
         if (request.priority() != null) {
             checkPriority(request.action(), request.priority());
         }

@@ -23,10 +23,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Submitting, watching and cancelling jobs. */
 final class JobRoutes {
+
+    /** The only route that takes {@code dry_run} in its body. */
+    static final String JOBS_PATH = "/v1/jobs";
 
     private static final int MAX_WAIT_SECONDS = 60;
     private static final int DEFAULT_LIST_LIMIT = 100;
@@ -56,7 +61,7 @@ final class JobRoutes {
     List<Route> listRoutes() {
         return List.of(
                 Route.createChange(
-                        "/v1/jobs",
+                        JOBS_PATH,
                         "submit_job",
                         call -> submitJob(
                                 call.readBody(JobRequest.class),
@@ -98,8 +103,7 @@ final class JobRoutes {
 
     private JobProgress setPriority(ApiCall call) {
         JobPriorityRequest request = call.readBody(JobPriorityRequest.class);
-        Job job = priorities.changePriority(
-                getJob(call.getPathParameter("request_id")), request, call.getFlag("dry_run"));
+        Job job = priorities.changePriority(getJobForChange(call), request, call.getFlag("dry_run"));
         return transfers.readProgress(job, System.currentTimeMillis());
     }
 
@@ -109,12 +113,13 @@ final class JobRoutes {
         Job job = awaitJob(call.getPathParameter("request_id"), timeout);
         return JobViews.describeJob(
                 region.getName(),
-                timeout.isZero() ? transfers.readReprotection(List.of(job)).getFirst() : job,
+                timeout.isZero() ? readReprotection(List.of(job)).getFirst() : job,
                 false);
     }
 
     private JobView cancelJob(ApiCall call) {
-        Job job = submitter.cancelJob(getJob(call.getPathParameter("request_id")));
+        call.checkEmptyBody();
+        Job job = submitter.cancelJob(getJobForChange(call));
         return JobViews.describeJob(region.getName(), job, false);
     }
 
@@ -124,8 +129,11 @@ final class JobRoutes {
         }
         List<PlanRow> plan = request.plan();
         if (plan == null) {
-            return describeGroups(
-                    finder.selectForAction(request.action(), requireNonNull(request.groups())).stream(), Map.of());
+            return applyClientView(
+                    request,
+                    describeGroups(
+                            finder.selectForAction(request.action(), requireNonNull(request.groups())).stream(),
+                            Map.of()));
         }
         Map<String, PlannedCustody> preconditions = PlanSteps.listPreconditions(request, plan, region.getName());
         // Every row is looked up, so that the first job already fails if a later one would find an unknown name.
@@ -133,6 +141,18 @@ final class JobRoutes {
                 finder.selectPlannedGroups(PlanRow.selectGroups(plan)).stream()
                         .filter(group -> preconditions.containsKey(group.getName())),
                 preconditions);
+    }
+
+    /** Restricts a new job to the groups and the custody that the client has shown to its operator. */
+    private static List<JobDefinition.Group> applyClientView(JobRequest request, List<JobDefinition.Group> groups) {
+        Map<String, @Nullable Long> confirmedGroups = request.confirmedGroups();
+        Map<String, Long> peerEpochs = request.peerEpochs();
+        return groups.stream()
+                .filter(group -> confirmedGroups == null || confirmedGroups.containsKey(group.name()))
+                .map(group -> group.withExpectedEpochs(
+                        confirmedGroups == null ? null : confirmedGroups.get(group.name()),
+                        peerEpochs == null ? null : peerEpochs.get(group.name())))
+                .toList();
     }
 
     /** The controller dispatches groups in this order: by priority, then by name. */
@@ -165,6 +185,12 @@ final class JobRoutes {
         return job;
     }
 
+    private Job getJobForChange(ApiCall call) {
+        Job job = getJob(call.getPathParameter("request_id"));
+        call.checkNotSuperseded();
+        return job;
+    }
+
     private Job getJob(String requestId) {
         JobRequests.checkRequestId(requestId);
         Job job = store.findJob(requestId);
@@ -184,9 +210,15 @@ final class JobRoutes {
                 .toList();
         return new JobList(
                 region.getName(),
-                transfers.readReprotection(jobs).stream()
-                        .map(JobViews::summarizeJob)
-                        .toList());
+                readReprotection(jobs).stream().map(JobViews::summarizeJob).toList());
+    }
+
+    /** A primary remembers protection only in memory, so the job's log gets each final answer before a client does. */
+    private List<Job> readReprotection(List<Job> jobs) {
+        List<Job> observedJobs = transfers.readReprotection(jobs);
+        return IntStream.range(0, jobs.size())
+                .mapToObj(index -> submitter.recordReprotection(jobs.get(index), observedJobs.get(index)))
+                .toList();
     }
 
     private static int getPriority(GroupFinder.FoundGroup group) {

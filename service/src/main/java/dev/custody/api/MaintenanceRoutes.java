@@ -32,20 +32,27 @@ final class MaintenanceRoutes {
     List<Route> listRoutes() {
         return List.of(
                 createNodeRoute(
-                        "drain", (name, call) -> maintenance.setDraining(name, true, call.getFlag(DRY_RUN)), DRY_RUN),
+                        "drain",
+                        (name, call) -> restrictToCall(call).setDraining(name, true, call.getFlag(DRY_RUN)),
+                        DRY_RUN),
                 createNodeRoute(
                         "undrain",
-                        (name, call) -> maintenance.setDraining(name, false, call.getFlag(DRY_RUN)),
+                        (name, call) -> restrictToCall(call).setDraining(name, false, call.getFlag(DRY_RUN)),
                         DRY_RUN),
                 createNodeRoute(
                         "remove",
-                        (name, call) -> maintenance.removeNode(name, call.getFlag(FORCE), call.getFlag(DRY_RUN)),
+                        (name, call) ->
+                                restrictToCall(call).removeNode(name, call.getFlag(FORCE), call.getFlag(DRY_RUN)),
                         DRY_RUN,
                         FORCE),
                 Route.createChange("/v1/groups/recover", "recover_groups", this::recoverGroups, DRY_RUN),
                 // A node that waits for a ZooKeeper quorum is not ready.
                 Route.createChange("/v1/region/recover", "recover_region", this::recoverRegion, DRY_RUN)
                         .allowWhileStarting());
+    }
+
+    private Maintenance restrictToCall(ApiCall call) {
+        return maintenance.restrictToChange(call.findChangeCount());
     }
 
     private static Route createNodeRoute(
@@ -56,6 +63,7 @@ final class MaintenanceRoutes {
                 call -> {
                     String name =
                             ApiException.validateInput(() -> Names.checkName("node", call.getPathParameter("node")));
+                    call.checkEmptyBody();
                     boolean dryRun = call.getFlag(DRY_RUN);
                     NodeChange change = operation.apply(name, call);
                     return new NodeChangeView(dryRun, name, change.draining(), change.replicaCount(), change.message());
@@ -83,7 +91,7 @@ final class MaintenanceRoutes {
                 : request.groups().stream().distinct().toList();
         return new GroupRecoveryView(
                 dryRun,
-                maintenance
+                restrictToCall(call)
                         .recoverGroups(groupNames, Set.copyOf(request.lostNodes()), request.acceptDataLoss(), dryRun)
                         .stream()
                         .map(result -> new GroupRecoveryView.Result(

@@ -9,6 +9,7 @@ import dev.custody.api.model.NodeState;
 import dev.custody.api.model.PairRequest;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.api.model.RegionView;
+import dev.custody.config.ProductVersion;
 import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
 import dev.custody.control.RegionIdentity;
@@ -68,7 +69,9 @@ final class RegionRoutes {
                 identity.apiAddresses(),
                 pair == null ? null : pair.peerRegion(),
                 pair == null ? null : pair.issuesOddEpochs(),
-                peer == null ? List.of() : peer.apiAddresses());
+                peer == null ? List.of() : peer.apiAddresses(),
+                peer == null ? null : peer.id(),
+                ProductVersion.readVersion());
     }
 
     private RegionView pairRegion(PairRequest peer) {

@@ -3,6 +3,7 @@ package dev.custody.api;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.control.AuditTrail;
+import dev.custody.control.ChangeRequestCounter;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Names;
 import io.javalin.http.Context;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Records each changing request before it runs, so a request that cannot be recorded changes nothing. It reads only
  * the conventions that all routes share, and therefore covers a new route without any code for it.
  */
-record RequestAuditor(AuditTrail trail) {
+record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes) {
     private static final Logger LOG = LoggerFactory.getLogger(RequestAuditor.class);
     private static final String REQUEST_ID_HEADER = "X-Request-Id";
     private static final String REQUEST_ID = "request_id";
@@ -34,17 +35,20 @@ record RequestAuditor(AuditTrail trail) {
     void runAudited(Route route, String action, Context context) throws Exception {
         ApiCall call = new ApiCall(context);
         BodySummary body = call.summarizeBody(MAX_DETAIL_LENGTH);
-        // A route that does not know dry_run refuses it, whether in the query or in the body.
-        if (call.getFlag(DRY_RUN) || body.dryRun()) {
+        if (call.getFlag(DRY_RUN) || (body.dryRun() && route.path().equals(JobRoutes.JOBS_PATH))) {
             route.handler().handle(context);
             return;
+        }
+        String requestId = resolveRequestId(context, body);
+        if (!route.servedWhileStarting()) {
+            call.beginChange(changes);
         }
         var event = new AuditEvent(
                 UUID.randomUUID().toString(),
                 System.currentTimeMillis(),
                 call.getCaller().name(),
                 action,
-                resolveRequestId(context, body),
+                requestId,
                 null,
                 AuditEvent.STARTED,
                 describeRequest(context, body));

@@ -1,15 +1,11 @@
 package dev.custody.api;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.custody.api.model.Json;
 import dev.custody.security.Role;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -71,10 +67,7 @@ record Route(
     }
 
     void checkQuery(Context context) {
-        // Javalin drops a parameter that it cannot decode, which would turn dry_run=%zz into a real run.
-        ApiException.validateInput(
-                () -> URLDecoder.decode(requireNonNullElse(context.queryString(), ""), StandardCharsets.UTF_8));
-        for (String name : context.queryParamMap().keySet()) {
+        for (String name : new ApiCall(context).parseQuery().keySet()) {
             if (!queryParameters.contains(name)) {
                 throw ApiException.createInvalidRequest("query parameter \"%s\" is unknown; %s accepts %s"
                         .formatted(name, path, new TreeSet<>(queryParameters)));

@@ -3,6 +3,7 @@ package dev.custody.control;
 import dev.custody.model.Outcome;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's changes to a region's nodes, and the ways out of a stall. Methods block, are safe to repeat, and throw
@@ -17,6 +18,9 @@ public interface Maintenance {
 
     /** {@code lostMembers} are the ZooKeeper members that do not answer, and {@code message} says what could be lost. */
     record RegionRecoveryResult(List<String> lostMembers, String message) {}
+
+    /** Returns a view whose writes fail once the {@link ChangeRequestCounter} differs from {@code changeCount}, unless that is null. */
+    Maintenance restrictToChange(@Nullable Integer changeCount);
 
     /** Starts or ends the moving of a node's replicas to other nodes. */
     NodeChange setDraining(String nodeName, boolean draining, boolean dryRun);

@@ -10,6 +10,7 @@ import dev.custody.control.ensemble.RecoveryPlan;
 import dev.custody.model.NodeId;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
@@ -20,6 +21,11 @@ record ZooKeeperMaintenance(
         CuratorFramework curator, RegionCaches caches, EnsembleAccess ensembleAccess, CopySurveyor surveyor)
         implements Maintenance {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperMaintenance.class);
+
+    @Override
+    public Maintenance restrictToChange(@Nullable Integer newChangeCount) {
+        return new ZooKeeperMaintenance(curator, caches, ensembleAccess, newChangeCount);
+    }
 
     @Override
     public NodeChange setDraining(String nodeName, boolean draining, boolean dryRun) {
@@ -59,7 +65,7 @@ record ZooKeeperMaintenance(
             checkQuorumSurvivesFailure(nodeName);
         }
         if (!dryRun) {
-            StoreClient.tryWrite(() -> curator.delete().forPath(Znodes.NODES + "/" + nodeName));
+            tryWrite(() -> curator.transactionOp().delete().forPath(Znodes.NODES + "/" + nodeName));
             writeDraining(nodeName, false);
         }
         String message = "node %s leaves the region, and %d replicas are rebuilt on other nodes"
@@ -110,9 +116,14 @@ record ZooKeeperMaintenance(
 
     private void writeDraining(String nodeName, boolean draining) {
         String path = Znodes.DRAINING + "/" + nodeName;
-        StoreClient.tryWrite(() ->
-                draining ? curator.create().forPath(path) : curator.delete().forPath(path));
+        tryWrite(() -> draining
+                ? curator.transactionOp().create().forPath(path)
+                : curator.transactionOp().delete().forPath(path));
         caches.synchronizeAll();
+    }
+
+    private boolean tryWrite(Callable<CuratorOp> createOperation) {
+        return new ZooKeeperChangeRequestCounter(curator).tryWrite(changeCount, createOperation);
     }
 
     private int countReplicas(String nodeName) {

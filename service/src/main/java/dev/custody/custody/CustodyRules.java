@@ -144,6 +144,14 @@ public record CustodyRules(String groupName, RegionPair regions) {
         return null;
     }
 
+    /** {@code expectedPeerEpoch} is the one that the client saw at submission, or null. */
+    public @Nullable Refusal checkPeerEpoch(PeerRecord peer, @Nullable Long expectedPeerEpoch) {
+        return expectedPeerEpoch == null || expectedPeerEpoch == peer.custody().epoch()
+                ? null
+                : refuseChangedCustody(
+                        "{peer} was at epoch " + expectedPeerEpoch + " and is now " + describe(peer.custody()));
+    }
+
     public @Nullable Refusal checkSpace(long requiredBytes, long availableBytes) {
         if (requiredBytes <= availableBytes) {
             return null;

@@ -95,7 +95,8 @@ record GroupDescriber(
                 context.getCommitted().listHistory(),
                 page,
                 remaining.hasNext(),
-                storedBytes);
+                storedBytes,
+                context.getCommitted().getLogIndex());
     }
 
     private List<StoredBackup> listBackupsAfter(@Nullable String backupId) {

@@ -7,6 +7,7 @@ import dev.custody.control.AuditTrail;
 import dev.custody.control.NodeRegistration;
 import dev.custody.control.Worker;
 import dev.custody.control.ZooKeeperAuditTrail;
+import dev.custody.control.ZooKeeperChangeRequestCounter;
 import dev.custody.control.ZooKeeperRegion;
 import dev.custody.control.ensemble.Ensemble;
 import dev.custody.control.ensemble.EnsembleAccess;
@@ -108,6 +109,7 @@ public final class Node {
                 dataPlane,
                 jobStore,
                 auditTrail,
+                new ZooKeeperChangeRequestCounter(region.getCurator()),
                 monitor);
 
         ensembleAccess.awaitQuorum(monitor::setQuorumWaitReason);

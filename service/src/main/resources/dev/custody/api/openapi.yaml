@@ -6,7 +6,8 @@ info:
     Every node serves this API for its own region. A request body is at most 32 MiB. Unknown keys and query parameters
     are refused. Only a request that failed with status 500 or 503 may have taken effect, and it is safe to send again.
     Changes and reads of disk content need an operator's token. A change without a request_id can carry one in the
-    header X-Request-Id, for the audit trail. A node without a ZooKeeper quorum answers from its cache of nodes and
+    header X-Request-Id, for the audit trail. A change that has the header X-Change-Count fails with superseded
+    if another has begun since that count was read; a client that may abandon a request needs it. A node without a ZooKeeper quorum answers from its cache of nodes and
     placements, and gives that cache's age in the response header X-Cache-Age-Seconds.
 security:
   - token: []
@@ -76,6 +77,15 @@ paths:
         '200':
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/CallerView'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/change-count:
+    get:
+      operationId: getChangeCount
+      summary: How many requests for a change the region has begun, for the header X-Change-Count
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/ChangeCount'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/audit:
     get:
@@ -327,7 +337,7 @@ paths:
       operationId: submitJob
       summary: Submit, join or retry a takeover, release or resync
       description: >-
-        It returns once the job is durable. A known request_id joins its job if action, groups and force are the same,
+        It returns once the job is durable. A known request_id joins its job if action, selection, target and force are the same,
         and is a request_id_conflict if not.
       requestBody:
         required: true
@@ -554,6 +564,10 @@ components:
         region: {type: string}
         events: {type: array, items: {$ref: '#/components/schemas/AuditEvent'}}
         next_cursor: {type: [integer, 'null'], format: int64}
+    ChangeCount:
+      type: object
+      properties:
+        change_count: {type: integer}
     CallerView:
       type: object
       properties:
@@ -562,8 +576,8 @@ components:
     ApiError.Code:
       type: string
       enum: [invalid_request, unauthorized, forbidden, not_found, unknown_group, empty_selection, unknown_job,
-             unknown_backup, unknown_disk, request_id_conflict, not_paired, refused, request_too_large, internal_error,
-             unavailable]
+             unknown_backup, unknown_disk, request_id_conflict, not_paired, refused, superseded, request_too_large,
+             internal_error, unavailable]
     ApplyResult.Change:
       type: string
       enum: [created, updated, unchanged, skipped, refused, failed]
@@ -990,7 +1004,7 @@ components:
           type: boolean
         client_user: {type: [string, 'null'], description: The login that the client claims; only the audit trail keeps it}
         attempt:
-          description: Retries interrupted and peer_unreachable groups if it is absent or exceeds the job's attempt
+          description: Retries the interrupted groups, and those with a retryable refusal, if it is absent or exceeds the job's attempt
           type: integer
         target: {$ref: '#/components/schemas/JobTarget'}
         priority:
@@ -1003,6 +1017,18 @@ components:
           type: [array, 'null']
           items: {$ref: '#/components/schemas/PlanRow'}
         backups: {$ref: '#/components/schemas/BackupSelection'}
+        confirmed_groups:
+          description: >-
+            With groups. A new job takes only these of the selected groups, and refuses with epoch_changed one whose
+            epoch in this region differs from the value, unless that is null. A known job ignores it
+          type: [object, 'null']
+          additionalProperties: {type: [integer, 'null'], format: int64}
+        peer_epochs:
+          description: >-
+            With groups, for a resync or reseed. The peer region's epoch of each group, as the client has seen it. A new
+            job refuses with epoch_changed a group whose peer has another. A known job ignores it
+          type: [object, 'null']
+          additionalProperties: {type: integer, format: int64}
     BackupSelection:
       type: object
       additionalProperties: false
@@ -1295,6 +1321,11 @@ components:
         peer_region: {type: [string, 'null']}
         issues_odd_epochs: {type: [boolean, 'null']}
         peer_api_addresses: {type: array, items: {type: string}, description: The peer's api_addresses when it was last heard}
+        peer_region_id:
+          description: A client must not take another region for the peer, whatever its name
+          type: [string, 'null']
+          format: uuid
+        version: {type: string, description: The answering node's release}
     GroupSpec:
       type: object
       properties:

@@ -17,7 +17,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -35,6 +37,11 @@ final class ApiFixture implements AutoCloseable {
     final FakeRegion region = new FakeRegion();
     final InMemoryJobStore jobStore = new InMemoryJobStore();
     final InMemoryAuditTrail auditTrail = new InMemoryAuditTrail();
+    final InMemoryChangeRequestCounter changeCounter = new InMemoryChangeRequestCounter();
+
+    /** Sent with every request. */
+    final Map<String, String> headers = new HashMap<>();
+
     RegionAttachments attachments = RegionAttachments.NONE;
     final FakeMonitor monitor = new FakeMonitor();
     final ApiServer server = ApiServer.start(
@@ -46,6 +53,7 @@ final class ApiFixture implements AutoCloseable {
             _ -> CompletableFuture.completedFuture(this.attachments),
             jobStore,
             auditTrail,
+            changeCounter,
             monitor);
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -88,6 +96,7 @@ final class ApiFixture implements AutoCloseable {
     HttpResponse<byte[]> sendBody(String method, String path, HttpRequest.BodyPublisher body) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getPort() + path))
                 .method(method, body);
+        headers.forEach(request::header);
         if (authorization != null) {
             request.header("Authorization", authorization);
         }

@@ -67,7 +67,7 @@ class ConsolePagesTest {
 
         assertThat(preflight.statusCode()).isEqualTo(204);
         assertThat(preflight.headers().firstValue("Access-Control-Allow-Headers"))
-                .hasValue("Authorization, Content-Type");
+                .hasValue("Authorization, Content-Type, X-Change-Count");
         assertThat(preflight.headers().firstValue("Access-Control-Allow-Credentials"))
                 .isEmpty();
         assertThat(refusal.statusCode()).isEqualTo(401);

@@ -58,6 +58,8 @@ final class FakeRegion implements Region, GroupClient {
         }
     }
 
+    static final long LOG_INDEX = 7;
+
     private final Map<UUID, Group> groups = new ConcurrentHashMap<>();
     final List<GroupRequest<?>> changes = new CopyOnWriteArrayList<>();
     volatile RegionPair pair = new RegionPair("north", "south", true);
@@ -118,7 +120,8 @@ final class FakeRegion implements Region, GroupClient {
                 List.of(),
                 group.backups.subList(startIndex, endIndex),
                 endIndex < group.backups.size(),
-                Map.of());
+                Map.of(),
+                LOG_INDEX);
     }
 
     private GroupReply answerRequest(Group group, GroupRequest<?> request) {

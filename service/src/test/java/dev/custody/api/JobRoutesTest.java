@@ -3,11 +3,14 @@ package dev.custody.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.JobList;
 import dev.custody.api.model.JobProgress;
 import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
+import dev.custody.control.jobs.Job;
+import dev.custody.control.jobs.JobDefinition;
 import dev.custody.control.jobs.JobEvent;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
@@ -101,6 +104,35 @@ class JobRoutesTest {
     private static String formatRow(String groupName, String survivor, long northEpoch) {
         return "{'group': '%s', 'keep': '%s', 'regions': {'north': {'state': 'active', 'epoch': %d}, 'south': {'state': 'active', 'epoch': 2}}}"
                 .formatted(groupName, survivor, northEpoch);
+    }
+
+    @Test
+    void takesOnlyConfirmedGroupsAtConfirmedEpochs() {
+        api.post(
+                "/v1/jobs",
+                RESYNC.formatted("{'all': true}, 'confirmed_groups': {'a': 5}, 'peer_epochs': {'a': 6}"),
+                JobView.class);
+
+        Job job = api.jobStore.getJob("r1");
+        assertThat(job.definition().groups())
+                .extracting(JobDefinition.Group::name)
+                .containsExactly("a");
+        var command = (GroupRequest.StandDown) job.createCommand(0, 1, false);
+        assertThat(command.attempt().expectedEpoch()).isEqualTo(5);
+        assertThat(command.expectedPeerEpoch()).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/v1/jobs/r1", "/v1/jobs"})
+    void staysDoneAfterPrimaryHasForgottenProtection(String path) {
+        standDownGroups(true);
+        api.region.getGroup("a").reprotection = Reprotection.PROTECTED;
+        api.region.getGroup("b").reprotection = Reprotection.PROTECTED;
+        assertThat(api.get(path, JsonNode.class).findValuesAsText("state")).containsExactly("done");
+
+        api.region.getGroup("b").reprotection = Reprotection.SUPERSEDED;
+
+        assertThat(api.get("/v1/jobs/r1", JobView.class).state()).isEqualTo(JobState.DONE);
     }
 
     @Test

@@ -271,6 +271,6 @@ public final class InMemoryGroup {
                 1,
                 null,
                 0);
-        return new GroupReply.Detail(status, spec, List.of(), List.of(backup), false, Map.of());
+        return new GroupReply.Detail(status, spec, List.of(), List.of(backup), false, Map.of(), 0);
     }
 }

@@ -90,7 +90,8 @@ final class PlannedResyncTest {
                 createAttempt(pair.south, "plan", dryRun),
                 null,
                 false,
-                new PlannedCustody(SOUTH, NORTH, "plan:takeover"));
+                new PlannedCustody(SOUTH, NORTH, "plan:takeover"),
+                null);
         return pair.south.awaitReply(GROUP_NAME, request).result();
     }
 

@@ -34,6 +34,8 @@ public record ApiError(Code error, String message) {
         NOT_PAIRED(409),
         /** The region's state does not allow the change: it has another peer, or too few storage nodes. */
         REFUSED(409),
+        /** Another change has begun since the request's {@link ChangeCount} was read. */
+        SUPERSEDED(409),
         REQUEST_TOO_LARGE(413),
         INTERNAL_ERROR(500),
         /** The node cannot reach its region's quorum or a group's primary. Send the same request to any node. */

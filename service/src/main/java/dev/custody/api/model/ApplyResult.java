@@ -22,6 +22,7 @@ public record ApplyResult(String region, boolean dryRun, List<GroupChange> resul
         FAILED
     }
 
+    /** A skipped group has the {@code reason} {@code NOT_ACTIVE} if this region holds its disks, as the standby. */
     public record GroupChange(
             String group, Change change, @Nullable RefusalReason reason, String message) {}
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * @param priority for a resync or reseed: its transfers' priority on the link, in place of each group's own
  * @param plan takes the place of {@code groups} for a step of a resync plan
  * @param backups takes the place of {@code groups} and {@code target.backupId} for an action on many backups
+ * @param confirmedGroups a new job takes only these of the selected groups, and refuses one whose epoch in this region
+ *     differs from the value, unless that is null
+ * @param peerEpochs for a new resync or reseed, the peer region's epochs that the client has seen, by group. A region
+ *     cannot know them while the link is down
  */
 public record JobRequest(
         String requestId,
@@ -36,7 +41,9 @@ public record JobRequest(
         JobTarget target,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer priority,
         @Nullable List<PlanRow> plan,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupSelection backups) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupSelection backups,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, @Nullable Long> confirmedGroups,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> peerEpochs) {
     public JobRequest {
         target = requireNonNullElse(target, JobTarget.NONE);
     }
@@ -49,6 +56,19 @@ public record JobRequest(
             boolean dryRun,
             @Nullable String clientUser,
             @Nullable Integer attempt) {
-        this(requestId, action, groups, force, dryRun, clientUser, attempt, JobTarget.NONE, null, null, null);
+        this(
+                requestId,
+                action,
+                groups,
+                force,
+                dryRun,
+                clientUser,
+                attempt,
+                JobTarget.NONE,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 }

@@ -55,6 +55,11 @@ public record JobView(
                         unprotected);
     }
 
+    /** Returns the regions of the jobs that this one was merged from. */
+    public List<String> listRegionNames() {
+        return List.of(region.split(","));
+    }
+
     public JobView withoutDoneResults() {
         return withResults(
                 region,
@@ -62,13 +67,6 @@ public record JobView(
                         .filter(result -> result.outcome() != Outcome.DONE)
                         .toList(),
                 Map.of());
-    }
-
-    /** Returns the job as it is once every group that it waits for is protected. */
-    public JobView withoutAwaitedGroups() {
-        Map<String, Reprotection> unprotected = new TreeMap<>(unprotectedGroups);
-        unprotected.values().removeIf(reason -> !reason.isFinal());
-        return withResults(region, results, unprotected);
     }
 
     public JobView withState(JobState newState) {

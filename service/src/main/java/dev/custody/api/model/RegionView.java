@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param apiAddresses the HOST:PORT of each node's API
  * @param peerRegion like {@code issuesOddEpochs}, null until the region is paired
  * @param peerApiAddresses the peer's {@code apiAddresses} when it was last heard
+ * @param version the answering node's release; null before 0.3.0
  */
 public record RegionView(
         String name,
@@ -20,4 +21,6 @@ public record RegionView(
         List<String> apiAddresses,
         @Nullable String peerRegion,
         @Nullable Boolean issuesOddEpochs,
-        List<String> peerApiAddresses) {}
+        List<String> peerApiAddresses,
+        @Nullable UUID peerRegionId,
+        @Nullable String version) {}

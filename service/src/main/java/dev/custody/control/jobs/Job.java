@@ -139,8 +139,10 @@ public record Job(
                 new GroupRequest.TakeOver(current, definition.parameters().force(), submitted.planned());
             case RELEASE -> new GroupRequest.Release(current);
             case RESYNC ->
-                new GroupRequest.StandDown(current, group.result().peerTakeoverId(), false, submitted.planned());
-            case RESEED -> new GroupRequest.StandDown(current, group.result().peerTakeoverId(), true);
+                new GroupRequest.StandDown(
+                        current, group.result().peerTakeoverId(), false, submitted.planned(), submitted.peerEpoch());
+            case RESEED ->
+                new GroupRequest.StandDown(current, group.result().peerTakeoverId(), true, null, submitted.peerEpoch());
             default ->
                 new GroupRequest.Change(
                         current,

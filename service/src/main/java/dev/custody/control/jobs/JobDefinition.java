@@ -29,6 +29,7 @@ public record JobDefinition(
      * @param planned null unless the job applies a plan
      * @param mayRunServers false only if the group was known to have no running managed server
      * @param backupId null unless the job selects backups. It then has one entry for each, and those of one group are adjacent
+     * @param peerEpoch for a stand-down, the peer's epoch that the client had seen, if it gave one
      */
     public record Group(
             @Stored("name") String name,
@@ -36,9 +37,32 @@ public record JobDefinition(
             @Stored("requestRecordCount") long requestRecordCount,
             @Stored("planned") @Nullable PlannedCustody planned,
             @Stored("mayRunServers") boolean mayRunServers,
-            @Stored("backupId") @Nullable String backupId) {
+            @Stored("backupId") @Nullable String backupId,
+            @Stored("peerEpoch") @Nullable Long peerEpoch) {
+        public Group(
+                String name,
+                @Nullable Long epoch,
+                long requestRecordCount,
+                @Nullable PlannedCustody planned,
+                boolean mayRunServers,
+                @Nullable String backupId) {
+            this(name, epoch, requestRecordCount, planned, mayRunServers, backupId, null);
+        }
+
         public Group(String name, @Nullable Long epoch, long requestRecordCount) {
             this(name, epoch, requestRecordCount, null, true, null);
+        }
+
+        /** A null {@code confirmedEpoch} keeps the one read at submission. A group that did not answer stays so. */
+        public Group withExpectedEpochs(@Nullable Long confirmedEpoch, @Nullable Long newPeerEpoch) {
+            return new Group(
+                    name,
+                    epoch == null || confirmedEpoch == null ? epoch : confirmedEpoch,
+                    requestRecordCount,
+                    planned,
+                    mayRunServers,
+                    backupId,
+                    newPeerEpoch);
         }
     }
 }

@@ -3,6 +3,12 @@ package dev.custody.control.jobs;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.control.RegionException;
+import dev.custody.model.Reprotection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +55,14 @@ public final class JobSubmitter {
                 : job.applyEvent(new JobEvent.Retry(job.attempt() + 1));
     }
 
+    /** Does not cancel an attempt that has begun since {@code job} was read. */
     public Job cancelJob(Job job) {
         return appendWhile(
                 job,
                 new JobEvent.Cancel(),
-                current ->
-                        current.groups().stream().anyMatch(group -> !group.isFinished() && !group.cancelRequested()));
+                current -> current.attempt() == job.attempt()
+                        && current.groups().stream()
+                                .anyMatch(group -> !group.isFinished() && !group.cancelRequested()));
     }
 
     /** Does nothing once a priority has been set, so that a resent submission does not undo a later change. */
@@ -65,8 +73,56 @@ public final class JobSubmitter {
                 current -> !current.priorities().wasEverSet());
     }
 
+    /** Fails if the priorities have changed since {@code job} was read, because that change may be the later one. */
     public Job setPriority(Job job, JobEvent.SetPriority change) {
-        return appendWhile(job, change, current -> current.priorities().isChangedBy(change));
+        Job changed = appendWhile(
+                job,
+                change,
+                current -> current.priorities().equals(job.priorities())
+                        && current.priorities().isChangedBy(change));
+        if (changed.priorities().isChangedBy(change)) {
+            throw new RegionException(
+                    RegionException.Kind.UNAVAILABLE,
+                    "another request changed the priorities of job \"%s\" meanwhile; send the request again"
+                            .formatted(job.getRequestId()),
+                    null);
+        }
+        return changed;
+    }
+
+    /**
+     * Logs the final answers in {@code observed}, a copy of {@code job} with the groups' present states. Returns the job
+     * with those states, except where its log has an earlier final answer.
+     */
+    public Job recordReprotection(Job job, Job observed) {
+        Job current = job;
+        for (int appendCount = 0; appendCount < MAX_APPEND_COUNT; appendCount++) {
+            List<Integer> protectedIndexes = new ArrayList<>();
+            List<Integer> supersededIndexes = new ArrayList<>();
+            Map<Integer, Reprotection> unprotected = new TreeMap<>(current.unprotectedGroups());
+            Set<Integer> askedIndexes = Set.copyOf(job.listAwaitedGroups());
+            for (int groupIndex : current.listAwaitedGroups()) {
+                Reprotection answer = observed.unprotectedGroups().get(groupIndex);
+                if (!askedIndexes.contains(groupIndex)) {
+                    continue;
+                } else if (answer == null) {
+                    protectedIndexes.add(groupIndex);
+                } else if (answer == Reprotection.SUPERSEDED) {
+                    supersededIndexes.add(groupIndex);
+                } else {
+                    unprotected.put(groupIndex, answer);
+                }
+            }
+            if (protectedIndexes.isEmpty() && supersededIndexes.isEmpty()) {
+                return current.withUnprotectedGroups(unprotected);
+            }
+            var event = new JobEvent.EndReprotection(protectedIndexes, supersededIndexes);
+            current = store.appendEvent(current, event) == JobStore.AppendResult.APPENDED
+                    ? current.applyEvent(event)
+                    : requireNonNull(
+                            findMatchingJob(job.getRequestId(), job.definition().parameters()));
+        }
+        throw createContentionError(job);
     }
 
     private Job createJob(String requestId, JobParameters parameters, Supplier<JobDefinition> resolveDefinition) {
@@ -106,7 +162,11 @@ public final class JobSubmitter {
             current = requireNonNull(
                     findMatchingJob(job.getRequestId(), job.definition().parameters()));
         }
-        throw new RegionException(
+        throw createContentionError(job);
+    }
+
+    private static RegionException createContentionError(Job job) {
+        return new RegionException(
                 RegionException.Kind.UNAVAILABLE,
                 "job \"%s\" changed during each of %d updates; send the request again"
                         .formatted(job.getRequestId(), MAX_APPEND_COUNT),

@@ -216,6 +216,9 @@ public final class CustodyCommands {
             return;
         }
         UUID peerTakeoverId = peer.custody().takeoverId();
+        if (run.refuseIfPresent(rules.checkPeerEpoch(peer, request.expectedPeerEpoch()), peerTakeoverId)) {
+            return;
+        }
         UUID forkSnapshotId = request.reseed()
                 ? Snapshot.INITIAL.id()
                 : peer.findFork(context.getProposed().getChain().listSnapshotIds());

@@ -39,7 +39,7 @@ public final class SpecChanges {
 
     public void applySpec(GroupRequest.ApplySpec request, Consumer<GroupReply> respond) {
         runWithCurrentPeerRecord(() -> {
-            GroupReply reply = new GroupReply.Command(decideSpec(request.spec(), request.dryRun()));
+            GroupReply reply = new GroupReply.Command(decideSpec(request));
             context.publish(() -> respond.accept(reply));
         });
     }
@@ -105,10 +105,16 @@ public final class SpecChanges {
                         "created", custody.computeNextEpoch(context.getRegions().issuesOddEpochs()));
     }
 
-    private CommandResult decideSpec(GroupSpec spec, boolean dryRun) {
+    private CommandResult decideSpec(GroupRequest.ApplySpec request) {
+        GroupSpec spec = request.spec();
+        boolean dryRun = request.dryRun();
         RegionCustody custody = context.getProposed().getCustody();
         long epoch = custody.current().epoch();
         long timeMillis = context.getLoop().getWallClockMillis();
+        Refusal changeRefusal = checkUnchangedSinceRead(request);
+        if (changeRefusal != null) {
+            return CommandResults.createRefused(changeRefusal, epoch, null);
+        }
         Refusal creationRefusal = new ChangeRules(context).checkCreation();
         if (creationRefusal != null && context.getProposed().isDeleted()) {
             return CommandResults.createRefused(creationRefusal, epoch, null);
@@ -141,6 +147,21 @@ public final class SpecChanges {
             context.propose(new GroupCommand.ChangeSpec(spec, timeMillis));
         }
         return CommandResults.createDone("changed", epoch);
+    }
+
+    /** A resent request finds its own change, and is answered as unchanged. */
+    private @Nullable Refusal checkUnchangedSinceRead(GroupRequest.ApplySpec request) {
+        GroupState state = context.getProposed();
+        Layout layout = state.getChain().getLayout();
+        if (request.readLogIndex() == null
+                || !state.hasSpecOrCustodyChangedAfter(request.readLogIndex())
+                || (layout != null && layout.spec().equals(request.spec()))) {
+            return null;
+        }
+        return context.getRules()
+                .refuse(
+                        RefusalReason.EPOCH_CHANGED,
+                        "the spec or the custody of {group} changed while the file was being applied. Next: custody group show {group}, then apply the file again");
     }
 
     private static @Nullable Refusal checkDisksKept(GroupSpec currentSpec, GroupSpec newSpec) {

@@ -85,7 +85,8 @@ public sealed interface GroupReply {
             @Wire(3) List<HistoryEvent> history,
             @Wire(4) List<Backup> backups,
             @Wire(5) boolean hasMoreBackups,
-            @Wire(6) Map<String, Long> backupStoredBytes)
+            @Wire(6) Map<String, Long> backupStoredBytes,
+            @Wire(7) long logIndex)
             implements GroupReply {}
 
     /** {@code protection} is the peer's own last report, which tells a standby when a resync has finished. */

@@ -50,9 +50,20 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(3) long offset,
             @Wire(4) long endOffset) implements GroupRequest<GroupReply.Digest> {}
 
-    /** Makes a new group active in this region, or changes the spec of an active one. */
+    /**
+     * Makes a new group active in this region, or changes the spec of an active one.
+     *
+     * @param readLogIndex a change is refused if the spec or the custody has changed after this entry, unless it is null
+     */
     @Wire(7)
-    record ApplySpec(@Wire(1) GroupSpec spec, @Wire(2) boolean dryRun) implements GroupRequest<GroupReply.Command> {}
+    record ApplySpec(
+            @Wire(1) GroupSpec spec,
+            @Wire(2) boolean dryRun,
+            @Wire(3) @Nullable Long readLogIndex) implements GroupRequest<GroupReply.Command> {
+        public ApplySpec(GroupSpec spec, boolean dryRun) {
+            this(spec, dryRun, null);
+        }
+    }
 
     /**
      * One attempt of an operator's request. If the group's request table already holds {@code requestId}, that result
@@ -97,10 +108,11 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(1) Attempt attempt,
             @Wire(2) @Nullable UUID expectedPeerTakeoverId,
             @Wire(3) boolean reseed,
-            @Wire(4) @Nullable PlannedCustody planned)
+            @Wire(4) @Nullable PlannedCustody planned,
+            @Wire(5) @Nullable Long expectedPeerEpoch)
             implements GroupRequest<GroupReply.Command> {
         public StandDown(Attempt attempt, @Nullable UUID expectedPeerTakeoverId, boolean reseed) {
-            this(attempt, expectedPeerTakeoverId, reseed, null);
+            this(attempt, expectedPeerTakeoverId, reseed, null, null);
         }
     }
 

@@ -194,4 +194,28 @@ class ZooKeeperJobStoreTest {
                 .toList();
         return new JobDefinition(requestId, JobSimulation.PARAMETERS, "operator", 5, groups);
     }
+
+    @Test
+    void delayedCancelSparesLaterAttempt() {
+        store.createJob(createDefinition("job", 1));
+        Job firstAttempt = store.findJob("job");
+        store.appendEvent(firstAttempt, createInterruption(store.claimGeneration()));
+        store.appendEvent(store.findJob("job"), new JobEvent.Retry(2));
+
+        new JobSubmitter(store).cancelJob(firstAttempt);
+
+        assertThat(store.findJob("job").groups().getFirst().getOutcome()).isEqualTo(Outcome.QUEUED);
+    }
+
+    @Test
+    void delayedPriorityDoesNotReplaceLaterOne() {
+        store.createJob(createDefinition("job", 1));
+        Job initial = store.findJob("job");
+        JobSubmitter submitter = new JobSubmitter(store);
+        submitter.setPriority(initial, new JobEvent.SetPriority(2, null));
+
+        assertThatThrownBy(() -> submitter.setPriority(initial, new JobEvent.SetPriority(1, null)))
+                .hasMessageContaining("meanwhile");
+        assertThat(store.findJob("job").priorities().jobPriority()).isEqualTo(2);
+    }
 }

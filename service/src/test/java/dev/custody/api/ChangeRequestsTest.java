@@ -1,0 +1,102 @@
+package dev.custody.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ApplyResult;
+import dev.custody.api.model.ChangeCount;
+import dev.custody.api.model.JobView;
+import dev.custody.control.jobs.Job;
+import dev.custody.group.rpc.GroupRequest;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What holds for every route that changes something: its dry runs, and its place among other changes. */
+class ChangeRequestsTest {
+    private static final String RESYNC = "{'request_id': 'r1', 'action': 'resync', 'groups': {'all': true}}";
+
+    @AutoClose
+    private final ApiFixture api = new ApiFixture();
+
+    @BeforeEach
+    void submitJob() {
+        api.createGroups("a");
+        api.post("/v1/jobs", RESYNC, JobView.class);
+        api.region.changes.clear();
+    }
+
+    @Test
+    void refusesDryRunInBodyOfEveryOtherRoute() {
+        for (String path : listChangePaths()) {
+            api.expectError("POST", path, "{'dry_run': true}", ApiError.Code.INVALID_REQUEST);
+        }
+
+        assertThat(api.jobStore.getJob("r1").isFinished()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"utf8mb4", "", "utf-16"})
+    void decodesQueryAsUtf8WhateverCharsetBodyHas(String charset) {
+        api.headers.put("Content-Type", "application/json; charset=" + charset);
+
+        ApplyResult result = api.applyGroups("?dry_run=%74rue", ApiFixture.formatGroup("a", "north", "2GiB"));
+
+        assertThat(result.dryRun()).isTrue();
+        assertThat(api.region.changes).isEmpty();
+    }
+
+    @Test
+    void refusesEveryChangeWithOutdatedCount() {
+        setCurrentCount();
+        api.post("/v1/jobs", RESYNC, JobView.class);
+
+        listChangePaths().stream()
+                .filter(path -> !path.equals("/v1/region/recover"))
+                .forEach(path -> api.expectError("POST", path, "{}", ApiError.Code.SUPERSEDED));
+        assertThat(api.jobStore.getJob("r1").isFinished()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            /v1/groups/apply     | {'groups': [{'name': 'a', 'servers': [{'name': 'db', 'disks': [{'name': 'data', 'size': '2GiB'}]}]}]}
+            /v1/jobs/r1/cancel   | {}
+            /v1/jobs/r1/priority | {'priority': 1}
+            """)
+    void refusesChangeThatAnotherOvertakesAfterItHasBegun(String path, String body) {
+        Job job = api.jobStore.getJob("r1");
+        setCurrentCount();
+        api.changeCounter.isOvertaken = true;
+
+        api.expectError("POST", path, body, ApiError.Code.SUPERSEDED);
+
+        assertThat(api.region.changes).isEmpty();
+        assertThat(api.jobStore.getJob("r1")).isEqualTo(job);
+    }
+
+    @Test
+    void sendsSpecWithLogIndexThatItWasComparedAt() {
+        api.applyGroups("", ApiFixture.formatGroup("a", "north", "2GiB"), ApiFixture.formatGroup("b", "north", "1GiB"));
+
+        assertThat(api.region.changes)
+                .extracting(request -> ((GroupRequest.ApplySpec) request).readLogIndex())
+                .containsExactly(FakeRegion.LOG_INDEX, 0L);
+    }
+
+    private void setCurrentCount() {
+        api.headers.put(
+                ChangeCount.HEADER,
+                Integer.toString(api.get("/v1/change-count", ChangeCount.class).changeCount()));
+    }
+
+    private List<String> listChangePaths() {
+        return api.server.listRoutes().stream()
+                .filter(route -> route.auditAction() != null)
+                .map(route -> route.path().replaceAll("\\{\\w+}", "r1"))
+                .toList();
+    }
+}
