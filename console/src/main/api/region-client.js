@@ -4,6 +4,8 @@ const QUERY_TIMEOUT_MILLIS = 8_000;
 const CHANGE_TIMEOUT_MILLIS = 30_000;
 const MAX_ATTEMPT_COUNT = 3;
 const JOB_LIST_LIMIT = 200;
+const MAX_CONFLICT_COUNT = 20;
+const MAX_CONFLICT_DELAY_MILLIS = 500;
 
 /** An error that the API answered with. */
 export class ApiError extends Error {
@@ -11,6 +13,7 @@ export class ApiError extends Error {
   constructor(status, body) {
     super(body.message);
     this.status = status;
+    this.code = body.error;
   }
 }
 
@@ -27,10 +30,10 @@ export class NoQuorumError extends Error {
  * @param {string} url @param {string} token @param {object} [body]
  * @returns {Promise<any>}
  */
-export async function sendRequest(url, token, body, { requiresQuorum = false } = {}) {
+export async function sendRequest(url, token, body, { requiresQuorum = false, headers = {} } = {}) {
   const response = await fetch(url, {
     method: body ? 'POST' : 'GET',
-    headers: { Authorization: `Bearer ${token}` },
+    headers: { ...headers, Authorization: `Bearer ${token}` },
     body: JSON.stringify(body),
     cache: 'no-store',
     redirect: 'error',
@@ -47,15 +50,31 @@ export async function sendRequest(url, token, body, { requiresQuorum = false } =
   return content;
 }
 
+/**
+ * An unpaired region matches any, because it cannot hold a group.
+ * @param {Schema<'RegionView'>[]} views
+ */
+function arePairedWithOthers([first, second]) {
+  return (
+    Boolean(first?.peer_region_id && second?.peer_region_id) &&
+    (first.peer_region_id !== second.region_id || second.peer_region_id !== first.region_id)
+  );
+}
+
 /** One region's API, through whichever of its nodes is ready. Every request is safe to send again. */
 export class RegionClient {
   #origins;
   #token;
+  #regionViews;
   /** @type {string | null} */
   #currentOrigin = null;
 
-  /** @param {string} region @param {string[]} origins @param {string} token */
-  constructor(region, origins, token) {
+  /**
+   * @param {string} region @param {string[]} origins @param {string} token
+   * @param {Map<string, Schema<'RegionView'>>} regionViews by region, from its selected node; both clients share it
+   */
+  constructor(region, origins, token, regionViews) {
+    this.#regionViews = regionViews;
     this.region = region;
     this.#origins = origins;
     this.#token = token;
@@ -122,17 +141,18 @@ export class RegionClient {
    * @returns {Promise<Schema<'JobView'>>}
    */
   submitJob(request) {
-    return this.#callApi('/jobs', { ...request, attempt: 1 });
+    const body = { ...request, attempt: 1 };
+    return request.dry_run ? this.#callApi('/jobs', body) : this.#sendChange('/jobs', body);
   }
 
   /** @param {string} requestId */
   cancelJob(requestId) {
-    return this.#callApi(`/jobs/${encodeURIComponent(requestId)}/cancel`, {});
+    return this.#sendChange(`/jobs/${encodeURIComponent(requestId)}/cancel`, {});
   }
 
   /** @param {string} requestId @param {Partial<Schema<'JobPriorityRequest'>>} change */
   changeJobPriority(requestId, change) {
-    return this.#callApi(`/jobs/${encodeURIComponent(requestId)}/priority`, change);
+    return this.#sendChange(`/jobs/${encodeURIComponent(requestId)}/priority`, change);
   }
 
   /** @param {string} collection @param {string} id */
@@ -152,12 +172,32 @@ export class RegionClient {
     }
   }
 
-  /** @param {string} path @param {object} [body] */
-  async #callApi(path, body) {
-    for (let attempt = 1; ; attempt++) {
-      const origin = (this.#currentOrigin ??= await this.#findReadyOrigin());
+  /**
+   * A copy that a paused node executes after a later change is refused, because its change count is outdated.
+   * @param {string} path @param {object} body
+   */
+  async #sendChange(path, body) {
+    for (let conflictCount = 0; ; conflictCount++) {
+      /** @type {Schema<'ChangeCount'>} */
+      const { change_count: changeCount } = await this.#callApi('/change-count');
       try {
-        return await sendRequest(`${origin}/v1${path}`, this.#token, body, { requiresQuorum: !body });
+        return await this.#callApi(path, body, { 'X-Change-Count': String(changeCount) });
+      } catch (error) {
+        if (!(error instanceof ApiError && error.code === 'superseded') || conflictCount === MAX_CONFLICT_COUNT) {
+          throw error;
+        }
+      }
+      await new Promise((resolve) => setTimeout(resolve, Math.random() * MAX_CONFLICT_DELAY_MILLIS));
+    }
+  }
+
+  /** @param {string} path @param {object} [body] @param {Record<string, string>} [headers] */
+  async #callApi(path, body, headers) {
+    for (let attempt = 1; ; attempt++) {
+      const origin = (this.#currentOrigin ??= await this.#selectOrigin());
+      this.#checkPairing();
+      try {
+        return await sendRequest(`${origin}/v1${path}`, this.#token, body, { requiresQuorum: !body, headers });
       } catch (error) {
         if (error instanceof ApiError && error.status < 500) {
           throw error;
@@ -167,6 +207,32 @@ export class RegionClient {
           throw error;
         }
       }
+    }
+  }
+
+  /** The next request reads this region's identity again, because the pairing may have changed since. */
+  #checkPairing() {
+    if (arePairedWithOthers([...this.#regionViews.values()])) {
+      this.#currentOrigin = null;
+      throw new Error(
+        'the two regions that answer are not paired with each other, so one has been replaced; open the console of a present node',
+      );
+    }
+  }
+
+  async #selectOrigin() {
+    try {
+      const origin = await this.#findReadyOrigin();
+      /** @type {Schema<'RegionView'>} */
+      const view = await sendRequest(`${origin}/v1/region`, this.#token);
+      if (view.name !== this.region) {
+        throw new Error(`${new URL(origin).host} belongs to region ${view.name}, expected ${this.region}`);
+      }
+      this.#regionViews.set(this.region, view);
+      return origin;
+    } catch (error) {
+      this.#regionViews.delete(this.region);
+      throw error;
     }
   }
 

@@ -21,10 +21,11 @@ export async function openSession(tokens) {
     sendRequest('/v1/region', tokens.token),
   ]);
   const origins = new Set([location.origin, ...region.api_addresses.map(formatOrigin)]);
-  const clients = [new RegionClient(region.name, [...origins], tokens.token)];
+  const regionViews = new Map([[region.name, region]]);
+  const clients = [new RegionClient(region.name, [...origins], tokens.token, regionViews)];
   if (region.peer_region !== null) {
     const peerOrigins = region.peer_api_addresses.map(formatOrigin);
-    clients.push(new RegionClient(region.peer_region, peerOrigins, tokens.peerToken || tokens.token));
+    clients.push(new RegionClient(region.peer_region, peerOrigins, tokens.peerToken || tokens.token, regionViews));
   }
   clients.sort((left, right) => (left.region < right.region ? -1 : 1));
   sessionStorage.setItem(STORAGE_KEY, JSON.stringify(tokens));
