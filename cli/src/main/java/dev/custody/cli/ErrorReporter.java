@@ -25,7 +25,7 @@ public final class ErrorReporter {
 
     private final PrintWriter stderr;
 
-    ErrorReporter(PrintWriter stderr) {
+    public ErrorReporter(PrintWriter stderr) {
         this.stderr = stderr;
     }
 
@@ -42,7 +42,8 @@ public final class ErrorReporter {
         return ExitCode.USAGE;
     }
 
-    int reportFailure(Throwable failure) {
+    /** Returns an {@link ExitCode}. */
+    public int reportFailure(Throwable failure) {
         Throwable cause = failure.getCause();
         return switch (failure) {
             case CompletionException _, ExecutionException _ when cause != null -> reportFailure(cause);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.Readiness;
 import dev.custody.api.model.RegionView;
@@ -25,7 +26,7 @@ import java.util.concurrent.Executors;
 public final class FakeNode implements AutoCloseable {
     public static final String TOKEN = "test-token";
 
-    public record Request(String path, String query, JsonNode body) {}
+    public record Request(String path, String query, JsonNode body, String changeCount) {}
 
     /** Returns an {@link ApiError}, raw bytes, or a record to send as JSON. */
     public interface Handler {
@@ -48,7 +49,9 @@ public final class FakeNode implements AutoCloseable {
         setHandler("/v1/ready", _ -> new Readiness(true));
         setHandler(
                 "/v1/region",
-                _ -> new RegionView(regionName, new UUID(0, 1), Map.of(), List.of(), null, null, List.of()));
+                _ -> new RegionView(
+                        regionName, new UUID(0, 1), Map.of(), List.of(), null, null, List.of(), null, "0.3.0"));
+        setHandler("/v1/change-count", _ -> new ChangeCount(0));
         server.createContext("/", this::serveExchange);
         server.setExecutor(executor);
         server.start();
@@ -87,8 +90,11 @@ public final class FakeNode implements AutoCloseable {
     private void serveExchange(HttpExchange exchange) throws IOException {
         try (exchange) {
             URI uri = exchange.getRequestURI();
-            Request request =
-                    new Request(uri.getPath(), uri.getQuery(), Json.MAPPER.readTree(exchange.getRequestBody()));
+            Request request = new Request(
+                    uri.getPath(),
+                    uri.getQuery(),
+                    Json.MAPPER.readTree(exchange.getRequestBody()),
+                    exchange.getRequestHeaders().getFirst(ChangeCount.HEADER));
             Object response = frozen ? null : createResponse(exchange, request);
             if (frozen) {
                 closed.await();

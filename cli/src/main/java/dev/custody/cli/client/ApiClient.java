@@ -6,6 +6,7 @@ import dev.custody.api.model.AttachmentList;
 import dev.custody.api.model.BackupChanges;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
+import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.DigestRequest;
 import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupDiff;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,9 @@ public final class ApiClient {
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(250);
 
+    private static final long MIN_CONFLICT_DELAY_MILLIS = 20;
+    private static final long MAX_CONFLICT_DELAY_MILLIS = 2_000;
+
     private final String regionName;
     private final EndpointPool endpoints;
     private final RegionAccess access;
@@ -56,17 +61,23 @@ public final class ApiClient {
     }
 
     public ApiClient(String regionName, List<URI> endpointUrls, RegionAccess access) {
-        this(regionName, endpointUrls, access, new Deadline(null));
+        this(regionName, endpointUrls, access, new Deadline(null), new PairingCheck());
     }
 
     /** After {@code commandDeadline}, a request to a region without a ZooKeeper quorum is not repeated. */
-    ApiClient(String regionName, List<URI> endpointUrls, RegionAccess access, Deadline commandDeadline) {
+    ApiClient(
+            String regionName,
+            List<URI> endpointUrls,
+            RegionAccess access,
+            Deadline commandDeadline,
+            PairingCheck pairingCheck) {
         this.commandDeadline = commandDeadline;
         this.regionName = regionName;
         this.access = access;
         this.endpoints = new EndpointPool(
                 regionName,
-                endpointUrls.stream().map(url -> new NodeEndpoint(url, access)).toList());
+                endpointUrls.stream().map(url -> new NodeEndpoint(url, access)).toList(),
+                pairingCheck);
     }
 
     public String getRegionName() {
@@ -80,7 +91,7 @@ public final class ApiClient {
 
     /** Returns a client that asks only the node at {@code endpointUrl}. */
     public ApiClient restrictToEndpoint(URI endpointUrl) {
-        return new ApiClient(regionName, List.of(endpointUrl), access, commandDeadline);
+        return new ApiClient(regionName, List.of(endpointUrl), access, commandDeadline, new PairingCheck());
     }
 
     /** Returns whether the node at {@code endpointUrl} answers that it is ready. */
@@ -105,7 +116,7 @@ public final class ApiClient {
     }
 
     public RegionView pairRegion(PairRequest request) {
-        return sendRequest("/v1/region/pair", request, RegionView.class);
+        return sendChange("/v1/region/pair", request, RegionView.class, false);
     }
 
     public NodeList listNodes() {
@@ -113,7 +124,7 @@ public final class ApiClient {
     }
 
     public ApplyResult applyGroups(GroupFile file, boolean dryRun) {
-        return sendRequest("/v1/groups/apply?dry_run=" + dryRun, file, ApplyResult.class);
+        return sendChange("/v1/groups/apply?dry_run=" + dryRun, file, ApplyResult.class, dryRun);
     }
 
     /** Omits the groups that this region does not know. */
@@ -177,7 +188,7 @@ public final class ApiClient {
     }
 
     public JobView submitJob(JobRequest request) {
-        return sendRequest("/v1/jobs", request, JobView.class);
+        return sendChange("/v1/jobs", request, JobView.class, request.dryRun());
     }
 
     public JobList listJobs(int limit) {
@@ -200,11 +211,12 @@ public final class ApiClient {
 
     public JobProgress setJobPriority(String requestId, JobPriorityRequest request, boolean dryRun) {
         String path = formatJobPath(requestId) + "/priority?dry_run=" + dryRun;
-        return retryDuringElection(() -> sendRequest(path, request, JobProgress.class));
+        return retryDuringElection(() -> sendChange(path, request, JobProgress.class, dryRun));
     }
 
     public JobView cancelJob(String requestId) {
-        return retryDuringElection(() -> sendRequest(formatJobPath(requestId) + "/cancel", Map.of(), JobView.class));
+        return retryDuringElection(
+                () -> sendChange(formatJobPath(requestId) + "/cancel", Map.of(), JobView.class, false));
     }
 
     /** Opens the sparse stream of a backup's disk, from {@code offset} on. */
@@ -226,7 +238,7 @@ public final class ApiClient {
             try {
                 return request.get();
             } catch (ApiException exception) {
-                if (!exception.isUnavailable() || deadline.hasExpired() || !endpoints.hasLiveNode()) {
+                if (!exception.isTransient() || deadline.hasExpired() || !endpoints.hasLiveNode()) {
                     throw exception;
                 }
             }
@@ -255,6 +267,36 @@ public final class ApiClient {
     /** Sends a POST with the JSON of {@code body} or, if that is null, a GET. */
     public <T> T sendRequest(String path, @Nullable Object body, Class<T> responseType) {
         return endpoints.runOnAnyNode(node -> node.sendRequest(path, body, responseType, RESPONSE_TIMEOUT));
+    }
+
+    /**
+     * Sends a POST that changes something. A copy that a paused node executes after a later change is refused, because
+     * its {@link ChangeCount} is outdated. The count is read outside the exchange, which may outlive this call.
+     */
+    <T> T sendChange(String path, Object body, Class<T> responseType, boolean dryRun) {
+        if (dryRun) {
+            return sendRequest(path, body, responseType);
+        }
+        Deadline deadline = commandDeadline.limitTo(OutageRetrier.MAX_OUTAGE);
+        for (long delayMillis = MIN_CONFLICT_DELAY_MILLIS;
+                ;
+                delayMillis = Math.min(2 * delayMillis, MAX_CONFLICT_DELAY_MILLIS)) {
+            int changeCount =
+                    sendRequest("/v1/change-count", null, ChangeCount.class).changeCount();
+            try {
+                return endpoints.runOnAnyNode(
+                        node -> node.sendChange(path, body, responseType, RESPONSE_TIMEOUT, changeCount));
+            } catch (ApiException exception) {
+                if (exception.getCode() != ApiError.Code.SUPERSEDED) {
+                    throw exception;
+                }
+            }
+            if (deadline.hasExpired()) {
+                throw new IncompleteException(
+                        "timeout: other changes in region %s preceded each attempt".formatted(regionName));
+            }
+            deadline.sleepFor(Duration.ofMillis(ThreadLocalRandom.current().nextLong(delayMillis)));
+        }
     }
 
     private static String formatGroupPath(String groupName) {

@@ -10,15 +10,21 @@ import dev.custody.api.model.RegionView;
 import dev.custody.config.YamlFiles;
 import dev.custody.model.NameLists;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +34,23 @@ import org.jspecify.annotations.Nullable;
  * {@link GroupApplier} and {@link BackupExporter} build the longer operations on it. Thread-safe.
  */
 public final class ClusterClient {
-    /** The selected groups, sorted by name, and the responses that they were merged from. */
-    public record GroupListing(List<MergedGroup> groups, RegionResponses<GroupList> source) {}
+    /**
+     * The selected groups, sorted by name, and the responses that they were merged from.
+     *
+     * @param uncertainNames the groups that are included only because a primary did not answer
+     */
+    public record GroupListing(
+            List<MergedGroup> groups, RegionResponses<GroupList> source, Set<String> uncertainNames) {
+        public List<String> listCertainNames() {
+            return groups.stream()
+                    .map(MergedGroup::name)
+                    .filter(name -> !uncertainNames.contains(name))
+                    .toList();
+        }
+    }
+
+    /** A takeover must not wait long for a lost region. */
+    private static final Duration SECOND_ANSWER_TIMEOUT = Duration.ofSeconds(2);
 
     private final Map<String, ApiClient> regions = new LinkedHashMap<>();
 
@@ -46,10 +67,15 @@ public final class ClusterClient {
     public static ClusterClient createFromFile(
             Path configurationFile, @Nullable String requestId, Deadline commandDeadline) {
         List<ApiClient> clients = new ArrayList<>();
+        PairingCheck pairingCheck = new PairingCheck();
         YamlFiles.read(configurationFile, ClientConfiguration.class)
                 .regions()
                 .forEach((name, region) -> clients.add(new ApiClient(
-                        name, region.endpoints(), region.readAccess(configurationFile, requestId), commandDeadline)));
+                        name,
+                        region.endpoints(),
+                        region.readAccess(configurationFile, requestId),
+                        commandDeadline,
+                        pairingCheck)));
         return new ClusterClient(clients);
     }
 
@@ -87,6 +113,30 @@ public final class ClusterClient {
     public ClusterClient restrictToAnsweredRegions(RegionResponses<?> responses) {
         return new ClusterClient(
                 responses.responses().keySet().stream().map(this::getRegion).toList());
+    }
+
+    /**
+     * Throws if both regions answer and are not paired with each other. A query of both regions checks that by itself,
+     * but a change may otherwise contact only one. Any other failure is left to the requests that follow.
+     */
+    public void checkPairing() {
+        List<CompletableFuture<RegionView>> views = regions.values().stream()
+                .map(client -> CompletableFuture.supplyAsync(client::getRegion, BackgroundTasks.EXECUTOR))
+                .toList();
+        CompletableFuture<?> end =
+                CompletableFuture.allOf(views.toArray(CompletableFuture[]::new)).exceptionally(_ -> null);
+        for (CompletableFuture<RegionView> view : views) {
+            var _ = view.thenRun(() -> {
+                var _ = end.completeOnTimeout(null, SECOND_ANSWER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            });
+        }
+        var _ = BackgroundTasks.awaitResult(end);
+        for (CompletableFuture<RegionView> view : views) {
+            if (view.isCompletedExceptionally()
+                    && view.exceptionNow() instanceof PairingCheck.MismatchException mismatch) {
+                throw mismatch;
+            }
+        }
     }
 
     /** Throws an {@link ApiException} if a region responds with an error, or if none answers. */
@@ -145,7 +195,8 @@ public final class ClusterClient {
 
     /**
      * Returns the groups that match in either region. The labels and the flag are matched here, because a group that
-     * matches in one region must be shown with its state in both.
+     * matches in one region must be shown with its state in both. A group that is unavailable in either region may match
+     * there, so it is included.
      */
     public GroupListing queryGroups(GroupSelection selection) {
         GroupSelection candidates =
@@ -157,11 +208,18 @@ public final class ClusterClient {
                         .forEach(view -> viewsByGroup
                                 .computeIfAbsent(view.name(), _ -> createEmptyViews())
                                 .put(regionName, view)));
-        List<MergedGroup> groups = viewsByGroup.entrySet().stream()
-                .filter(entry -> mayMatch(selection, entry.getValue()))
-                .map(entry -> MergedGroup.mergeViews(entry.getKey(), entry.getValue()))
-                .toList();
-        return new GroupListing(groups, source);
+        List<MergedGroup> groups = new ArrayList<>();
+        Set<String> uncertainNames = new HashSet<>();
+        viewsByGroup.forEach((name, views) -> {
+            boolean isMatch = isKnownMatch(selection, views.values());
+            if (isMatch || views.values().stream().anyMatch(view -> view != null && view.status() == null)) {
+                groups.add(MergedGroup.mergeViews(name, views));
+                if (!isMatch) {
+                    uncertainNames.add(name);
+                }
+            }
+        });
+        return new GroupListing(groups, source, uncertainNames);
     }
 
     /** Returns the backup's label by the name of a region that holds it, preferring one without known losses, and then the original. */
@@ -198,19 +256,12 @@ public final class ClusterClient {
         return views;
     }
 
-    /** A group whose state no region could read is included, so that it is reported instead of silently left out. */
-    private static boolean mayMatch(GroupSelection selection, Map<String, @Nullable GroupView> viewsByRegion) {
-        boolean anyStatusKnown = false;
-        for (GroupView view : viewsByRegion.values()) {
-            GroupView.Status status = view == null ? null : view.status();
-            if (status == null) {
-                continue;
-            }
-            if (selection.matchesGroup(status.splitBrainRisk(), status.labels())) {
-                return true;
-            }
-            anyStatusKnown = true;
-        }
-        return !anyStatusKnown;
+    private static boolean isKnownMatch(GroupSelection selection, Collection<@Nullable GroupView> views) {
+        return (!selection.split() && selection.selector().isEmpty())
+                || views.stream()
+                        .filter(Objects::nonNull)
+                        .map(GroupView::status)
+                        .anyMatch(status ->
+                                status != null && selection.matchesGroup(status.splitBrainRisk(), status.labels()));
     }
 }

@@ -3,6 +3,7 @@ package dev.custody.cli.client;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.RegionView;
 import dev.custody.cli.client.NodeEndpoint.Health;
+import dev.custody.config.ProductVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,13 +34,14 @@ final class EndpointPool {
 
     private static final Duration PROBE_STAGGER = Duration.ofMillis(200);
     private static final Duration LIVENESS_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration IDENTITY_TIMEOUT = Duration.ofSeconds(10);
 
     private final String regionName;
     private final List<NodeEndpoint> endpoints;
+    private final PairingCheck pairingCheck;
     private volatile @Nullable NodeEndpoint currentEndpoint;
 
-    EndpointPool(String regionName, List<NodeEndpoint> endpoints) {
+    EndpointPool(String regionName, List<NodeEndpoint> endpoints, PairingCheck pairingCheck) {
+        this.pairingCheck = pairingCheck;
         this.regionName = regionName;
         this.endpoints = endpoints;
     }
@@ -57,14 +59,14 @@ final class EndpointPool {
             }
             try {
                 if (knownEndpoint == null) {
-                    checkRegionName(endpoint);
+                    checkIdentity(endpoint);
                     currentEndpoint = endpoint;
                 }
                 return runWhileAlive(endpoint, exchange);
             } catch (IOException exception) {
                 lastFailure = endpoint + ": " + exception.getMessage();
             } catch (ApiException exception) {
-                if (!exception.isUnavailable()) {
+                if (!exception.isTransient()) {
                     throw exception;
                 }
                 lastFailure = endpoint + ": " + exception.getMessage();
@@ -160,15 +162,19 @@ final class EndpointPool {
     }
 
     /** An endpoint listed under the wrong region would make a resync stand down the side that should survive. */
-    private void checkRegionName(NodeEndpoint endpoint) throws IOException {
-        String actualName = runWhileAlive(
-                        endpoint, node -> node.sendRequest("/v1/region", null, RegionView.class, IDENTITY_TIMEOUT))
-                .name();
-        if (!regionName.equals(actualName)) {
+    private void checkIdentity(NodeEndpoint endpoint) throws IOException {
+        RegionView view = runWhileAlive(endpoint, NodeEndpoint::readRegion);
+        if (!regionName.equals(view.name())) {
             throw new IllegalArgumentException(
                     "the client configuration lists %s under region %s, but that node belongs to region %s"
-                            .formatted(endpoint, regionName, actualName));
+                            .formatted(endpoint, regionName, view.name()));
         }
+        if (view.version() == null) {
+            throw ApiException.createIncompatible(
+                    "region %s runs release 0.1.0 or 0.2.0 at %s, and this command is from %s; use the command of the region's release until its nodes are upgraded"
+                            .formatted(regionName, endpoint, ProductVersion.readVersion()));
+        }
+        pairingCheck.checkNode(endpoint, view);
     }
 
     /** A slow response is awaited for as long as the node answers probes, so no timeout has to suit every request. */

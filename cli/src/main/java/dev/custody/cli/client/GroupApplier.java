@@ -1,15 +1,20 @@
 package dev.custody.cli.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ApplyResult.Change;
 import dev.custody.api.model.GroupFile;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a group file in both regions, or in neither if a dry run finds a group that cannot be applied. */
@@ -41,7 +46,8 @@ public final class GroupApplier {
     public List<Result> applyFile(GroupFile file, boolean dryRun) {
         RegionResponses<ApplyResult> checks = cluster.queryRegions(region -> region.applyGroups(file, true));
         checks.failures().values().forEach(warningListener);
-        List<Result> plan = mergeResults(checks);
+        Map<String, Set<String>> duplicatesByRegion = findDuplicateCreations(checks);
+        List<Result> plan = mergeResults(checks, duplicatesByRegion);
         if (!plan.stream().allMatch(result -> result.outcome() == Outcome.DONE)) {
             return plan.stream().map(GroupApplier::cancelIfAccepted).toList();
         }
@@ -50,10 +56,43 @@ public final class GroupApplier {
         }
         ClusterClient checkedRegions = cluster.restrictToAnsweredRegions(checks);
         return mergeResults(
-                checkedRegions.queryRegions(region -> retrier.retryRequest(() -> region.applyGroups(file, false))));
+                checkedRegions.queryRegions(region ->
+                        applyExcept(region, file, duplicatesByRegion.getOrDefault(region.getRegionName(), Set.of()))),
+                Map.of());
     }
 
-    private static List<Result> mergeResults(RegionResponses<ApplyResult> responses) {
+    /** Returns, by region, the groups that it would create because it has not heard of them from the other yet. */
+    private static Map<String, Set<String>> findDuplicateCreations(RegionResponses<ApplyResult> checks) {
+        Set<String> existingNames = checks.responses().values().stream()
+                .flatMap(response -> response.results().stream())
+                .filter(change -> change.change() == Change.UPDATED
+                        || change.change() == Change.UNCHANGED
+                        || (change.change() == Change.SKIPPED && change.reason() == RefusalReason.NOT_ACTIVE))
+                .map(ApplyResult.GroupChange::group)
+                .collect(Collectors.toSet());
+        Map<String, Set<String>> duplicatesByRegion = new HashMap<>();
+        checks.responses()
+                .forEach((regionName, response) -> duplicatesByRegion.put(
+                        regionName,
+                        response.results().stream()
+                                .filter(change ->
+                                        change.change() == Change.CREATED && existingNames.contains(change.group()))
+                                .map(ApplyResult.GroupChange::group)
+                                .collect(Collectors.toSet())));
+        return duplicatesByRegion;
+    }
+
+    private ApplyResult applyExcept(ApiClient region, GroupFile file, Set<String> excludedNames) {
+        List<GroupFile.Group> groups = requireNonNull(file.groups()).stream()
+                .filter(group -> !excludedNames.contains(group.name()))
+                .toList();
+        return groups.isEmpty()
+                ? new ApplyResult(region.getRegionName(), false, List.of())
+                : retrier.retryRequest(() -> region.applyGroups(new GroupFile(groups), false));
+    }
+
+    private static List<Result> mergeResults(
+            RegionResponses<ApplyResult> responses, Map<String, Set<String>> duplicatesByRegion) {
         Map<String, List<Result>> resultsByGroup = new LinkedHashMap<>();
         responses.responses().forEach((regionName, response) -> {
             for (ApplyResult.GroupChange change : response.results()) {
@@ -61,7 +100,9 @@ public final class GroupApplier {
                 // Both regions check the drivers, whichever is active.
                 boolean isRepeated = change.reason() == RefusalReason.UNKNOWN_DRIVER
                         && results.stream().anyMatch(result -> result.reason() == change.reason());
-                if (change.change() != Change.SKIPPED && !isRepeated) {
+                boolean isDuplicate =
+                        duplicatesByRegion.getOrDefault(regionName, Set.of()).contains(change.group());
+                if (change.change() != Change.SKIPPED && !isRepeated && !isDuplicate) {
                     results.add(convertChange(regionName, change));
                 }
             }

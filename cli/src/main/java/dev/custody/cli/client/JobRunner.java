@@ -9,12 +9,17 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Submits jobs to one region and waits for them, through failures of its nodes. */
 public final class JobRunner {
-    /** What an operator asks of a region. */
+    /**
+     * What an operator asks of a region.
+     *
+     * @param confirmedGroups by region, see {@link JobRequest#confirmedGroups}
+     */
     public record Order(
             String requestId,
             JobAction action,
@@ -24,7 +29,9 @@ public final class JobRunner {
             JobTarget target,
             @Nullable Integer priority,
             @Nullable List<PlanRow> plan,
-            @Nullable BackupSelection backups) {
+            @Nullable BackupSelection backups,
+            @Nullable Map<String, Map<String, @Nullable Long>> confirmedGroups,
+            @Nullable Map<String, Long> peerEpochs) {
         public Order(
                 String requestId,
                 JobAction action,
@@ -32,7 +39,7 @@ public final class JobRunner {
                 boolean force,
                 boolean dryRun,
                 JobTarget target) {
-            this(requestId, action, groups, force, dryRun, target, null, null, null);
+            this(requestId, action, groups, force, dryRun, target, null, null, null, null, null);
         }
 
         public Order(String requestId, JobAction action, GroupSelection groups, boolean force, boolean dryRun) {
@@ -40,21 +47,84 @@ public final class JobRunner {
         }
 
         public Order asDryRun() {
-            return new Order(requestId, action, groups, force, true, target, priority, plan, backups);
+            return new Order(
+                    requestId,
+                    action,
+                    groups,
+                    force,
+                    true,
+                    target,
+                    priority,
+                    plan,
+                    backups,
+                    confirmedGroups,
+                    peerEpochs);
         }
 
         public Order withPriority(@Nullable Integer newPriority) {
-            return new Order(requestId, action, groups, force, dryRun, target, newPriority, plan, backups);
+            return new Order(
+                    requestId,
+                    action,
+                    groups,
+                    force,
+                    dryRun,
+                    target,
+                    newPriority,
+                    plan,
+                    backups,
+                    confirmedGroups,
+                    peerEpochs);
         }
 
         public Order withBackups(BackupSelection newBackups) {
-            return new Order(requestId, action, groups, force, dryRun, target, priority, plan, newBackups);
+            return new Order(
+                    requestId,
+                    action,
+                    groups,
+                    force,
+                    dryRun,
+                    target,
+                    priority,
+                    plan,
+                    newBackups,
+                    confirmedGroups,
+                    peerEpochs);
+        }
+
+        public Order withConfirmedGroups(Map<String, Map<String, @Nullable Long>> epochsByRegion) {
+            return new Order(
+                    requestId,
+                    action,
+                    groups,
+                    force,
+                    dryRun,
+                    target,
+                    priority,
+                    plan,
+                    backups,
+                    epochsByRegion,
+                    peerEpochs);
+        }
+
+        public Order withPeerEpochs(Map<String, Long> epochs) {
+            return new Order(
+                    requestId, action, groups, force, dryRun, target, priority, plan, backups, confirmedGroups, epochs);
         }
 
         /** Returns the order for one step of a resync plan. */
         public static Order createPlanStep(String requestId, JobAction action, List<PlanRow> rows, boolean dryRun) {
             return new Order(
-                    requestId, action, PlanRow.selectGroups(rows), false, dryRun, JobTarget.NONE, null, rows, null);
+                    requestId,
+                    action,
+                    PlanRow.selectGroups(rows),
+                    false,
+                    dryRun,
+                    JobTarget.NONE,
+                    null,
+                    rows,
+                    null,
+                    null,
+                    null);
         }
     }
 
@@ -89,7 +159,11 @@ public final class JobRunner {
                 order.target(),
                 order.priority(),
                 order.plan(),
-                order.backups());
+                order.backups(),
+                order.confirmedGroups() == null
+                        ? null
+                        : order.confirmedGroups().getOrDefault(region.getRegionName(), Map.of()),
+                order.peerEpochs());
         return retrier.retryRequest(() -> region.submitJob(request));
     }
 

@@ -26,11 +26,11 @@ public final class MaintenanceClient {
     }
 
     public NodeChangeView setDraining(String nodeName, boolean draining, boolean dryRun) {
-        return changeNode(nodeName, draining ? "drain" : "undrain", "dry_run=" + dryRun);
+        return changeNode(nodeName, draining ? "drain" : "undrain", "dry_run=" + dryRun, dryRun);
     }
 
     public NodeChangeView removeNode(String nodeName, boolean force, boolean dryRun) {
-        return changeNode(nodeName, "remove", "dry_run=%s&force=%s".formatted(dryRun, force));
+        return changeNode(nodeName, "remove", "dry_run=%s&force=%s".formatted(dryRun, force), dryRun);
     }
 
     /** Throws {@link IncompleteException} at the deadline, or if the drain is cancelled. */
@@ -50,8 +50,8 @@ public final class MaintenanceClient {
     }
 
     public GroupRecoveryView recoverGroups(GroupRecoveryRequest request, boolean dryRun) {
-        return retrier.retryRequest(
-                () -> region.sendRequest("/v1/groups/recover?dry_run=" + dryRun, request, GroupRecoveryView.class));
+        return retrier.retryRequest(() ->
+                region.sendChange("/v1/groups/recover?dry_run=" + dryRun, request, GroupRecoveryView.class, dryRun));
     }
 
     public RegionRecoveryView recoverRegion(List<String> lostMembers, boolean dryRun) {
@@ -72,8 +72,8 @@ public final class MaintenanceClient {
         }
     }
 
-    private NodeChangeView changeNode(String nodeName, String action, String query) {
+    private NodeChangeView changeNode(String nodeName, String action, String query, boolean dryRun) {
         String path = "/v1/nodes/%s/%s?%s".formatted(Names.checkName("node", nodeName), action, query);
-        return retrier.retryRequest(() -> region.sendRequest(path, Map.of(), NodeChangeView.class));
+        return retrier.retryRequest(() -> region.sendChange(path, Map.of(), NodeChangeView.class, dryRun));
     }
 }

@@ -107,6 +107,21 @@ public record MergedGroup(
                 sides);
     }
 
+    /** Stands for a group that was deleted while a command waited for it. */
+    static MergedGroup createDeleted(String name) {
+        return mergeViews(name, Map.of());
+    }
+
+    static MergedGroup createUnknown(String name, List<String> regionNames) {
+        Map<String, @Nullable GroupView> views = new LinkedHashMap<>();
+        regionNames.forEach(regionName -> views.put(regionName, null));
+        return mergeViews(name, views);
+    }
+
+    public boolean hasBeenDeleted() {
+        return regions.isEmpty();
+    }
+
     /** Also true if the region did not answer for this group. */
     public boolean mayBeFlaggedIn(String regionName) {
         Side side = regions.get(regionName);

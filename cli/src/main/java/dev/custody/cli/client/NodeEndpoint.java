@@ -4,8 +4,10 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.Json;
+import dev.custody.api.model.RegionView;
 import dev.custody.model.Units;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +16,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ final class NodeEndpoint {
 
     private static final String READY_PATH = "/v1/ready";
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
+    private static final Duration IDENTITY_TIMEOUT = Duration.ofSeconds(10);
 
     /** A newer node may add fields. */
     private static final ObjectReader RESPONSE_READER =
@@ -75,6 +79,10 @@ final class NodeEndpoint {
         }
     }
 
+    RegionView readRegion() throws IOException {
+        return sendRequest("/v1/region", null, RegionView.class, IDENTITY_TIMEOUT);
+    }
+
     /** Sends a POST with the JSON of {@code body} or, if that is null, a GET. */
     <T> T sendRequest(String path, @Nullable Object body, Class<T> responseType, Duration readTimeout)
             throws IOException {
@@ -83,7 +91,20 @@ final class NodeEndpoint {
         }
     }
 
+    <T> T sendChange(String path, Object body, Class<T> responseType, Duration readTimeout, int changeCount)
+            throws IOException {
+        try (InputStream response =
+                openResponse(path, body, readTimeout, Map.of(ChangeCount.HEADER, Integer.toString(changeCount)))) {
+            return RESPONSE_READER.readValue(response, responseType);
+        }
+    }
+
     InputStream openResponse(String path, @Nullable Object body, Duration readTimeout) throws IOException {
+        return openResponse(path, body, readTimeout, Map.of());
+    }
+
+    private InputStream openResponse(
+            String path, @Nullable Object body, Duration readTimeout, Map<String, String> headers) throws IOException {
         HttpURLConnection connection =
                 (HttpURLConnection) url.resolve(path).toURL().openConnection();
         connection.setConnectTimeout((int) PROBE_TIMEOUT.toMillis());
@@ -97,6 +118,7 @@ final class NodeEndpoint {
             connection.setRequestProperty("X-Request-Id", access.requestId());
         }
         connection.setRequestProperty("Accept", "*/*");
+        headers.forEach(connection::setRequestProperty);
         if (body != null) {
             byte[] bodyBytes = encodeBody(body);
             connection.setDoOutput(true);

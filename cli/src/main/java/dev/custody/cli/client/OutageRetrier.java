@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 
 /** Repeats a request while its region does not answer, for long enough that the whole region can restart. */
 final class OutageRetrier {
-    private static final Duration MAX_OUTAGE = Duration.ofMinutes(2);
+    static final Duration MAX_OUTAGE = Duration.ofMinutes(2);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
     private final Deadline deadline;
@@ -24,7 +24,7 @@ final class OutageRetrier {
             try {
                 return request.get();
             } catch (ApiException exception) {
-                if (!exception.isUnavailable()) {
+                if (!exception.isTransient()) {
                     throw exception;
                 }
                 if (deadline.hasExpired() || outageDeadline.hasExpired()) {

@@ -6,11 +6,13 @@ import dev.custody.api.model.ApiError;
 import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.PlanRow;
+import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The jobs of one request ID, which an operator handles as one. A plan with mixed survivors has a job in each region.
@@ -21,6 +23,18 @@ import java.util.Optional;
  */
 public record RequestJobs(String requestId, List<JobView> parts, int missingGroupCount, Map<String, String> failures) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    /** A command sends these to both regions, each of which takes its own groups or backups. */
+    private static final Set<JobAction> TWO_REGION_ACTIONS = Set.of(
+            JobAction.PAUSE_MIRROR,
+            JobAction.RESUME_MIRROR,
+            JobAction.DELETE_GROUP,
+            JobAction.START_DRILL,
+            JobAction.STOP_DRILL,
+            JobAction.HOLD_BACKUP,
+            JobAction.UNHOLD_BACKUP,
+            JobAction.COPY_BACKUP,
+            JobAction.DELETE_BACKUP);
 
     /** Throws an {@link ApiException} if no region that answers has a part. */
     public static RequestJobs findJobs(ClusterClient cluster, String requestId) {
@@ -70,8 +84,16 @@ public record RequestJobs(String requestId, List<JobView> parts, int missingGrou
         return new RequestJobs(requestId, newParts, missingGroupCount, failures);
     }
 
+    /** Returns whether a region that did not answer may have a part. {@link #missingGroupCount} covers plans. */
+    public boolean mayHaveSilentPart() {
+        return !failures.isEmpty()
+                && TWO_REGION_ACTIONS.contains(parts.getFirst().action());
+    }
+
     public JobView mergeParts() {
         JobView job = JobView.mergeJobs(parts);
-        return missingGroupCount > 0 && job.state() == JobState.DONE ? job.withState(JobState.INCOMPLETE) : job;
+        return (missingGroupCount > 0 || mayHaveSilentPart()) && job.state() == JobState.DONE
+                ? job.withState(JobState.INCOMPLETE)
+                : job;
     }
 }

@@ -18,6 +18,11 @@ final class AttachmentListCommand extends ClusterCommand {
     private RegionFilter regionFilter;
 
     @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         ClusterClient regions = regionFilter.restrictClient(cluster);
         GroupSelection selection = selectionOptions.findSelection().orElse(GroupSelection.ALL);

@@ -50,6 +50,11 @@ final class AuditListCommand extends ClusterCommand {
     private int limit;
 
     @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         if (limit < 1) {
             throw new CommandException(ExitCode.USAGE, "--limit=%d must be at least 1".formatted(limit));

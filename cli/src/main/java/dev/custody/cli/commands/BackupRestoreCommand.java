@@ -68,6 +68,12 @@ final class BackupRestoreCommand extends BackupJobCommand {
         boolean inPlace;
     }
 
+    /** A restore needs only a region that stores the backup. */
+    @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
     @Override
     String getBackupId() {
         return backupId;

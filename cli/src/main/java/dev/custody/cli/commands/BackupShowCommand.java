@@ -18,6 +18,11 @@ final class BackupShowCommand extends ClusterCommand {
     private BackupReference reference;
 
     @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         MergedBackup backup = MergedBackup.mergeCopies(reportFailures(reference
                         .restrictClient(cluster)

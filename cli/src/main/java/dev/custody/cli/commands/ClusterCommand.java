@@ -1,6 +1,7 @@
 package dev.custody.cli.commands;
 
 import dev.custody.cli.CommandException;
+import dev.custody.cli.ErrorReporter;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Interruptible;
 import dev.custody.cli.Output;
@@ -13,13 +14,17 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** A command that works through the HTTP API. */
+/**
+ * A command that works through the HTTP API. Its exit code combines what it returns or throws with every problem that it
+ * has recorded on the way, so that no later step hides an earlier one.
+ */
 abstract class ClusterCommand implements Callable<Integer>, Interruptible {
     @Mixin
     Output output;
@@ -36,6 +41,7 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
 
     private @Nullable ClusterClient client;
     private @Nullable Deadline deadline;
+    private final AtomicInteger recordedExitCode = new AtomicInteger(ExitCode.DONE);
 
     /** Returns an {@link ExitCode}. */
     abstract int runCommand(ClusterClient cluster) throws IOException;
@@ -53,13 +59,35 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
         ClusterClient cluster = ClusterClient.createFromFile(configurationFile, requestId, deadline);
         client = cluster;
         try {
-            return runCommand(cluster);
+            if (findChangeOptions().isPresent()) {
+                cluster.checkPairing();
+            }
+            recordExitCode(runCommand(cluster));
+        } catch (IOException | RuntimeException failure) {
+            recordExitCode(new ErrorReporter(command.commandLine().getErr()).reportFailure(failure));
         } finally {
             cluster.listRegionNames().stream()
                     .map(regionName -> cluster.getRegion(regionName).findStaleCacheWarning())
                     .filter(Objects::nonNull)
                     .forEach(output::printWarning);
         }
+        return recordedExitCode.get();
+    }
+
+    /** Returns whether the command can succeed with the answer of one region. Its output must then show the gap. */
+    boolean acceptsPartialAnswers() {
+        return false;
+    }
+
+    /** Makes the command end with {@code exitCode}, or with one that takes precedence. */
+    final void recordExitCode(int exitCode) {
+        recordedExitCode.accumulateAndGet(exitCode, ExitCode::combineCodes);
+    }
+
+    /** Warns that a part of the request was left out, which rules out exit code 0. */
+    final void reportIncomplete(String message) {
+        output.printWarning(message);
+        recordExitCode(ExitCode.INCOMPLETE);
     }
 
     /** Returns the value of {@code --timeout}, or null for no limit. */
@@ -102,9 +130,17 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
                 .findFirst();
     }
 
-    /** Warns of each region that did not answer, and returns {@code responses}. */
+    /** Passes each region that did not answer to {@link #reportSilence}, and returns {@code responses}. */
     final <T> RegionResponses<T> reportFailures(RegionResponses<T> responses) {
-        responses.failures().values().forEach(output::printWarning);
+        responses.failures().values().forEach(this::reportSilence);
         return responses;
+    }
+
+    /** Warns that a region or a group did not answer. Unless {@link #acceptsPartialAnswers}, that rules out exit code 0. */
+    final void reportSilence(String message) {
+        output.printWarning(message);
+        if (!acceptsPartialAnswers()) {
+            recordExitCode(ExitCode.INCOMPLETE);
+        }
     }
 }

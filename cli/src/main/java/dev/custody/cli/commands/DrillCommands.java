@@ -48,6 +48,11 @@ final class DrillCommands implements Interruptible {
         record Drill(String name, String region, @Nullable Long writtenBytes, List<String> runningServers) {}
 
         @Override
+        boolean acceptsPartialAnswers() {
+            return true;
+        }
+
+        @Override
         int runCommand(ClusterClient cluster) {
             List<Drill> drills =
                     reportFailures(cluster.queryRegions(ApiClient::listDrills)).responses().values().stream()

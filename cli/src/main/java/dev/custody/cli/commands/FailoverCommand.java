@@ -11,6 +11,9 @@ import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.JobRunner;
 import dev.custody.model.JobAction;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -33,23 +36,30 @@ final class FailoverCommand extends JobSubmitCommand {
         List<ApiClient> regions = List.of(source);
         JobRunner.Order order = createOrder(JobAction.FAILOVER, force);
         return reportErrors(regions, order, () -> {
+            Optional<JobView> knownJob = findKnownJob(source, order);
+            JobRunner.Order confirmedOrder = order;
             // A repeated request is not checked as a whole again, because it must finish the groups that it has begun.
-            if (!isKnownRequest(source, order) && !changeOptions.dryRun) {
+            if (knownJob.isEmpty() && !changeOptions.dryRun) {
                 JobReport preview = new JobReport(submitJobs(regions, order.asDryRun(), getDeadline(), true));
-                if (preview.computeExitCode() != ExitCode.DONE && !partial) {
+                // With no group ready nothing is asked, so an unconfirmed job must not move one that becomes ready.
+                boolean mayProceed = partial
+                        && (changeOptions.confirmed
+                                || !preview.listDoneResults().isEmpty());
+                if (preview.computeExitCode() != ExitCode.DONE && !mayProceed) {
                     return reportRefusal(preview);
                 }
-                confirmFailover(
-                        source.getRegionName(), preview.listDoneResults().size());
+                confirmedOrder = confirmFailover(order, preview);
             }
-            var wait = new ProtectionWait(cluster, output, order.requestId(), regions, _ -> source.getRegionName());
-            return runAndReport(regions, order, getDeadline(), wait.createFollowUp());
+            Set<String> previouslyDoneNames = Set.copyOf(
+                    knownJob.map(job -> new JobReport(job).listDoneNames()).orElse(List.of()));
+            return runAndReport(
+                    regions, confirmedOrder, getDeadline(), new FailoverWait(cluster, output, previouslyDoneNames));
         });
     }
 
-    private boolean isKnownRequest(ApiClient source, JobRunner.Order order) {
+    private Optional<JobView> findKnownJob(ApiClient source, JobRunner.Order order) {
         try {
-            return source.findJob(order.requestId()).isPresent();
+            return source.findJob(order.requestId());
         } catch (ApiException exception) {
             if (!exception.isUnavailable()) {
                 throw exception;
@@ -63,21 +73,28 @@ final class FailoverCommand extends JobSubmitCommand {
     private int reportRefusal(JobReport preview) {
         JobView problems = preview.job().withoutDoneResults();
         new JobReport(problems).printResult(output);
-        output.printProgress("No server was stopped. To move the groups that are ready (%d): add --partial"
-                .formatted(preview.listDoneResults().size()));
+        int readyCount = preview.listDoneResults().size();
+        output.printProgress("No server was stopped."
+                + (partial ? "" : " To move the groups that are ready (%d): add --partial".formatted(readyCount)));
         return preview.computeExitCode();
     }
 
-    private void confirmFailover(String sourceRegion, int groupCount) {
+    private JobRunner.Order confirmFailover(JobRunner.Order order, JobReport preview) {
+        String sourceRegion = preview.job().region();
+        int groupCount = preview.listDoneResults().size();
         if (groupCount == 0) {
             output.printProgress(
                     "No selected group is ready to move from %s to %s.".formatted(sourceRegion, targetRegion));
-            return;
+            return changeOptions.confirmed ? order : order.withConfirmedGroups(Map.of());
         }
-        confirmChange("Stop the servers of %s in %s, and start them in %s?"
-                .formatted(formatCount(groupCount, "group"), sourceRegion, targetRegion));
+        JobRunner.Order confirmedOrder = confirmPreviews(
+                order,
+                List.of(preview.job()),
+                "Stop the servers of %s in %s, and start them in %s?"
+                        .formatted(formatCount(groupCount, "group"), sourceRegion, targetRegion));
         output.printProgress(
                 "A group that stays running is waiting for %s. Unless it is active there, take it back with: custody takeover GROUP --region %s"
                         .formatted(targetRegion, sourceRegion));
+        return confirmedOrder;
     }
 }

@@ -7,7 +7,6 @@ import static dev.custody.cli.commands.Formats.formatEnum;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupFileValidator;
-import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.InvalidValueException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
@@ -75,7 +74,7 @@ final class GroupApplyCommand extends ClusterCommand {
                         + report.formatProblems()
                         + formatSummary(results)
                         + ServerProblem.formatProblems(serverProblems));
-        if (!groups.stream().allMatch(GroupApplyCommand::areServersSettled)) {
+        if (!groups.stream().allMatch(group -> group.hasBeenDeleted() || areServersSettled(group))) {
             output.printWarning("the file is applied, but --timeout expired before its servers had started");
             return ExitCode.INCOMPLETE;
         }
@@ -93,8 +92,7 @@ final class GroupApplyCommand extends ClusterCommand {
         return groupNames.isEmpty()
                 ? List.of()
                 : new GroupWaiter(cluster.restrictToRegion(regionName), deadline, output::printWarning)
-                        .awaitGroups(
-                                GroupSelection.selectNames(groupNames), GroupApplyCommand::areServersSettled, _ -> {});
+                        .awaitChangedGroups(groupNames, GroupApplyCommand::areServersSettled, _ -> {});
     }
 
     private static boolean areServersSettled(MergedGroup group) {

@@ -22,6 +22,11 @@ final class GroupDiffCommand extends ClusterCommand {
     private GroupReference groupReference;
 
     @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         RegionResponses<GroupDiff> diffs = reportFailures(groupReference.findInRegions(cluster, ApiClient::findDiff));
         diffs.responses().values().stream()

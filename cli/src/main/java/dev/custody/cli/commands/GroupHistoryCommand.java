@@ -21,6 +21,11 @@ final class GroupHistoryCommand extends ClusterCommand {
     private GroupReference groupReference;
 
     @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         RegionResponses<GroupHistory> histories =
                 reportFailures(groupReference.findInRegions(cluster, ApiClient::findHistory));

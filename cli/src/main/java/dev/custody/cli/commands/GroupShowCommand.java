@@ -42,6 +42,11 @@ final class GroupShowCommand extends ClusterCommand {
     private GroupReference groupReference;
 
     @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         RegionResponses<GroupDetail> details =
                 reportFailures(groupReference.findInRegions(cluster, ApiClient::findGroup));

@@ -39,12 +39,22 @@ final class GroupWaitCommand extends ClusterCommand {
     @Override
     int runCommand(ClusterClient cluster) {
         ProgressPrinter progress = new ProgressPrinter(output);
-        List<MergedGroup> groups = new GroupWaiter(cluster, getDeadline(), output::printWarning)
-                .awaitGroups(
-                        selectionOptions.requireSelection(),
-                        condition::isMetBy,
-                        current -> progress.printProgress(GroupTable.formatSummary(current)));
+        GroupWaiter waiter = new GroupWaiter(cluster, getDeadline(), output::printWarning);
+        List<MergedGroup> groups = waiter.awaitGroups(
+                selectionOptions.requireSelection(),
+                condition::isMetBy,
+                current -> progress.printProgress(GroupTable.formatSummary(current)));
         output.printResult(Map.of("groups", groups), () -> GroupTable.formatSummary(groups));
+        waiter.listUnaskedRegionNames()
+                .forEach(regionName ->
+                        reportSilence("the selection leaves out the groups that match only in region " + regionName));
+        List<String> deletedNames = groups.stream()
+                .filter(MergedGroup::hasBeenDeleted)
+                .map(MergedGroup::name)
+                .toList();
+        if (!deletedNames.isEmpty()) {
+            throw new CommandException("deleted during the wait: " + NameLists.abbreviateNames(deletedNames));
+        }
         List<String> pendingNames = groups.stream()
                 .filter(group -> !condition.isMetBy(group))
                 .map(MergedGroup::name)

@@ -21,7 +21,9 @@ final class JobCancelCommand extends ClusterCommand {
     int runCommand(ClusterClient cluster) {
         RequestJobs jobs = jobReference.findJobs(cluster, output);
         JobView job = jobs.mergeParts();
-        if (job.finished()) {
+        if (jobs.mayHaveSilentPart()) {
+            reportIncomplete("nothing is cancelled in the region that did not answer");
+        } else if (job.finished()) {
             output.printWarning(
                     job.state() == JobState.RUNNING
                             ? "job %s has no group before its point of no return; its transfers continue"

@@ -2,6 +2,7 @@ package dev.custody.cli.commands;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
@@ -15,11 +16,20 @@ import dev.custody.cli.client.MergedGroup;
 import dev.custody.cli.client.RequestIdCheck;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.NameLists;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 
 /** A command that makes its change by running a job, in one region or under one request ID in both. */
@@ -27,13 +37,21 @@ abstract class JobCommand extends ClusterCommand {
     @Mixin
     ChangeOptions changeOptions;
 
+    private Set<String> confirmedNames = Set.of();
+    private boolean hasUnsubmittedPart;
+
     /** What a command does once a job has finished. */
     interface FollowUp {
         /** For a command that ends with its job. */
         FollowUp NONE = (_, _) -> ExitCode.DONE;
 
-        /** Returns an {@link ExitCode}, which applies only if all the job's groups are done. */
+        /** Returns an {@link ExitCode}, which is combined with that of the job. */
         int awaitEffect(JobView job, Deadline deadline);
+
+        /** Returns {@code job} as it was last seen by {@link #awaitEffect}. */
+        default JobView getLatestState(JobView job) {
+            return job;
+        }
     }
 
     /** Prints the request ID before anything is sent. */
@@ -76,11 +94,64 @@ abstract class JobCommand extends ClusterCommand {
         }
     }
 
-    /** Submits to every region before it waits for any, and returns their jobs as one. */
-    final JobView submitJobs(List<ApiClient> regions, JobRunner.Order order, Deadline deadline, boolean shouldWait) {
-        List<JobView> jobs = regions.stream()
-                .map(region -> new JobRunner(region, deadline, output::printWarning).submitJob(order))
+    /**
+     * Like {@link #confirmChange}, for a question about {@code previews}, the dry runs of {@code order}. Returns an order
+     * that acts on no other group, and at no other epoch.
+     */
+    final JobRunner.Order confirmPreviews(JobRunner.Order order, Collection<JobView> previews, String question) {
+        if (changeOptions.dryRun) {
+            return order;
+        }
+        if (!changeOptions.confirmed) {
+            askForConfirmation(question);
+            for (JobView preview : previews) {
+                JobView current = submitJobs(
+                        List.of(getClient().getRegion(preview.region())), order.asDryRun(), getDeadline(), true);
+                if (!summarizeResults(current).equals(summarizeResults(preview))) {
+                    throw createChangedSelectionError();
+                }
+            }
+        }
+        Map<String, Map<String, @Nullable Long>> epochsByRegion = new HashMap<>();
+        for (JobView preview : previews) {
+            Map<String, @Nullable Long> epochs = new TreeMap<>();
+            preview.results().forEach(result -> epochs.put(result.group(), result.epoch()));
+            epochsByRegion.put(preview.region(), epochs);
+        }
+        confirmedNames = epochsByRegion.values().stream()
+                .flatMap(epochs -> epochs.keySet().stream())
+                .collect(Collectors.toSet());
+        return order.withConfirmedGroups(epochsByRegion);
+    }
+
+    static CommandException createChangedSelectionError() {
+        return new CommandException(
+                "the selected groups or their custody changed after they were shown; nothing was changed. Run the command again");
+    }
+
+    private static List<String> summarizeResults(JobView job) {
+        return job.results().stream()
+                .map(result -> "%s %s %s".formatted(result.group(), result.epoch(), result.outcome()))
                 .toList();
+    }
+
+    /**
+     * Submits to every region before it waits for any, and returns their jobs as one. Once a region has accepted a group,
+     * the failure of another is reported and not thrown, because the accepted part acts regardless.
+     */
+    final JobView submitJobs(List<ApiClient> regions, JobRunner.Order order, Deadline deadline, boolean shouldWait) {
+        List<JobView> jobs = new ArrayList<>();
+        for (ApiClient region : regions) {
+            try {
+                jobs.add(new JobRunner(region, deadline, output::printWarning).submitJob(order));
+            } catch (ApiException | IncompleteException failure) {
+                if (order.dryRun()
+                        || jobs.stream().allMatch(job -> job.results().isEmpty())) {
+                    throw failure;
+                }
+                reportUnsubmittedPart(region, failure);
+            }
+        }
         return JobView.mergeJobs(
                 shouldWait
                         ? JobReport.createWaiter(new ClusterClient(regions), deadline, output)
@@ -88,33 +159,55 @@ abstract class JobCommand extends ClusterCommand {
                         : jobs);
     }
 
+    private void reportUnsubmittedPart(ApiClient region, RuntimeException failure) {
+        hasUnsubmittedPart = true;
+        reportIncomplete(
+                "the results leave out the groups of region %s, which has not confirmed its part of the request: %s"
+                        .formatted(region.getRegionName(), failure.getMessage()));
+        if (failure instanceof ApiException error) {
+            recordExitCode(error.getCode() == ApiError.Code.REQUEST_ID_CONFLICT ? ExitCode.REFUSED : ExitCode.ERROR);
+        }
+    }
+
     final int runAndReport(List<ApiClient> regions, JobRunner.Order order, Deadline deadline, FollowUp followUp) {
         JobView job = submitJobs(regions, order, deadline, !changeOptions.noWait);
-        JobReport report = new JobReport(job);
-        int exitCode = report.computeExitCode();
+        reportOmittedGroups(job);
+        int exitCode = new JobReport(job).computeExitCode();
         if (changeOptions.noWait || job.dryRun() || !job.finished() || followUp.equals(FollowUp.NONE)) {
-            report.printResult(output);
+            printJob(job);
             return changeOptions.noWait && !job.finished() && exitCode == ExitCode.INCOMPLETE
                     ? ExitCode.DONE
                     : exitCode;
         }
-        int followUpExitCode = runFollowUp(job, deadline, followUp);
-        return exitCode == ExitCode.DONE ? followUpExitCode : exitCode;
+        recordExitCode(exitCode);
+        return ExitCode.combineCodes(exitCode, runFollowUp(job, deadline, followUp));
+    }
+
+    private void reportOmittedGroups(JobView job) {
+        Set<String> omittedNames = new TreeSet<>(confirmedNames);
+        job.results().forEach(result -> omittedNames.remove(result.group()));
+        if (!omittedNames.isEmpty() && !hasUnsubmittedPart) {
+            reportIncomplete(
+                    "left out, because no longer selected: " + NameLists.abbreviateNames(List.copyOf(omittedNames)));
+        }
     }
 
     /** A person gets the results before the wait. The JSON document follows it, because it includes the job's state. */
     private int runFollowUp(JobView job, Deadline deadline, FollowUp followUp) {
         if (!output.isJson()) {
-            new JobReport(job).printResult(output);
+            printJob(job);
             return followUp.awaitEffect(job, deadline);
         }
-        int exitCode = ExitCode.INCOMPLETE;
         try {
-            exitCode = followUp.awaitEffect(job, deadline);
-            return exitCode;
+            return followUp.awaitEffect(job, deadline);
         } finally {
-            new JobReport(exitCode == ExitCode.DONE ? job.withoutAwaitedGroups() : job).printResult(output);
+            printJob(followUp.getLatestState(job));
         }
+    }
+
+    private void printJob(JobView job) {
+        new JobReport(hasUnsubmittedPart && job.state() == JobState.DONE ? job.withState(JobState.INCOMPLETE) : job)
+                .printResult(output);
     }
 
     /** The API rejects the whole request; scripts see it as a refusal of each selected group. Rethrows other errors. */

@@ -24,6 +24,11 @@ final class JobListCommand extends ClusterCommand {
     private int limit;
 
     @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         RegionResponses<JobList> lists =
                 reportFailures(regionFilter.restrictClient(cluster).queryRegions(region -> region.listJobs(limit)));

@@ -31,6 +31,9 @@ final class JobReference {
                     "the regions have different jobs named %s; choose one with --region".formatted(requestId));
         }
         jobs.failures().values().forEach(output::printWarning);
+        if (jobs.mayHaveSilentPart()) {
+            output.printWarning("the results leave out that region's part of the request");
+        }
         if (jobs.missingGroupCount() > 0) {
             output.printWarning("the plan's stand-down of %s %s"
                     .formatted(

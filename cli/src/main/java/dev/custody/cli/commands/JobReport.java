@@ -63,7 +63,7 @@ record JobReport(JobView job) {
     }
 
     /** Returns text such as {@code running: 598 of 600 groups protected by this job, 2 resyncing}. */
-    private String formatProtection() {
+    String formatProtection() {
         Collection<Reprotection> reasons = job.unprotectedGroups().values();
         return "%s: %d of %s protected by this job%s"
                 .formatted(
@@ -87,6 +87,10 @@ record JobReport(JobView job) {
         return job.results().stream()
                 .filter(result -> result.outcome() == Outcome.DONE)
                 .toList();
+    }
+
+    List<String> listDoneNames() {
+        return listDoneResults().stream().map(JobView.Result::group).toList();
     }
 
     private String formatText() {

@@ -26,6 +26,11 @@ final class NodeListCommand extends ClusterCommand {
     private RegionFilter regionFilter;
 
     @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         RegionResponses<NodeList> lists =
                 reportFailures(regionFilter.restrictClient(cluster).queryRegions(ApiClient::listNodes));

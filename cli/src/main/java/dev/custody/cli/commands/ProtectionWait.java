@@ -1,118 +1,96 @@
 package dev.custody.cli.commands;
 
-import static dev.custody.cli.commands.Formats.formatCount;
-import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toSet;
+import static java.util.Objects.requireNonNullElse;
 
-import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
-import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
-import dev.custody.cli.client.GroupCondition;
-import dev.custody.cli.client.GroupWaiter;
-import dev.custody.cli.client.MergedGroup;
-import dev.custody.model.CustodyState;
-import dev.custody.model.JobAction;
+import dev.custody.cli.client.JobWaiter;
 import dev.custody.model.NameLists;
+import dev.custody.model.Reprotection;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Waits until the groups that a request has made standby in some region are protected again.
- *
- * @param jobRegions the regions that run the request
- * @param getStandbyRegion returns, for a group's name, the region that the request makes its standby
- */
-record ProtectionWait(
-        ClusterClient cluster,
-        Output output,
-        String requestId,
-        List<ApiClient> jobRegions,
-        Function<String, @Nullable String> getStandbyRegion) {
-    /** Call it before submitting: a request that has already succeeded reports that, whatever has happened since. */
-    JobCommand.FollowUp createFollowUp() {
-        Set<String> previouslyDoneNames = jobRegions.stream()
-                .flatMap(region -> region.findJob(requestId).stream())
-                .flatMap(job -> listDoneNames(job).stream())
-                .collect(toSet());
-        return (job, deadline) -> awaitProtection(job, previouslyDoneNames, deadline);
+/** Waits until a resync's job has recorded each group that it stood down as protected, or as superseded. */
+final class ProtectionWait implements JobCommand.FollowUp {
+    private final ClusterClient cluster;
+    private final Output output;
+    private @Nullable JobView latestJob;
+
+    ProtectionWait(ClusterClient cluster, Output output) {
+        this.cluster = cluster;
+        this.output = output;
     }
 
-    private int awaitProtection(JobView job, Set<String> previouslyDoneNames, Deadline deadline) {
-        List<String> groupNames = listDoneNames(job);
-        if (groupNames.isEmpty()) {
+    @Override
+    public int awaitEffect(JobView job, Deadline deadline) {
+        if (new JobReport(job).listDoneResults().isEmpty()) {
             return ExitCode.DONE;
         }
         ProgressPrinter progress = new ProgressPrinter(output);
-        List<MergedGroup> groups = new GroupWaiter(cluster, deadline, output::printWarning)
-                .awaitGroups(
-                        GroupSelection.selectNames(groupNames),
-                        group -> GroupCondition.PROTECTED.isMetBy(group) || hasLaterTakeover(group),
-                        current -> progress.printProgress(GroupTable.formatSummary(current), () -> readTransfers(job)));
+        JobWaiter waiter = new JobWaiter(cluster, deadline, output::printWarning, current -> {
+            latestJob = current;
+            if (current.state() == JobState.RUNNING) {
+                progress.printProgress(new JobReport(current).formatProtection(), () -> readTransfers(current));
+            }
+        });
+        JobView endedJob = JobView.mergeJobs(waiter.awaitProtection(waiter.readParts(job)));
+        latestJob = endedJob;
+        boolean hasUnawaitedGroup = !job.unprotectedGroups().keySet().containsAll(new JobReport(job).listDoneNames());
+        if (hasUnawaitedGroup && endedJob.state() != JobState.RUNNING) {
+            waiter.awaitTransfers(job);
+        }
         output.printProgress("%s after %s"
                 .formatted(
-                        GroupTable.formatSummary(groups),
+                        new JobReport(endedJob).formatProtection(),
                         Formats.formatSeconds(deadline.getElapsed().toMillis() / 1000.0)));
-        return checkProtection(groups, previouslyDoneNames);
+        return checkProtection(endedJob);
+    }
+
+    @Override
+    public JobView getLatestState(JobView job) {
+        return requireNonNullElse(latestJob, job);
     }
 
     private String readTransfers(JobView job) {
-        return job.action() == JobAction.FAILOVER
-                ? ""
-                : jobRegions.stream().map(this::readTransfersTo).collect(joining());
+        return job.listRegionNames().stream()
+                .map(regionName -> readTransfersTo(job, regionName))
+                .collect(Collectors.joining());
     }
 
-    /** Protection is judged in the surviving region, so the wait goes on while the losing one does not answer. */
-    private String readTransfersTo(ApiClient region) {
+    private String readTransfersTo(JobView job, String regionName) {
         try {
-            return "; " + (jobRegions.size() > 1 ? "to " + region.getRegionName() + ": " : "")
-                    + TransferReport.formatSummary(region.getJobProgress(requestId));
+            return "; " + (job.listRegionNames().size() > 1 ? "to " + regionName + ": " : "")
+                    + TransferReport.formatSummary(cluster.getRegion(regionName).getJobProgress(job.requestId()));
         } catch (ApiException _) {
-            return "; no progress from " + region.getRegionName();
+            return "; no progress from " + regionName;
         }
     }
 
-    private int checkProtection(List<MergedGroup> groups, Set<String> previouslyDoneNames) {
-        List<MergedGroup> unprotectedGroups = groups.stream()
-                .filter(group -> !GroupCondition.PROTECTED.isMetBy(group))
-                .toList();
-        List<String> supersededNames = unprotectedGroups.stream()
-                .filter(this::hasLaterTakeover)
-                .map(MergedGroup::name)
+    private int checkProtection(JobView job) {
+        List<String> supersededNames = job.unprotectedGroups().entrySet().stream()
+                .filter(entry -> entry.getValue() == Reprotection.SUPERSEDED)
+                .map(Map.Entry::getKey)
                 .toList();
         if (!supersededNames.isEmpty()) {
-            output.printWarning("%s took over %s again after this request; a new split needs a new request ID"
-                    .formatted(
-                            supersededNames.stream()
-                                    .map(getStandbyRegion)
-                                    .distinct()
-                                    .collect(joining(" or ")),
-                            NameLists.abbreviateNames(supersededNames)));
+            output.printWarning(
+                    "the custody of %s changed again before it was protected; a new split needs a new request ID"
+                            .formatted(NameLists.abbreviateNames(supersededNames)));
         }
-        if (supersededNames.size() < unprotectedGroups.size()) {
+        int awaitedCount = job.unprotectedGroups().size() - supersededNames.size();
+        if (awaitedCount > 0) {
             throw new CommandException(
                     ExitCode.INCOMPLETE,
-                    "timeout with %s not protected yet; the transfer continues. To follow it: custody group wait GROUPS --for protected"
-                            .formatted(formatCount(unprotectedGroups.size() - supersededNames.size(), "group")));
+                    "timeout with %s not protected yet; the transfer continues. To follow it: custody job watch %s"
+                            .formatted(Formats.formatCount(awaitedCount, "group"), job.requestId()));
         }
-        return previouslyDoneNames.containsAll(supersededNames) ? ExitCode.DONE : ExitCode.INCOMPLETE;
-    }
-
-    /** The request is complete for such a group, and waiting would never end. */
-    private boolean hasLaterTakeover(MergedGroup group) {
-        MergedGroup.Side side = group.regions().get(getStandbyRegion.apply(group.name()));
-        return side != null && side.state() != CustodyState.STANDBY;
-    }
-
-    private static List<String> listDoneNames(JobView job) {
-        return new JobReport(job)
-                .listDoneResults().stream().map(JobView.Result::group).toList();
+        return supersededNames.isEmpty() ? ExitCode.DONE : ExitCode.INCOMPLETE;
     }
 }

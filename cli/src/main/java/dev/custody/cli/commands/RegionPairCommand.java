@@ -1,6 +1,7 @@
 package dev.custody.cli.commands;
 
 import dev.custody.api.model.RegionView;
+import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
@@ -36,8 +37,23 @@ final class RegionPairCommand extends ClusterCommand {
             output.printProgress("dry run: showing the current pairing");
         }
         List<RegionView> regions = changeOptions.dryRun ? cluster.describeRegions() : cluster.pairRegions();
+        if (changeOptions.dryRun && replacement == null) {
+            checkPairable(regions);
+        }
         output.printResult(Map.of("regions", regions), () -> formatRows(regions));
         return ExitCode.DONE;
+    }
+
+    /** Predicts the refusal of a region that has another peer. */
+    private static void checkPairable(List<RegionView> regions) {
+        for (RegionView region : regions) {
+            if (region.peerRegionId() != null
+                    && regions.stream().noneMatch(other -> other.regionId().equals(region.peerRegionId()))) {
+                throw new CommandException(
+                        "region %s is already paired with %s (id=%s), which is not the one in the client configuration; to adopt an empty replacement, pass --replace"
+                                .formatted(region.name(), region.peerRegion(), region.peerRegionId()));
+            }
+        }
     }
 
     private static String formatRows(List<RegionView> regions) {

@@ -11,6 +11,7 @@ import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
+import dev.custody.cli.client.IncompleteException;
 import dev.custody.cli.client.JobRunner;
 import dev.custody.cli.plan.PlanEstimate;
 import dev.custody.cli.plan.PlanEstimate.Choice;
@@ -59,11 +60,10 @@ final class ResyncApplyCommand extends JobCommand {
         JobRunner.Order standDowns = JobRunner.Order.createPlanStep(
                         requestId, JobAction.RESYNC, rows, changeOptions.dryRun)
                 .withPriority(resyncOptions.priority);
-        FollowUp followUp = resyncOptions.createFollowUp(new ProtectionWait(
-                cluster, output, requestId, losingRegions, mapRows(rows, PlanRow::findLosingRegion)::get));
+        FollowUp followUp = resyncOptions.createFollowUp(cluster, output);
         Deadline deadline = getDeadline();
         return reportErrors(losingRegions, standDowns, () -> {
-            if (!raisedRegions.isEmpty() && changeOptions.hasExplicitRequestId()) {
+            if (changeOptions.hasExplicitRequestId()) {
                 checkEarlierResyncs(losingRegions, standDowns, deadline);
             }
             runTakeovers(
@@ -74,6 +74,12 @@ final class ResyncApplyCommand extends JobCommand {
         });
     }
 
+    /** The job's results say what a silent region has prevented. */
+    @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
     private void runTakeovers(List<ApiClient> regions, JobRunner.Order order, Deadline deadline) {
         if (!regions.isEmpty()) {
             JobView job = submitJobs(regions, order, deadline.limitTo(TAKEOVER_TIMEOUT), true);
@@ -82,6 +88,12 @@ final class ResyncApplyCommand extends JobCommand {
                 throw new CommandException(
                         ExitCode.INCOMPLETE,
                         "the plan was cancelled during its takeovers; to continue, make a new plan");
+            }
+            // The stand-downs of unfinished takeovers would only be refused.
+            if (!job.finished() && deadline.hasExpired()) {
+                new JobReport(job).printResult(output);
+                throw new IncompleteException(
+                        "timeout during the plan's takeovers, before any stand-down was submitted");
             }
         }
     }
@@ -110,7 +122,7 @@ final class ResyncApplyCommand extends JobCommand {
         confirmChange(unwritten.formatQuestion("Apply the plan to " + formatCount(survivors.size(), "group")));
     }
 
-    /** A dry run throws the conflict with another resync's request ID, before the plan's takeovers change anything. */
+    /** A dry run throws the conflict with another resync's request ID, before any region changes anything. */
     private void checkEarlierResyncs(List<ApiClient> regions, JobRunner.Order order, Deadline deadline) {
         for (ApiClient region : regions) {
             if (region.findJob(order.requestId()).isPresent()) {

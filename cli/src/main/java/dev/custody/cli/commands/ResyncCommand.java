@@ -1,9 +1,13 @@
 package dev.custody.cli.commands;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.GroupView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.JobRunner;
 import dev.custody.cli.client.MergedGroup;
@@ -11,6 +15,8 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.NameLists;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,26 +52,57 @@ final class ResyncCommand extends JobSubmitCommand {
         ApiClient region = cluster.getRegion(losingRegion);
         JobRunner.Order order =
                 createOrder(reseed ? JobAction.RESEED : JobAction.RESYNC, false).withPriority(resyncOptions.priority);
-        if (changeOptions.needsPreview(output)) {
-            previewAndConfirm(cluster, losingRegion, order);
-        }
-        var wait = new ProtectionWait(cluster, output, order.requestId(), List.of(region), _ -> region.getRegionName());
-        return runJob(region, order, resyncOptions.createFollowUp(wait));
+        return runJob(
+                region,
+                changeOptions.needsPreview(output)
+                        ? previewAndConfirm(cluster, losingRegion, order)
+                        : order.withPeerEpochs(readEpochs(cluster.getPeerOf(losingRegion), order.groups())),
+                resyncOptions.createFollowUp(cluster, output));
     }
 
-    private void previewAndConfirm(ClusterClient cluster, String regionName, JobRunner.Order order) {
+    /** The job's results say what a silent region has prevented. */
+    @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    /** Omits the groups that the region does not answer for. */
+    private static Map<String, Long> readEpochs(ApiClient region, GroupSelection selection) {
+        try {
+            return region
+                    .queryGroups(
+                            selection.names().isEmpty()
+                                    ? GroupSelection.ALL
+                                    : GroupSelection.selectNames(selection.names()))
+                    .groups()
+                    .stream()
+                    .filter(view -> view.status() != null)
+                    .collect(Collectors.toMap(
+                            GroupView::name,
+                            view -> requireNonNull(view.status()).epoch()));
+        } catch (ApiException exception) {
+            if (!exception.isUnavailable()) {
+                throw exception;
+            }
+            return Map.of();
+        }
+    }
+
+    private JobRunner.Order previewAndConfirm(ClusterClient cluster, String regionName, JobRunner.Order order) {
         ResyncPreview preview = readPreview(cluster, regionName, order.groups());
         if (!preview.groups().isEmpty()) {
             output.printProgress(reseed ? preview.formatReseedText() : preview.formatText());
         }
         preview.findUnwrittenSurvivors().printWarning(output);
-        if (!changeOptions.confirmed && !changeOptions.dryRun) {
-            askForConfirmation(preview.findUnwrittenSurvivors().formatQuestion("Stand down " + regionName));
-            if (!preview.hasSameCustody(readPreview(cluster, regionName, order.groups()))) {
-                throw new CommandException(
-                        "the selected groups or their custody changed after they were shown; nothing was changed. Run the command again");
-            }
+        JobRunner.Order shownOrder = order.withPeerEpochs(preview.mapSurvivorEpochs());
+        if (changeOptions.confirmed || changeOptions.dryRun) {
+            return shownOrder;
         }
+        askForConfirmation(preview.findUnwrittenSurvivors().formatQuestion("Stand down " + regionName));
+        if (!preview.hasSameCustody(readPreview(cluster, regionName, order.groups()))) {
+            throw createChangedSelectionError();
+        }
+        return shownOrder.withConfirmedGroups(Map.of(regionName, preview.mapLoserEpochs()));
     }
 
     /** An empty match is left to the job: a retry with {@code --split} matches nothing once the flags have cleared. */
@@ -83,7 +120,10 @@ final class ResyncCommand extends JobSubmitCommand {
         List<String> groupNames = flaggedGroups.stream()
                 .filter(group -> {
                     MergedGroup.Side side = group.regions().get(regionName);
-                    return side != null && side.state() != CustodyState.STANDBY && !side.splitBrainRisk();
+                    return side != null
+                            && side.state() != CustodyState.STANDBY
+                            && !side.splitBrainRisk()
+                            && group.regions().get(peerName) != null;
                 })
                 .map(MergedGroup::name)
                 .toList();

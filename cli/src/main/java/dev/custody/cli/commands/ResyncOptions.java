@@ -1,5 +1,7 @@
 package dev.custody.cli.commands;
 
+import dev.custody.cli.Output;
+import dev.custody.cli.client.ClusterClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -30,7 +32,7 @@ final class ResyncOptions {
     @Nullable
     Integer priority;
 
-    JobCommand.FollowUp createFollowUp(ProtectionWait wait) {
-        return milestone == Milestone.STOOD_DOWN ? JobCommand.FollowUp.NONE : wait.createFollowUp();
+    JobCommand.FollowUp createFollowUp(ClusterClient cluster, Output output) {
+        return milestone == Milestone.STOOD_DOWN ? JobCommand.FollowUp.NONE : new ProtectionWait(cluster, output);
     }
 }

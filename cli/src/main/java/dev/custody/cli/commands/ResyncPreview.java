@@ -12,6 +12,9 @@ import dev.custody.model.NameLists;
 import dev.custody.model.Protection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What a resync would stand down, as shown to the operator before it starts. */
 record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGroup> groups) {
@@ -29,6 +32,27 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
     /** Returns whether both previews hold the same groups under the same custody, whatever was written meanwhile. */
     boolean hasSameCustody(ResyncPreview other) {
         return listCustody().equals(other.listCustody());
+    }
+
+    /** The epoch is null for a group whose losing side did not answer. */
+    Map<String, @Nullable Long> mapLoserEpochs() {
+        Map<String, @Nullable Long> epochs = new TreeMap<>();
+        for (MergedGroup group : groups) {
+            MergedGroup.Side side = group.regions().get(losingRegion);
+            epochs.put(group.name(), side == null ? null : side.epoch());
+        }
+        return epochs;
+    }
+
+    Map<String, Long> mapSurvivorEpochs() {
+        Map<String, Long> epochs = new TreeMap<>();
+        for (MergedGroup group : groups) {
+            MergedGroup.Side side = group.regions().get(survivingRegion);
+            if (side != null) {
+                epochs.put(group.name(), side.epoch());
+            }
+        }
+        return epochs;
     }
 
     UnwrittenSurvivors findUnwrittenSurvivors() {

@@ -3,7 +3,6 @@ package dev.custody.cli.commands;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobView;
-import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.JobRunner;
@@ -34,8 +33,8 @@ abstract class RoleJobCommand extends JobCommand {
         JobRunner.Order order = createOrder(action, selectionOptions.requireSelection(), false, target);
         RegionResponses<JobView> previews;
         try {
-            previews = reportFailures(cluster.queryRegions(
-                    region -> new JobRunner(region, getDeadline(), output::printWarning).submitJob(order.asDryRun())));
+            previews = cluster.queryRegions(
+                    region -> new JobRunner(region, getDeadline(), output::printWarning).submitJob(order.asDryRun()));
         } catch (ApiException exception) {
             return reportConflict(cluster.listRegions(), order, exception);
         }
@@ -44,36 +43,58 @@ abstract class RoleJobCommand extends JobCommand {
                 .map(JobView.Result::group)
                 .distinct()
                 .toList();
-        checkMatches(order.groups(), groupNames, previews, role);
-        if (confirmationVerb != null) {
-            confirmChange("%s %s?".formatted(confirmationVerb, NameLists.abbreviateNames(groupNames)));
+        List<String> unmatchedNames = listUnmatchedNames(order.groups(), groupNames);
+        // A named group that the answering region takes needs nothing from the other.
+        boolean mayMissGroups = order.groups().names().isEmpty() || !unmatchedNames.isEmpty();
+        previews.failures().values().forEach(mayMissGroups ? this::reportSilence : output::printWarning);
+        checkMatches(cluster.restrictToAnsweredRegions(previews), order.groups(), unmatchedNames, role);
+        if (groupNames.isEmpty()) {
+            throw new ApiException(
+                    ApiError.Code.EMPTY_SELECTION,
+                    "no selected group has a %s in %s"
+                            .formatted(
+                                    role,
+                                    String.join(" or ", previews.responses().keySet())));
         }
-        int exitCode = runJobs(
-                previews.responses().keySet().stream().map(cluster::getRegion).toList(), order, FollowUp.NONE);
-        boolean mayHaveMissedGroups =
-                !previews.failures().isEmpty() && order.groups().names().isEmpty();
-        return exitCode == ExitCode.DONE && mayHaveMissedGroups ? ExitCode.INCOMPLETE : exitCode;
+        return runJobs(
+                previews.responses().keySet().stream().map(cluster::getRegion).toList(),
+                confirmationVerb == null
+                        ? order
+                        : confirmPreviews(
+                                order,
+                                previews.responses().values(),
+                                "%s %s?".formatted(confirmationVerb, NameLists.abbreviateNames(groupNames))),
+                FollowUp.NONE);
     }
 
-    private static void checkMatches(
-            GroupSelection selection, List<String> groupNames, RegionResponses<JobView> previews, String role) {
+    private static List<String> listUnmatchedNames(GroupSelection selection, List<String> groupNames) {
         Set<String> matchedNames = new HashSet<>(groupNames);
-        boolean hasFilter = selection.split() || !selection.selector().isEmpty();
-        List<String> missingNames = selection.names().stream()
-                .filter(name -> !hasFilter
-                        && !matchedNames.contains(name)
-                        && !matchedNames.contains(Names.formatDrillName(name)))
+        return selection.names().stream()
+                .filter(name -> !matchedNames.contains(name) && !matchedNames.contains(Names.formatDrillName(name)))
                 .toList();
-        String regionNames = String.join(" or ", previews.responses().keySet());
+    }
+
+    /** A name may go unmatched only because its group exists and fails the selection's other criteria. */
+    private static void checkMatches(
+            ClusterClient cluster, GroupSelection selection, List<String> unmatchedNames, String role) {
+        List<String> missingNames = unmatchedNames;
+        if (!unmatchedNames.isEmpty()
+                && (selection.split() || !selection.selector().isEmpty())) {
+            cluster.selectGroups(GroupSelection.selectNames(unmatchedNames));
+            // The job resolves --split by one region's flags, and a listing by those of both.
+            missingNames = selection.split()
+                    ? List.of()
+                    : cluster.queryGroups(new GroupSelection(unmatchedNames, selection.selector(), false, false))
+                            .listCertainNames();
+        }
         if (!missingNames.isEmpty()) {
             throw new ApiException(
                     ApiError.Code.UNKNOWN_GROUP,
                     "group %s has no %s in %s, so nothing was changed; see `custody group list`"
-                            .formatted(NameLists.abbreviateNames(missingNames), role, regionNames));
-        }
-        if (groupNames.isEmpty()) {
-            throw new ApiException(
-                    ApiError.Code.EMPTY_SELECTION, "no selected group has a %s in %s".formatted(role, regionNames));
+                            .formatted(
+                                    NameLists.abbreviateNames(missingNames),
+                                    role,
+                                    String.join(" or ", cluster.listRegionNames())));
         }
     }
 }

@@ -33,6 +33,11 @@ final class StatusCommand extends ClusterCommand {
             Map<String, Long> storedBytes) {}
 
     @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         RegionResponses<RegionStatus> statuses = reportFailures(cluster.queryRegions(ApiClient::getStatus));
         ClusterClient.GroupListing listing =

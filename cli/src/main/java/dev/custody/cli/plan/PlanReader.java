@@ -122,7 +122,8 @@ public final class PlanReader {
 
     /** After a stray quotation mark, the following rows would become part of a note and be silently left out. */
     private static void checkQuotesClosed(CsvRecord record) {
-        if (record.getFields().stream().anyMatch(cell -> cell.contains("\n") && cell.contains(RowKey.PREFIX))) {
+        if (record.getFields().stream()
+                .anyMatch(cell -> (cell.contains("\n") || cell.contains("\r")) && cell.contains(RowKey.PREFIX))) {
             throw new IllegalArgumentException("a quotation mark is not closed");
         }
     }

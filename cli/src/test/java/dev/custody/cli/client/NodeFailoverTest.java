@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobView;
@@ -72,6 +73,21 @@ class NodeFailoverTest {
         submitJob();
 
         assertThat(listSubmittedAttempts(firstNode)).containsExactly(2);
+    }
+
+    @Test
+    void readsChangeCountAgainAfterConflict() {
+        secondNode.crashNode();
+        AtomicInteger changeCount = new AtomicInteger();
+        firstNode.setHandler("/v1/change-count", _ -> new ChangeCount(changeCount.get()));
+        firstNode.setHandler(
+                "/v1/jobs",
+                _ -> changeCount.incrementAndGet() == 1 ? new ApiError(ApiError.Code.SUPERSEDED, "") : INTERRUPTED_JOB);
+
+        assertThat(submitJob()).isEqualTo(INTERRUPTED_JOB);
+        assertThat(firstNode.listRequests("/v1/jobs"))
+                .extracting(FakeNode.Request::changeCount)
+                .containsExactly("0", "1");
     }
 
     @Test

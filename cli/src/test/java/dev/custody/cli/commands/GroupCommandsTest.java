@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ApplyResult.Change;
 import dev.custody.api.model.ApplyResult.GroupChange;
+import dev.custody.api.model.GroupList;
+import dev.custody.api.model.GroupView;
 import dev.custody.api.model.PinnedSnapshot;
 import dev.custody.api.model.RangeDigest;
 import dev.custody.cli.ExitCode;
@@ -20,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -158,6 +161,83 @@ class GroupCommandsTest {
         assertThat(applyFile(GROUP_FILE).exitCode()).isEqualTo(expectedExitCode);
 
         assertThat(isChanged(cluster.north)).isEqualTo(expectedChange);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNCHANGED, , 0", "SKIPPED, NOT_ACTIVE, 3"})
+    void createsNoGroupThatOtherRegionHolds(Change southChange, RefusalReason southReason, int expectedExitCode)
+            throws IOException {
+        setChanges(cluster.north, Change.CREATED, Change.SKIPPED);
+        cluster.south.setHandler(
+                "/v1/groups/apply",
+                _ -> new ApplyResult(
+                        "south",
+                        false,
+                        List.of(
+                                new GroupChange("a", southChange, southReason, ""),
+                                new GroupChange("b", Change.CREATED, null, ""))));
+
+        assertThat(applyFile(GROUP_FILE).exitCode()).isEqualTo(expectedExitCode);
+        assertThat(cluster.north.listRequests("/v1/groups/apply"))
+                .noneMatch(request -> request.query().equals("dry_run=false")
+                        && request.body().findValuesAsText("name").contains("a"));
+    }
+
+    @Test
+    void selectsGroupWhoseFlagMayBeInSilentPrimary() throws IOException {
+        cluster.setGroups(
+                List.of(
+                        createView("a", CustodyState.ACTIVE, 1, Protection.PEER_UNREACHABLE, 9.0),
+                        createView("b", CustodyState.ACTIVE, 1, Protection.PEER_UNREACHABLE, 9.0)),
+                List.of(
+                        new GroupView("a", null, List.of(), List.of(), 1, null),
+                        createView("b", CustodyState.ACTIVE, 2, Protection.SPLIT, 3.0)));
+
+        FakeCluster.Result plan = cluster.runCommand("resync plan --split --keep south");
+
+        assertThat(plan.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
+        assertThat(plan.stderr()).contains("did not answer for them: a");
+        assertThat(cluster.runCommand("group wait --split --for split --timeout 100ms")
+                        .exitCode())
+                .isEqualTo(ExitCode.INCOMPLETE);
+    }
+
+    @Test
+    void stopsWaitingForSilentGroupOnceItIsKnownNotToMatch() {
+        AtomicInteger queryCount = new AtomicInteger();
+        cluster.south.setHandler(
+                "/v1/groups/query",
+                _ -> new GroupList(
+                        "south",
+                        List.of(
+                                queryCount.incrementAndGet() < 3
+                                        ? new GroupView("a", null, List.of(), List.of(), 1, null)
+                                        : createView("a", CustodyState.STANDBY, 1, Protection.UNKNOWN, null),
+                                createView("b", CustodyState.ACTIVE, 2, Protection.SPLIT, 3.0)),
+                        1024L));
+
+        assertThat(cluster.runCommand("group wait --split --for split --timeout 1m")
+                        .exitCode())
+                .isEqualTo(ExitCode.DONE);
+    }
+
+    @Test
+    void stopsWaitingForDeletedGroup() {
+        cluster.south.setHandler("/v1/groups/query", _ -> new GroupList("south", List.of(), null));
+        AtomicInteger queryCount = new AtomicInteger();
+        cluster.north.setHandler(
+                "/v1/groups/query",
+                _ -> new GroupList(
+                        "north",
+                        queryCount.incrementAndGet() > 1
+                                ? List.of()
+                                : List.of(createView("a", CustodyState.ACTIVE, 1, Protection.SEEDING, 2.0)),
+                        null));
+
+        FakeCluster.Result result = cluster.runCommand("group wait a --for protected --timeout 20s");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(result.stderr()).contains("deleted during the wait: a");
     }
 
     @Test

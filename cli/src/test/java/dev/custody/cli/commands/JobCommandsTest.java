@@ -5,18 +5,29 @@ import static dev.custody.cli.ApiSamples.createJob;
 import static dev.custody.cli.ApiSamples.createResult;
 import static dev.custody.cli.ApiSamples.createView;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.JobProgress;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.Deadline;
+import dev.custody.cli.client.IncompleteException;
+import dev.custody.cli.client.JobWaiter;
 import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
+import dev.custody.model.Reprotection;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,26 +87,80 @@ class JobCommandsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"PROTECTED, 0", "RESYNCING, 4"})
-    void succeedsOnlyOnceProtected(Protection protection, int expectedExitCode) {
-        setResults(List.of(createResult("orders", Outcome.DONE)));
-        setSides(CustodyState.STANDBY, protection);
+    @CsvSource(textBlock = """
+            # the job's record of the group (blank: protected), the other group, exit code
+                      , DONE,    0
+            RESYNCING,  DONE,    4
+            SUPERSEDED, DONE,    4
+            RESYNCING,  REFUSED, 3
+            RESYNCING,  FAILED,  1
+            """)
+    void exitsWithResultOfJobWhateverGroupIsNow(Reprotection reprotection, Outcome otherOutcome, int expectedExitCode) {
+        setJob(reprotection, otherOutcome);
 
-        assertThat(cluster.runCommand(RESYNC, "--yes", "--timeout=200ms").exitCode())
-                .isEqualTo(expectedExitCode);
+        for (boolean isDeleted : List.of(false, true)) {
+            if (isDeleted) {
+                cluster.setGroups(List.of(), List.of());
+            }
+            FakeCluster.Result result = cluster.runCommand(RESYNC, "--yes", "--timeout=200ms");
+
+            assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedExitCode);
+            assertThat(result.stderr().contains("a new split needs a new request ID"))
+                    .isEqualTo(reprotection == Reprotection.SUPERSEDED);
+        }
+    }
+
+    @Test
+    void waitsUntilJobRecordsProtection() throws IOException {
+        JobView job = setJob(Reprotection.RESYNCING, Outcome.DONE);
+        AtomicInteger pollCount = new AtomicInteger();
+        cluster.north.setHandler(
+                "/v1/jobs/" + REQUEST_ID,
+                request -> request.query() == null || pollCount.incrementAndGet() < 3 ? job : createJob(job.results()));
+
+        FakeCluster.Result result = cluster.runCommand(RESYNC, "--yes", "--json");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.DONE);
+        assertThat(result.parseJson().required("state").asText()).isEqualTo("done");
+    }
+
+    @Test
+    void stopsWaitingForSilentSurvivor() {
+        JobView job = setJob(Reprotection.PEER_UNREACHABLE, Outcome.DONE);
+        cluster.south.crashNode();
+        ClusterClient client = ClusterClient.createFromFile(directory.resolve("client.yaml"));
+
+        assertThatThrownBy(() -> new JobWaiter(client, new Deadline(null), _ -> {}, _ -> {}, Duration.ZERO)
+                        .awaitProtection(List.of(job)))
+                .isInstanceOf(IncompleteException.class)
+                .hasMessageContaining("region south did not answer");
     }
 
     @ParameterizedTest
-    @CsvSource({"RUNNING, 4", "DONE, 0"})
-    void stopsWaitingForGroupThatHasSplitAgain(Outcome outcomeBeforeCommand, int expectedExitCode) {
-        cluster.north.setHandler(
-                "/v1/jobs/" + REQUEST_ID, _ -> createJob(List.of(createResult("orders", outcomeBeforeCommand))));
-        setResults(List.of(createResult("orders", Outcome.DONE)));
+    @ValueSource(strings = {"--json", "--no-wait"})
+    void submitsEpochThatSurvivorHasNow(String option) {
+        setJob(null, Outcome.DONE);
 
-        FakeCluster.Result result = cluster.runCommand(RESYNC, "--yes");
+        cluster.runCommand(RESYNC, "--yes", option);
 
-        assertThat(result.exitCode()).isEqualTo(expectedExitCode);
-        assertThat(result.stderr()).contains("a new split needs a new request ID");
+        assertThat(cluster.north.listRequests("/v1/jobs").getFirst().body().path("peer_epochs"))
+                .hasToString("{\"orders\":2}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedFailoverSucceedsAfterPauseOrDeletion(boolean isDeleted) {
+        JobView job = createJob("north", JobAction.FAILOVER, null, Map.of(), createResult("orders", Outcome.DONE));
+        cluster.north.setHandler("/v1/jobs", _ -> job);
+        cluster.north.setHandler("/v1/jobs/" + REQUEST_ID, _ -> job);
+        setSides(CustodyState.STANDBY, Protection.PAUSED);
+        if (isDeleted) {
+            cluster.setGroups(List.of(), List.of());
+        }
+
+        assertThat(cluster.runCommand("failover orders --to south --yes --timeout 10s --request-id", REQUEST_ID)
+                        .exitCode())
+                .isEqualTo(ExitCode.DONE);
     }
 
     @Test
@@ -186,6 +251,22 @@ class JobCommandsTest {
         assertThat(result.stderr()).contains(expectedMessage).doesNotContain("\tat ");
         assertThat(result.stdout()).isEmpty();
         assertThat(cluster.north.listRequests("/v1/jobs")).isEmpty();
+    }
+
+    private JobView setJob(Reprotection reprotection, Outcome otherOutcome) {
+        cluster.north.setHandler(
+                "/v1/jobs/" + REQUEST_ID + "/progress",
+                _ -> new JobProgress(REQUEST_ID, null, 2, 2, 0, 0, 0, 0, 0, 0, 0.0, 0, 0, Map.of()));
+        JobView job = createJob(
+                "north",
+                JobAction.RESYNC,
+                null,
+                reprotection == null ? Map.of() : Map.of("orders", reprotection),
+                createResult("billing", otherOutcome),
+                createResult("orders", Outcome.DONE));
+        cluster.north.setHandler("/v1/jobs", _ -> job);
+        cluster.north.setHandler("/v1/jobs/" + REQUEST_ID, _ -> job);
+        return job;
     }
 
     private void setResults(List<JobView.Result> results) {

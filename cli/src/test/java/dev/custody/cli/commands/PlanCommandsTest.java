@@ -1,5 +1,7 @@
 package dev.custody.cli.commands;
 
+import static dev.custody.cli.ApiSamples.createJob;
+import static dev.custody.cli.ApiSamples.createResult;
 import static dev.custody.cli.ApiSamples.createView;
 import static dev.custody.cli.ApiSamples.replaceStatusField;
 import static dev.custody.model.CustodyState.ACTIVE;
@@ -13,11 +15,14 @@ import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupView;
 import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,6 +118,34 @@ final class PlanCommandsTest {
 
         assertThat(result.exitCode()).isEqualTo(ExitCode.REFUSED);
         assertThat(cluster.north.listRequests("/v1/jobs")).isEmpty();
+    }
+
+    @Test
+    void standsNothingDownIfRequestIdBelongsToAnotherPlanInSecondRegion() {
+        cluster.setGroups(
+                List.of(createSplit("a", 1), createSplit("b", 3)), List.of(createSplit("a", 2), createSplit("b", 2)));
+        cluster.runCommand("resync plan --split --keep south --override north:b -o", file);
+        cluster.north.setHandler("/v1/jobs", _ -> createJob(List.of(createResult("a", Outcome.DONE))));
+        cluster.south.setHandler("/v1/jobs/earlier", _ -> createJob(List.of()));
+        cluster.south.setHandler("/v1/jobs", _ -> new ApiError(ApiError.Code.REQUEST_ID_CONFLICT, "other parameters"));
+
+        FakeCluster.Result result = cluster.runCommand("resync apply --yes --request-id earlier", file);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.REFUSED);
+        assertThat(cluster.north.listRequests("/v1/jobs")).isEmpty();
+    }
+
+    @Test
+    void submitsNoStandDownAfterTimeoutDuringTakeovers() {
+        cluster.runCommand("resync plan --split --keep north -o", file);
+        cluster.north.setHandler(
+                "/v1/jobs",
+                _ -> createJob("north", JobAction.TAKEOVER, 3, Map.of(), createResult("a", Outcome.RUNNING)));
+
+        FakeCluster.Result result = cluster.runCommand("resync apply --yes --timeout 0s", file);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
+        assertThat(cluster.south.listRequests("/v1/jobs")).isEmpty();
     }
 
     @Test

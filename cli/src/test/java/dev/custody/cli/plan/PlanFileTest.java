@@ -100,6 +100,13 @@ final class PlanFileTest {
                 arguments(",south,", ",skip,", "no row names a region to keep"));
     }
 
+    @Test
+    void refusesStrayQuoteWithCarriageReturnLineEnds() {
+        assertThatThrownBy(() -> readText(
+                        text.replace("orders,south,", "orders,south,\"").replace("\r\n", "\r")))
+                .hasMessageContaining("a quotation mark is not closed");
+    }
+
     @ParameterizedTest
     @MethodSource("listErrors")
     void namesTheLineAndCause(String target, String replacement, String expectedMessage) {

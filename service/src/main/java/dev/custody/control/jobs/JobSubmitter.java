@@ -102,10 +102,11 @@ public final class JobSubmitter {
             Map<Integer, Reprotection> unprotected = new TreeMap<>(current.unprotectedGroups());
             Set<Integer> askedIndexes = Set.copyOf(job.listAwaitedGroups());
             for (int groupIndex : current.listAwaitedGroups()) {
-                Reprotection answer = observed.unprotectedGroups().get(groupIndex);
                 if (!askedIndexes.contains(groupIndex)) {
                     continue;
-                } else if (answer == null) {
+                }
+                Reprotection answer = observed.unprotectedGroups().get(groupIndex);
+                if (answer == null) {
                     protectedIndexes.add(groupIndex);
                 } else if (answer == Reprotection.SUPERSEDED) {
                     supersededIndexes.add(groupIndex);

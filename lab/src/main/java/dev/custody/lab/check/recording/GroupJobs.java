@@ -202,6 +202,8 @@ final class GroupJobs {
                 request.target(),
                 null,
                 plan == null ? null : List.of(plan),
+                null,
+                null,
                 null);
         Deadline deadline = new Deadline(RecordingContext.STALL_TIMEOUT);
         JobView job = RecordingContext.retryStep(() -> region.submitJob(body));

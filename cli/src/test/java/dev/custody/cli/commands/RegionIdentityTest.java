@@ -1,0 +1,92 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.cli.ApiSamples.createJob;
+import static dev.custody.cli.ApiSamples.createResult;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.api.model.RegionView;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.FakeNode;
+import dev.custody.config.ProductVersion;
+import dev.custody.model.Outcome;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Client configurations whose regions have been replaced, or run an older release. */
+@Timeout(120)
+class RegionIdentityTest {
+    private static final UUID NORTH_ID = new UUID(0, 1);
+    private static final UUID SOUTH_ID = new UUID(0, 2);
+    private static final UUID OTHER_ID = new UUID(0, 3);
+
+    @AutoClose
+    private FakeCluster cluster;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new FakeCluster(directory);
+        cluster.setGroups(List.of(), List.of());
+        for (FakeNode node : List.of(cluster.north, cluster.south)) {
+            node.setHandler("/v1/jobs", _ -> createJob(List.of(createResult("orders", Outcome.DONE))));
+        }
+        setIdentity(cluster.north, "north", NORTH_ID, SOUTH_ID, "0.3.0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"group list", "takeover orders --region south", "release orders --region north"})
+    void refusesReplacedRegion(String commandLine) {
+        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0");
+
+        FakeCluster.Result result = cluster.runCommand(commandLine);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(result.stderr()).contains("not paired with each other");
+        assertThat(cluster.north.listRequests("/v1/jobs")).isEmpty();
+        assertThat(cluster.south.listRequests("/v1/jobs")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"takeover orders --region north, 0", "region pair --dry-run --replace, 0", "region pair --dry-run, 1"})
+    void acceptsUnpairedReplacementExceptForPlainPairing(String commandLine, int expectedExitCode) {
+        setIdentity(cluster.south, "south", OTHER_ID, null, "0.3.0");
+
+        assertThat(cluster.runCommand(commandLine).exitCode()).isEqualTo(expectedExitCode);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"group list, 0", "takeover orders --region south, 1"})
+    void namesBothReleasesForOlderRegion(String commandLine, int expectedExitCode) {
+        setIdentity(cluster.south, "south", SOUTH_ID, null, null);
+
+        FakeCluster.Result result = cluster.runCommand(commandLine);
+
+        assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+        assertThat(result.stderr()).contains("region south runs release 0.1.0 or 0.2.0", ProductVersion.readVersion());
+        assertThat(cluster.south.listRequests("/v1/jobs")).isEmpty();
+    }
+
+    private static void setIdentity(FakeNode node, String name, UUID id, UUID peerId, String version) {
+        node.setHandler(
+                "/v1/region",
+                _ -> new RegionView(
+                        name,
+                        id,
+                        Map.of(),
+                        List.of(),
+                        peerId == null ? null : "peer",
+                        null,
+                        List.of(),
+                        peerId,
+                        version));
+    }
+}
