@@ -48,6 +48,10 @@ final class GroupFinder {
             return status == null || condition.test(status.state());
         }
 
+        boolean reachesPeer() {
+            return status != null && status.peer() != null && status.peer().reachable();
+        }
+
         boolean followsActivePeer() {
             return status != null
                     && status.state() == CustodyState.STANDBY
@@ -92,6 +96,10 @@ final class GroupFinder {
 
     List<FoundGroup> listAllGroups() {
         return selectGroups(GroupSelection.ALL, true, LISTING);
+    }
+
+    List<FoundGroup> listGroupsWithDeleted() {
+        return filterGroups(GroupSelection.ALL, true, LISTING, _ -> true);
     }
 
     /** Serves a query whose body is a selection. */

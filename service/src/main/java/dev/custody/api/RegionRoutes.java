@@ -2,6 +2,7 @@ package dev.custody.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.custody.api.model.ApiError;
 import dev.custody.api.model.Counts;
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.NodeList;
@@ -76,6 +77,9 @@ final class RegionRoutes {
 
     private RegionView pairRegion(PairRequest peer) {
         checkPairRequest(peer);
+        if (peer.replace()) {
+            checkPeerIsLost(peer);
+        }
         // Both regions derive the parity from the two names, so they cannot choose the same one.
         boolean issuesOddEpochs = region.getName().compareTo(peer.name()) < 0;
         RegionIdentity identity = new RegionIdentity(
@@ -84,6 +88,19 @@ final class RegionRoutes {
                 peer.replace()
                         ? region.replacePeer(identity, issuesOddEpochs)
                         : region.pairWith(identity, issuesOddEpochs));
+    }
+
+    /** The peer may have returned while the operator was asked for confirmation. */
+    private void checkPeerIsLost(PairRequest replacement) {
+        RegionIdentity peer = region.findPeerIdentity();
+        if (peer != null
+                && !peer.id().equals(replacement.regionId())
+                && finder.listGroupsWithDeleted().stream().anyMatch(GroupFinder.FoundGroup::reachesPeer)) {
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "the present peer of region %s still answers; stop its nodes before replacing it"
+                            .formatted(region.getName()));
+        }
     }
 
     private static void checkPairRequest(PairRequest peer) {

@@ -48,6 +48,8 @@ final class FakeRegion implements Region, GroupClient {
         volatile Reprotection reprotection = Reprotection.RESYNCING;
         volatile Protection protection = Protection.PROTECTED;
         volatile Stall stall;
+        volatile GroupReply.PeerStatus peer;
+        volatile boolean deleted;
         volatile long divergedBytes;
         volatile boolean available = true;
         volatile List<Backup> backups = List.of();
@@ -96,13 +98,13 @@ final class FakeRegion implements Region, GroupClient {
                 group.divergedBytes,
                 group.divergedBytes,
                 null,
-                null,
+                group.peer,
                 0,
                 List.of(),
                 List.of(),
                 group.backups.size(),
                 0,
-                false,
+                group.deleted,
                 null,
                 null,
                 1,

@@ -9,14 +9,19 @@ import dev.custody.api.model.EnsembleHealth.MemberState;
 import dev.custody.api.model.NodeList;
 import dev.custody.api.model.NodeState;
 import dev.custody.api.model.RegionStatus;
+import dev.custody.control.RegionIdentity;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
 import dev.custody.model.Stall;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RegionRoutesTest {
     @AutoClose
@@ -85,5 +90,22 @@ class RegionRoutesTest {
 
         assertThat(status.groupCountByStall()).isEqualTo(Map.of("commit", 1));
         assertThat(status.seeding()).isEqualTo(new RegionStatus.Seeding(2, 1000, 1000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesPeerOnlyIfItDoesNotAnswer(boolean isReachable) {
+        api.createGroups("a");
+        api.region.getGroup("a").peer =
+                new GroupReply.PeerStatus(isReachable, CustodyState.STANDBY, 1, new UUID(0, 0), Protection.UNKNOWN);
+        api.region.peerIdentity = new RegionIdentity("south", new UUID(0, 2), Map.of(), List.of());
+
+        api.sendRequest(
+                "POST",
+                "/v1/region/pair",
+                "{'name': 'south', 'region_id': '%s', 'link_addresses': {'south-1': 'host:4'}, 'replace': true}"
+                        .formatted(new UUID(0, 3)));
+
+        assertThat(api.region.peerIdentity.id()).isEqualTo(new UUID(0, isReachable ? 2 : 3));
     }
 }
