@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.curator.framework.CuratorFramework;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +24,8 @@ record GroupRecoveryOrder(
         CopySurveyor surveyor,
         Set<String> lostNodes,
         boolean acceptDataLoss,
-        boolean dryRun) {
+        boolean dryRun,
+        @Nullable Integer changeCount) {
     private static final Logger LOG = LoggerFactory.getLogger(GroupRecoveryOrder.class);
 
     private record Attempt(
@@ -72,9 +74,15 @@ record GroupRecoveryOrder(
     }
 
     private boolean tryStoreRecovery(Placement proposal, String message) {
-        boolean stored = StoreClient.tryWrite(() -> curator.setData()
-                        .withVersion(proposal.version())
-                        .forPath(Znodes.getGroupPath(proposal.groupName()), Znodes.CBOR.encode(proposal)))
+        boolean stored = new ZooKeeperChangeRequestCounter(curator)
+                        .tryWrite(
+                                changeCount,
+                                () -> curator.transactionOp()
+                                        .setData()
+                                        .withVersion(proposal.version())
+                                        .forPath(
+                                                Znodes.getGroupPath(proposal.groupName()),
+                                                Znodes.CBOR.encode(proposal)))
                 || hasTakenEffect(proposal);
         if (stored) {
             LOG.warn("an operator ordered a group recovery: {}", message);

@@ -13,18 +13,24 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.api.transaction.CuratorOp;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Records an operator's orders in ZooKeeper, where the controller and the replicas act on them. */
 record ZooKeeperMaintenance(
-        CuratorFramework curator, RegionCaches caches, EnsembleAccess ensembleAccess, CopySurveyor surveyor)
+        CuratorFramework curator,
+        RegionCaches caches,
+        EnsembleAccess ensembleAccess,
+        CopySurveyor surveyor,
+        @Nullable Integer changeCount)
         implements Maintenance {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperMaintenance.class);
 
     @Override
     public Maintenance restrictToChange(@Nullable Integer newChangeCount) {
-        return new ZooKeeperMaintenance(curator, caches, ensembleAccess, newChangeCount);
+        return new ZooKeeperMaintenance(curator, caches, ensembleAccess, surveyor, newChangeCount);
     }
 
     @Override
@@ -85,7 +91,7 @@ record ZooKeeperMaintenance(
                 throw createRefusal("node %s is not known in this region; see `custody node list`".formatted(nodeName));
             }
         }
-        return new GroupRecoveryOrder(curator, caches, surveyor, lostNodes, acceptDataLoss, dryRun)
+        return new GroupRecoveryOrder(curator, caches, surveyor, lostNodes, acceptDataLoss, dryRun, changeCount)
                 .recoverGroups(groupNames);
     }
 

@@ -106,7 +106,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     }
 
     public Maintenance createMaintenance(EnsembleAccess ensembleAccess, CopySurveyor surveyor) {
-        return new ZooKeeperMaintenance(curator, caches, ensembleAccess, surveyor);
+        return new ZooKeeperMaintenance(curator, caches, ensembleAccess, surveyor, null);
     }
 
     /** Tasks that are queued on {@code loop} after this call find the catalog loaded. */
