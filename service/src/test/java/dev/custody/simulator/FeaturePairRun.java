@@ -206,6 +206,7 @@ final class FeaturePairRun implements SeededRun {
         var disk = new ModelDisk(
                 north, new ExportName(GROUP_NAME, DAMAGED_NAME, null, null), new byte[BackupFixture.DISK_BYTES]);
         disk.writeDenseRange(0, BackupFixture.LOSER_BYTES);
+        disk.close();
         deployment.resolveGroup(GROUP_NAME);
         failOverToNorth();
         scheduler.runFor(Duration.ofSeconds(20));

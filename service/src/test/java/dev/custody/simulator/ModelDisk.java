@@ -39,6 +39,10 @@ final class ModelDisk {
         handle = ((AttachResult.Attached) result).handle();
     }
 
+    void close() {
+        loop.execute(handle::closeHandle);
+    }
+
     byte[] copyContent() {
         return expected.clone();
     }

@@ -86,6 +86,8 @@ final class PeerLossScenario {
         // Only a complete delta of newer custody on the disks, and not in a branch, supersedes the region's own writes.
         Version expected =
                 wasNewerDeltaSent && (recoveredFromDelta || !acknowledged.includes(mirrored)) ? mirrored : acknowledged;
+        // After a restart, a restore that has acted may get its result later than the takeover does.
+        remaining.awaitJobs(JobAction.RESTORE_IN_PLACE);
         List<Job> changeJobs = active.operator().listJobs().subList(earlierJobCount, jobCount);
         Job restore = findUnrefusedJob(changeJobs, JobAction.RESTORE_IN_PLACE);
         if (restore != null) {
