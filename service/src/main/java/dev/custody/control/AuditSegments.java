@@ -54,8 +54,9 @@ record AuditSegments(CuratorFramework curator) {
         });
     }
 
+    /** Does nothing if the segment has been deleted. */
     void replaceSegment(Segment segment, List<AuditEvent> events) {
-        callStore(() -> curator.setData().forPath(segment.getPath(), encodeEvents(events)));
+        StoreClient.tryWrite(() -> curator.setData().forPath(segment.getPath(), encodeEvents(events)));
     }
 
     /** Includes what other nodes have appended. */

@@ -3,14 +3,20 @@ package dev.custody.control;
 import static dev.custody.control.Znodes.CBOR;
 
 import dev.custody.control.Znodes.Liveness;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.data.Stat;
 
 /** Keeps this node's registration and liveness in the configuration store. */
 record Membership(
-        CuratorFramework curator, RegionCaches caches, NodeRegistration registration, LongSupplier availableBytes) {
+        CuratorFramework curator,
+        RegionCaches caches,
+        NodeRegistration registration,
+        LongSupplier availableBytes,
+        Supplier<List<String>> unreachableNodes) {
     /** Free space is published when it has changed by this fraction of the capacity, as every node reads each write. */
     private static final double PUBLISHED_CHANGE_FRACTION = 0.005;
 
@@ -22,7 +28,7 @@ record Membership(
                     () -> curator.create().orSetData().forPath(Znodes.NODES + "/" + name, CBOR.encode(registration)));
         }
         String path = Znodes.LIVE + "/" + name;
-        Liveness liveness = new Liveness(availableBytes.getAsLong());
+        Liveness liveness = new Liveness(availableBytes.getAsLong(), unreachableNodes.get());
         if (!deleteUnlessOwned(path)) {
             StoreClient.tryWrite(
                     () -> curator.create().withMode(CreateMode.EPHEMERAL).forPath(path, CBOR.encode(liveness)));
@@ -59,6 +65,7 @@ record Membership(
     private boolean isOutdated(Liveness current) {
         Liveness published = caches.liveNodes().getValues().get(registration.name());
         return published == null
+                || !published.unreachableNodes().equals(current.unreachableNodes())
                 || Math.abs(published.availableBytes() - current.availableBytes())
                         > registration.capacityBytes() * PUBLISHED_CHANGE_FRACTION;
     }

@@ -67,7 +67,7 @@ final class Rebalancer implements ControllerListener {
         // This also waits for the previous round's writes.
         caches.synchronizeAll();
         isPlanningDue = false;
-        List<NodeStatus> nodes = caches.listNodes();
+        List<NodeStatus> nodes = caches.listNodesByReachability();
         Set<String> overdueNodes = findOverdueNodes(nodes);
         if (overdueNodes.size() < absenceStartNanos.size()) {
             // The repair delay of an absent node is still running.

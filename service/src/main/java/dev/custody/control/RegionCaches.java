@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.curator.framework.CuratorFramework;
 
 /** This node's copy of the configuration store, with one cache for each entry of {@link Znodes}. */
@@ -73,6 +74,20 @@ record RegionCaches(
     }
 
     List<NodeStatus> listNodes() {
+        return listNodes(_ -> true);
+    }
+
+    /** Like {@link #listNodes()}, but a node is not live if most of the other live nodes cannot reach it. */
+    List<NodeStatus> listNodesByReachability() {
+        List<Liveness> reports = List.copyOf(liveNodes.getValues().values());
+        return listNodes(name -> 2
+                        * reports.stream()
+                                .filter(report -> report.unreachableNodes().contains(name))
+                                .count()
+                <= reports.size() - 1);
+    }
+
+    private List<NodeStatus> listNodes(Predicate<String> isReachable) {
         Map<String, Integer> replicaCounts = new HashMap<>();
         Map<String, Integer> primaryCounts = new HashMap<>();
         for (Placement placement : placements.getValues().values()) {
@@ -87,7 +102,7 @@ record RegionCaches(
                     return new NodeStatus(
                             node.name(),
                             node.rack(),
-                            liveness != null,
+                            liveness != null && isReachable.test(node.name()),
                             node.storage(),
                             drainingNodes.getValues().containsKey(node.name()),
                             node.apiAddress(),

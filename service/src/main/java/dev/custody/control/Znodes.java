@@ -4,6 +4,7 @@ import dev.custody.model.Cbor;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Stored;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,14 @@ final class Znodes {
         }
     }
 
-    record Liveness(@Stored("availableBytes") long availableBytes) {}
+    /** {@code unreachableNodes} are those from which the node receives nothing on its node port. */
+    record Liveness(
+            @Stored("availableBytes") long availableBytes,
+            @Stored("unreachableNodes") List<String> unreachableNodes) {
+        Liveness {
+            unreachableNodes = Objects.requireNonNullElse(unreachableNodes, List.of());
+        }
+    }
 
     private Znodes() {}
 

@@ -32,10 +32,13 @@ public final class ZooKeeperAuditTrail implements AuditTrail {
 
     private record Submission(List<AuditEvent> events, Runnable onDurable) {}
 
+    private record PendingOutcome(Segment segment, AuditEvent event) {}
+
     private final AuditSegments segments;
     private final Worker worker;
     private final long retainedBytes;
     private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
+    private final Queue<PendingOutcome> pendingOutcomes = new ConcurrentLinkedQueue<>();
 
     /** {@code curator} need not be started yet. */
     public static ZooKeeperAuditTrail start(CuratorFramework curator, Worker worker) {
@@ -66,7 +69,11 @@ public final class ZooKeeperAuditTrail implements AuditTrail {
             try {
                 segments.replaceSegment(segment, List.of(event.withOutcome(outcome)));
             } catch (RegionException _) {
-                LOG.warn("cannot record outcome={} of request_id={} in the audit trail", outcome, event.requestId());
+                LOG.warn(
+                        "outcome={} of request_id={} enters the audit trail once ZooKeeper answers",
+                        outcome,
+                        event.requestId());
+                pendingOutcomes.add(new PendingOutcome(segment, event.withOutcome(outcome)));
             }
         };
     }
@@ -93,10 +100,14 @@ public final class ZooKeeperAuditTrail implements AuditTrail {
         return new Page(found, null);
     }
 
-    /** A failure leaves the submissions queued. */
+    /** A failure leaves the outcomes and submissions queued. */
     private void flushSubmissions() {
         if (StoreClient.findConnectedHandle(segments.curator()) == null) {
             return;
+        }
+        for (PendingOutcome pending : List.copyOf(pendingOutcomes)) {
+            segments.replaceSegment(pending.segment(), List.of(pending.event()));
+            pendingOutcomes.remove();
         }
         List<Submission> batch = List.copyOf(submissions);
         batch.stream()

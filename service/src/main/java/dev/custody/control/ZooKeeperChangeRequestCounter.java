@@ -2,6 +2,7 @@ package dev.custody.control;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.apache.curator.framework.CuratorFramework;
@@ -45,11 +46,18 @@ public record ZooKeeperChangeRequestCounter(CuratorFramework curator) implements
      * With null, it writes at any count.
      */
     boolean tryWrite(@Nullable Integer expectedCount, Callable<CuratorOp> createOperation) {
-        boolean isWritten = StoreClient.tryWrite(() -> curator.transaction()
-                .forOperations(
-                        expectedCount == null
-                                ? List.of(createOperation.call())
-                                : List.of(createCheck(expectedCount), createOperation.call())));
+        return tryWriteAll(expectedCount, () -> List.of(createOperation.call()));
+    }
+
+    /** Like {@link #tryWrite}, for several operations in one transaction. */
+    boolean tryWriteAll(@Nullable Integer expectedCount, Callable<List<CuratorOp>> createOperations) {
+        boolean isWritten = StoreClient.tryWrite(() -> {
+            List<CuratorOp> operations = new ArrayList<>(createOperations.call());
+            if (expectedCount != null) {
+                operations.addFirst(createCheck(expectedCount));
+            }
+            return curator.transaction().forOperations(operations);
+        });
         if (!isWritten && expectedCount != null && !hasCount(expectedCount)) {
             throw new RegionException(
                     RegionException.Kind.UNAVAILABLE,

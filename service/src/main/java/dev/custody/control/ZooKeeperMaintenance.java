@@ -8,9 +8,9 @@ import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.MemberReport.Phase;
 import dev.custody.control.ensemble.RecoveryPlan;
 import dev.custody.model.NodeId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
@@ -35,20 +35,21 @@ record ZooKeeperMaintenance(
 
     @Override
     public NodeChange setDraining(String nodeName, boolean draining, boolean dryRun) {
-        caches.synchronizeAll();
-        if (!caches.nodes().getValues().containsKey(nodeName)) {
-            throw createRefusal("node %s is not registered; see `custody node list`".formatted(nodeName));
-        }
-        int replicaCount = countReplicas(nodeName);
-        if (draining && replicaCount > 0) {
-            checkEnoughNodesRemain(nodeName);
-        }
-        if (!dryRun) {
-            writeDraining(nodeName, draining);
-        }
+        int replicaCount;
+        int version;
+        do {
+            version = synchronizeMembership();
+            if (!caches.nodes().getValues().containsKey(nodeName)) {
+                throw createRefusal("node %s is not registered; see `custody node list`".formatted(nodeName));
+            }
+            replicaCount = countReplicas(nodeName);
+            if (draining && !isDraining(nodeName) && (replicaCount > 0 || isCandidate(nodeName))) {
+                checkEnoughNodesRemain(nodeName, true);
+            }
+        } while (!dryRun && !tryChangeMembership(version, nodeName, draining, false));
         return new NodeChange(
                 nodeName,
-                dryRun ? caches.drainingNodes().getValues().containsKey(nodeName) : draining,
+                dryRun ? isDraining(nodeName) : draining,
                 replicaCount,
                 (draining ? "node %s has %d replicas to move to other nodes" : "node %s accepts replicas, and has %d")
                         .formatted(nodeName, replicaCount));
@@ -56,24 +57,24 @@ record ZooKeeperMaintenance(
 
     @Override
     public NodeChange removeNode(String nodeName, boolean force, boolean dryRun) {
-        caches.synchronizeAll();
-        if (caches.liveNodes().getValues().containsKey(nodeName)) {
-            throw createRefusal(
-                    "node %s is running; run `custody node drain %1$s`, stop it, and wait until `custody node list` shows it down"
-                            .formatted(nodeName));
-        }
-        int replicaCount = countReplicas(nodeName);
-        if (replicaCount > 0) {
-            checkEnoughNodesRemain(nodeName);
-        }
         boolean isMember = ensembleAccess.ensemble().findMember(nodeName) != null;
-        if (isMember && !force) {
-            checkQuorumSurvivesFailure(nodeName);
-        }
-        if (!dryRun) {
-            tryWrite(() -> curator.transactionOp().delete().forPath(Znodes.NODES + "/" + nodeName));
-            writeDraining(nodeName, false);
-        }
+        int replicaCount;
+        int version;
+        do {
+            version = synchronizeMembership();
+            if (caches.liveNodes().getValues().containsKey(nodeName)) {
+                throw createRefusal(
+                        "node %s is running; run `custody node drain %1$s`, stop it, and wait until `custody node list` shows it down"
+                                .formatted(nodeName));
+            }
+            replicaCount = countReplicas(nodeName);
+            if (replicaCount > 0 || isCandidate(nodeName)) {
+                checkEnoughNodesRemain(nodeName, false);
+            }
+            if (isMember && !force) {
+                checkQuorumSurvivesFailure(nodeName);
+            }
+        } while (!dryRun && !tryChangeMembership(version, nodeName, false, true));
         String message = "node %s leaves the region, and %d replicas are rebuilt on other nodes"
                 .formatted(nodeName, replicaCount);
         if (isMember) {
@@ -120,16 +121,43 @@ record ZooKeeperMaintenance(
         return new RegionRecoveryResult(plan.lostMembers(), plan.message());
     }
 
-    private void writeDraining(String nodeName, boolean draining) {
-        String path = Znodes.DRAINING + "/" + nodeName;
-        tryWrite(() -> draining
-                ? curator.transactionOp().create().forPath(path)
-                : curator.transactionOp().delete().forPath(path));
+    /** Returns the version of {@link Znodes#DRAINING}, which every drain and removal raises. The caches are at least as new. */
+    private int synchronizeMembership() {
+        int version = StoreClient.callStore(() -> curator.checkExists().forPath(Znodes.DRAINING))
+                .getVersion();
         caches.synchronizeAll();
+        return version;
     }
 
-    private boolean tryWrite(Callable<CuratorOp> createOperation) {
-        return new ZooKeeperChangeRequestCounter(curator).tryWrite(changeCount, createOperation);
+    /** Returns false, having changed nothing, if another drain or removal has followed {@code version}. */
+    private boolean tryChangeMembership(int version, String nodeName, boolean draining, boolean removesNode) {
+        String drainingPath = Znodes.DRAINING + "/" + nodeName;
+        boolean changed = new ZooKeeperChangeRequestCounter(curator).tryWriteAll(changeCount, () -> {
+            List<CuratorOp> operations = new ArrayList<>();
+            operations.add(
+                    curator.transactionOp().setData().withVersion(version).forPath(Znodes.DRAINING));
+            if (draining != isDraining(nodeName)) {
+                operations.add(
+                        draining
+                                ? curator.transactionOp().create().forPath(drainingPath)
+                                : curator.transactionOp().delete().forPath(drainingPath));
+            }
+            if (removesNode && caches.nodes().getValues().containsKey(nodeName)) {
+                operations.add(curator.transactionOp().delete().forPath(Znodes.NODES + "/" + nodeName));
+            }
+            return operations;
+        });
+        caches.synchronizeAll();
+        return changed;
+    }
+
+    private boolean isDraining(String nodeName) {
+        return caches.drainingNodes().getValues().containsKey(nodeName);
+    }
+
+    private boolean isCandidate(String nodeName) {
+        return caches.listNodes().stream()
+                .anyMatch(node -> node.name().equals(nodeName) && LoadTable.isCandidate(node));
     }
 
     private int countReplicas(String nodeName) {
@@ -155,14 +183,20 @@ record ZooKeeperMaintenance(
         }
     }
 
-    private void checkEnoughNodesRemain(String nodeName) {
+    /** A drain needs running nodes to move replicas to. A removal must be possible while a second node is down. */
+    private void checkEnoughNodesRemain(String nodeName, boolean countsOnlyLiveNodes) {
         long remainingCount = caches.listNodes().stream()
                 .filter(node -> LoadTable.isCandidate(node) && !node.name().equals(nodeName))
+                .filter(node -> node.live() || !countsOnlyLiveNodes)
                 .count();
         if (remainingCount < LoadTable.REPLICA_COUNT) {
             throw createRefusal(
-                    "without node %s the region has %d storage nodes, and a group needs %d; add a node first"
-                            .formatted(nodeName, remainingCount, LoadTable.REPLICA_COUNT));
+                    "without node %s the region has %d %sstorage nodes, and a group needs %d; add or start a node first"
+                            .formatted(
+                                    nodeName,
+                                    remainingCount,
+                                    countsOnlyLiveNodes ? "running " : "",
+                                    LoadTable.REPLICA_COUNT));
         }
     }
 }

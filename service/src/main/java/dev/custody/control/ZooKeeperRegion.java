@@ -10,8 +10,10 @@ import dev.custody.runtime.EventLoop;
 import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +46,8 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     /** The caches hold everything that was committed before this time. */
     private volatile long synchronizedNanos = System.nanoTime();
 
+    private volatile List<String> unreachableNodes = List.of();
+
     public ZooKeeperRegion(
             String name,
             MemberSelector members,
@@ -57,7 +61,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         curator = StoreClient.createCurator(members);
         caches = RegionCaches.createCaches(curator, fatalHandler);
         pairing = new Pairing(curator, caches);
-        membership = new Membership(curator, caches, registration, availableBytes);
+        membership = new Membership(curator, caches, registration, availableBytes, () -> unreachableNodes);
         fence = new RecoveryFence(curator, caches);
         groupCreator = new GroupCreator(curator, caches, fence, placementWorker);
         election = new ControllerElection(curator, caches.controllerCandidates(), registration.name(), electionWorker);
@@ -121,6 +125,19 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         new PeerDirectory(this, linkNetwork, sessionWorker).start(loop);
     }
 
+    /** Publishes the nodes that this one cannot reach, although they may reach ZooKeeper. {@code loop} owns {@code network}. */
+    public void followReachability(EventLoop loop, Network network) {
+        loop.scheduleRepeatedly(
+                SYNCHRONIZATION_INTERVAL,
+                () -> setUnreachableNodes(network.listNodes().stream()
+                        .filter(nodeName -> !network.isReachable(nodeName))
+                        .toList()));
+    }
+
+    void setUnreachableNodes(List<String> nodeNames) {
+        unreachableNodes = nodeNames;
+    }
+
     /** Calls {@code listener}, which must not block, now and whenever the nodes of either region may have changed. */
     public void addTopologyListener(Runnable listener) {
         caches.nodes().addListener((_, _) -> listener.run());
@@ -178,9 +195,15 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
 
     @Override
     public RegionIdentity getIdentity() {
+        Set<String> holderNames = new HashSet<>();
+        for (Placement placement : caches.placements().getValues().values()) {
+            holderNames.addAll(placement.replicas());
+            placement.inSync().forEach(member -> holderNames.add(member.name()));
+        }
         Map<String, String> linkAddresses = new TreeMap<>();
+        // A node that was restarted as a gateway mirrors its groups until they have moved.
         listRegistrations().stream()
-                .filter(NodeRegistration::storage)
+                .filter(node -> node.storage() || holderNames.contains(node.name()))
                 .forEach(node -> linkAddresses.put(node.name(), node.linkAddress()));
         List<String> apiAddresses = listRegistrations().stream()
                 .map(NodeRegistration::apiAddress)

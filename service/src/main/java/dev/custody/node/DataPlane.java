@@ -208,6 +208,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
         shutdown.addShard(loop, shard.getReplicaManager());
         if (shardIndex == 0) {
             region.startPeerDirectory(loop, linkNetwork);
+            region.followReachability(loop, regionNetwork);
         }
         return new StartedShard(
                 shard.getClient(),

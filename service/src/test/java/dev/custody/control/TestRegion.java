@@ -2,6 +2,7 @@ package dev.custody.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.MemberSelector;
 import dev.custody.control.ensemble.TestEnsemble;
 import dev.custody.runtime.ShardLoops;
@@ -26,6 +27,7 @@ final class TestRegion implements Closeable {
     private final List<ZooKeeperRegion> nodes = new ArrayList<>();
     private final ShardLoops loops = new ShardLoops(failures::add);
     private final TestEnsemble ensemble;
+    private Duration repairDelay = Duration.ofHours(1);
 
     TestRegion(Path directory) throws IOException {
         ensemble = new TestEnsemble(directory, MEMBER_NAME);
@@ -50,18 +52,41 @@ final class TestRegion implements Closeable {
     }
 
     ZooKeeperRegion startNode(String regionName, String nodeName) throws InterruptedException {
+        return startNode(regionName, nodeName, true);
+    }
+
+    ZooKeeperRegion startGateway(String nodeName) throws InterruptedException {
+        return startNode("north", nodeName, false);
+    }
+
+    void setRepairDelay(Duration delay) {
+        repairDelay = delay;
+    }
+
+    Maintenance createMaintenance(ZooKeeperRegion node, CopySurveyor surveyor) {
+        return node.createMaintenance(new EnsembleAccess(ensemble.getEnsemble(), null), surveyor);
+    }
+
+    /** Restarts the ensemble in the next generation, as {@code region recover} does. */
+    void recoverStore() throws IOException {
+        stopStore();
+        ensemble.startInNextGeneration(MEMBER_NAME);
+        ensemble.awaitServing();
+    }
+
+    private ZooKeeperRegion startNode(String regionName, String nodeName, boolean storage) throws InterruptedException {
         String address = "127.0.0.1:1";
         ZooKeeperRegion node = new ZooKeeperRegion(
                 regionName,
                 new MemberSelector(ensemble.getEnsemble(), nodeName),
                 new NodeRegistration(
-                        nodeName, null, true, address, address, address, address, CAPACITY_BYTES, List.of()),
+                        nodeName, null, storage, address, address, address, address, CAPACITY_BYTES, List.of()),
                 () -> CAPACITY_BYTES,
                 failures::add);
         nodes.add(node);
         node.connect();
         node.join();
-        node.startElection(Duration.ofHours(1));
+        node.startElection(repairDelay);
         return node;
     }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
@@ -58,6 +59,21 @@ class ZooKeeperAuditTrailTest {
         assertThat(new AuditSegments(curator).listNewestFirst()).hasSizeBetween(11, 12);
         assertThat(listAllEvents(_ -> true, 777)).isEqualTo(events.reversed());
         assertThat(listAllEvents(events.getFirst()::equals, 1)).containsExactly(events.getFirst());
+    }
+
+    @Test
+    void recordsOutcomeAfterAnOutage() throws IOException {
+        AuditEvent event = createEvents(1).getFirst();
+        Consumer<String> recordOutcome = trail.recordEvent(event);
+        region.stopStore();
+
+        recordOutcome.accept("refused");
+        region.startStore();
+
+        await().atMost(TIMEOUT)
+                .ignoreException(RegionException.class)
+                .untilAsserted(
+                        () -> assertThat(listAllEvents(_ -> true, 10)).containsExactly(event.withOutcome("refused")));
     }
 
     @Test

@@ -65,6 +65,12 @@ public final class TestEnsemble implements Closeable {
         }
     }
 
+    public void startInNextGeneration(String name) throws IOException {
+        var memberDirectory = new MemberDirectory(getDirectory(name));
+        memberDirectory.raiseAcceptedEpoch(memberDirectory.loadHistory().getNextGenerationEpoch());
+        startMembers(name);
+    }
+
     public void stopMembers(String... names) throws IOException {
         for (String name : names) {
             runningMembers.remove(name).close();

@@ -1,0 +1,191 @@
+package dev.custody.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.custody.control.Maintenance.GroupRecoveryResult;
+import dev.custody.control.ensemble.TestEnsemble;
+import dev.custody.model.NodeId;
+import dev.custody.model.Outcome;
+import dev.custody.model.Placement;
+import dev.custody.replication.CopyReport;
+import dev.custody.replication.GroupRecovery;
+import dev.custody.replication.ReplicationMessage.LogReport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Drains, removals, repairs and recoveries, as far as the configuration store decides them. */
+class MaintenanceTest {
+    private static final String GROUP_NAME = "orders";
+
+    private TestRegion region;
+
+    @BeforeEach
+    void startStore(@TempDir Path directory) throws IOException {
+        region = new TestRegion(directory);
+    }
+
+    @AfterEach
+    void stopRegion() throws IOException {
+        region.close();
+    }
+
+    @Test
+    void refusesToDrainOrRemoveEmptyNodeBelowThree() throws InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(4);
+        Maintenance maintenance = createMaintenance(nodes.getFirst());
+        maintenance.setDraining("n4", true, false);
+
+        assertThatThrownBy(() -> maintenance.setDraining("n3", true, false)).hasMessageContaining("has 2 running");
+        stopNode(nodes, 2);
+        assertThatThrownBy(() -> maintenance.removeNode("n3", false, false)).hasMessageContaining("has 2 storage");
+        assertThat(maintenance.setDraining("n4", true, false).draining()).isTrue();
+    }
+
+    @Test
+    void refusesDrainWhileOnlyTwoOtherNodesRun() throws InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(4);
+        nodes.getFirst().createGroups(List.of("a", "b")).join();
+        stopNode(nodes, 3);
+
+        assertThatThrownBy(() -> createMaintenance(nodes.getFirst()).setDraining("n1", true, false))
+                .hasMessageContaining("has 2 running");
+    }
+
+    @Test
+    void acceptsOnlyOneOfTwoConcurrentDrains() throws InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(4);
+        nodes.getFirst().createGroups(List.of("a", "b")).join();
+        for (int round = 0; round < 20; round++) {
+            List<CompletableFuture<Boolean>> drains = Stream.of(1, 2)
+                    .map(number -> CompletableFuture.supplyAsync(
+                                    () -> createMaintenance(nodes.get(number)).setDraining("n" + number, true, false),
+                                    Thread::startVirtualThread)
+                            .handle((_, refusal) -> refusal == null))
+                    .toList();
+
+            assertThat(drains).map(CompletableFuture::join).containsExactlyInAnyOrder(true, false);
+
+            Stream.of("n1", "n2")
+                    .forEach(name -> createMaintenance(nodes.getFirst()).setDraining(name, false, false));
+        }
+    }
+
+    @Test
+    void announcesLinkAddressOfGatewayOnlyWhileItHoldsReplicas() throws InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
+        nodes.getFirst().createGroups(List.of(GROUP_NAME)).join();
+        stopNode(nodes, 2);
+
+        region.startGateway("n3");
+        Region gateway = region.startGateway("n4");
+
+        assertThat(gateway.getIdentity().linkAddresses()).containsOnlyKeys("n1", "n2", "n3");
+    }
+
+    @Test
+    void replacesReplicaThatReachesOnlyZooKeeper() throws InterruptedException {
+        region.setRepairDelay(Duration.ofSeconds(1));
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
+        nodes.getFirst().createGroups(List.of(GROUP_NAME)).join();
+        ZooKeeperRegion spare = region.startNode("n4");
+
+        nodes.getFirst().setUnreachableNodes(List.of("n2", "n3", "n4"));
+        Stream.of(nodes.get(1), nodes.get(2), spare).forEach(node -> node.setUnreachableNodes(List.of("n1")));
+
+        await().atMost(TestEnsemble.TIMEOUT)
+                .untilAsserted(() -> assertThat(spare.findPlacement(GROUP_NAME).replicas())
+                        .containsExactlyInAnyOrder("n2", "n3", "n4"));
+    }
+
+    @Test
+    void movesOldAndNewPlacementsIntoGenerationOfRegionRecovery() throws IOException, InterruptedException {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        Placement original = createLedGroup(node);
+
+        region.recoverStore();
+
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() -> node.findPlacement(GROUP_NAME).recovery().awaitsAllNodes());
+        Placement fenced = node.findPlacement(GROUP_NAME);
+        assertThat(fenced.term()).isGreaterThan(original.term() + Integer.MAX_VALUE);
+        assertThat(fenced.inSync()).hasSize(3).noneMatch(NodeId::namesBoot);
+        node.createGroups(List.of("later")).join();
+        assertThat(node.findPlacement("later").recovery().generation()).isEqualTo(1);
+    }
+
+    @Test
+    void reportsRecoveryWhoseReplyWasLost() throws InterruptedException {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        createLedGroup(node);
+        Set<String> lostNodes = Set.of("n3");
+        // The plan is already stored when the write arrives, as it is for a write that the client library retries.
+        Maintenance maintenance = region.createMaintenance(node, (placement, nodeNames) -> {
+            Map<String, CopyReport> reports = createReports(placement, nodeNames);
+            var plan = (GroupRecovery.Plan.Accepted)
+                    new GroupRecovery(placement, List.of(), lostNodes).planRecovery(reports, false);
+            storePlacement(node, plan.proposal());
+            return CompletableFuture.completedFuture(reports);
+        });
+
+        assertThat(maintenance.recoverGroups(List.of(GROUP_NAME), lostNodes, false, false))
+                .extracting(GroupRecoveryResult::outcome)
+                .containsExactly(Outcome.DONE);
+    }
+
+    private Maintenance createMaintenance(ZooKeeperRegion node) {
+        return region.createMaintenance(
+                node, (placement, nodeNames) -> CompletableFuture.completedFuture(createReports(placement, nodeNames)));
+    }
+
+    private static Map<String, CopyReport> createReports(Placement placement, List<String> nodeNames) {
+        var log = new LogReport(placement.groupId(), placement.version(), 1, 1, 5, true, false);
+        return nodeNames.stream()
+                .collect(Collectors.toMap(Function.identity(), name -> new CopyReport(new NodeId(name, 2), log)));
+    }
+
+    private static Placement createLedGroup(Region node) {
+        node.createGroups(List.of(GROUP_NAME)).join();
+        Placement created = node.findPlacement(GROUP_NAME);
+        List<NodeId> members =
+                created.replicas().stream().map(name -> new NodeId(name, 1)).toList();
+        storePlacement(
+                node,
+                new Placement(
+                        created.groupId(),
+                        GROUP_NAME,
+                        0,
+                        created.homeNode(),
+                        created.replicas(),
+                        1,
+                        1,
+                        members.getFirst(),
+                        members));
+        return await().atMost(TestEnsemble.TIMEOUT)
+                .until(() -> node.findPlacement(GROUP_NAME), placement -> placement.term() == 1);
+    }
+
+    private static void storePlacement(Region node, Placement placement) {
+        StoreClient.callStore(() ->
+                node.getCurator().setData().forPath(Znodes.getGroupPath(GROUP_NAME), Znodes.CBOR.encode(placement)));
+    }
+
+    private static void stopNode(List<ZooKeeperRegion> nodes, int index) {
+        nodes.get(index).close();
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() -> nodes.getFirst().listNodes().stream().anyMatch(node -> !node.live()));
+    }
+}
