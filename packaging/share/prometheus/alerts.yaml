@@ -61,6 +61,13 @@ groups:
         annotations:
           summary: "{{ $value }} groups in {{ $labels.region }} cannot reach the peer region"
 
+      - alert: CustodyStandbyWithoutSource
+        expr: sum by (region) (custody_sourceless_standby_groups) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} standby groups in {{ $labels.region }} have no answer from a peer that holds custody"
+
       - alert: CustodyGroupsUnprotected
         expr: sum by (region) (custody_sending_groups{protection!="protected"}) > 0
         for: 1h
@@ -76,8 +83,11 @@ groups:
         annotations:
           summary: "{{ $value }} groups in {{ $labels.region }} are missing a replica"
 
+      # A region that is lost, or waits for its ZooKeeper members, reports no groups, so its highest count of the last day stands in.
       - alert: CustodyGroupsUnavailable
-        expr: max by (region) (custody_region_groups) - sum by (region) (custody_groups) > 0
+        expr: >
+          max by (region) (custody_region_groups) - sum by (region) (custody_groups) > 0
+          or (max by (region) (max_over_time(custody_region_groups[1d])) > 0 unless on (region) custody_region_groups > 0)
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -105,7 +115,10 @@ groups:
           summary: "{{ $value }} ZooKeeper members in {{ $labels.region }} are not in the quorum"
 
       - alert: CustodyZooKeeperQuorumLost
-        expr: max by (region) (custody_region_zookeeper_members{state="serving"}) == 0
+        expr: >
+          max by (region) (custody_region_zookeeper_members{state="serving"}) == 0
+          or (0 * max by (region) (last_over_time(custody_region_zookeeper_members{state="serving"}[1d]))
+          unless on (region) custody_region_zookeeper_members{state="serving"})
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -125,7 +138,7 @@ groups:
           summary: "{{ $labels.node }} has {{ $value | humanizePercentage }} of its space left"
 
       - alert: CustodyNodeDown
-        expr: up{job="custody"} == 0 or custody_ready == 0
+        expr: max by (job, instance) (up{job="custody"} == 0 or custody_ready == 0)
         for: 5m
         labels: {severity: warning}
         annotations:

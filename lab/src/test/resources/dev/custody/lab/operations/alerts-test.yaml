@@ -156,6 +156,51 @@ tests:
           - exp_labels: {severity: critical, region: north}
             exp_annotations: {summary: "No primary reports on 3 groups in north"}
 
+  - name: the active region is lost
+    interval: 1m
+    input_series:
+      - series: 'custody_region_groups{region="north", node="north-1"}'
+        values: 10x3 stale
+      - series: 'custody_groups{region="north", node="north-1", state="active"}'
+        values: 10x3 stale
+      - series: 'custody_region_zookeeper_members{region="north", node="north-1", state="serving"}'
+        values: 3x3 stale
+      - series: 'custody_sourceless_standby_groups{region="south", node="south-1"}'
+        values: 0x3 10x10
+    alert_rule_test:
+      - {alertname: CustodyGroupsUnavailable, eval_time: 3m, exp_alerts: []}
+      - {alertname: CustodyZooKeeperQuorumLost, eval_time: 3m, exp_alerts: []}
+      - {alertname: CustodyStandbyWithoutSource, eval_time: 3m, exp_alerts: []}
+      - alertname: CustodyGroupsUnavailable
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations: {summary: "No primary reports on 10 groups in north"}
+      - alertname: CustodyZooKeeperQuorumLost
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations: {summary: "north has no ZooKeeper quorum"}
+      - alertname: CustodyStandbyWithoutSource
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: south}
+            exp_annotations: {summary: "10 standby groups in south have no answer from a peer that holds custody"}
+
+  - name: a node alternates between down and not ready
+    interval: 1m
+    input_series:
+      - series: 'up{job="custody", instance="a:7100"}'
+        values: 0 1 0 1 0 1 0 1
+      - series: 'custody_ready{job="custody", instance="a:7100", region="north", node="north-1"}'
+        values: stale 0 stale 0 stale 0 stale 0
+    alert_rule_test:
+      - alertname: CustodyNodeDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: custody, instance: "a:7100"}
+            exp_annotations: {summary: "a:7100 does not answer or is not ready"}
+
   - name: stalled commits and transfers
     interval: 1m
     input_series:

@@ -49,6 +49,13 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
                     "protection",
                     formatLabel(protection));
         }
+        registerGauge(
+                "sourceless.standby.groups",
+                "Standby groups that this node leads whose peer does not answer, or is a standby too",
+                sample -> sample.countGroups(group -> group.state() == CustodyState.STANDBY
+                        && (group.peer() == null
+                                || !group.peer().reachable()
+                                || group.peer().state() == CustodyState.STANDBY)));
         for (ServerCondition.State state : ServerCondition.State.values()) {
             registerGauge(
                     "not.running.servers",
