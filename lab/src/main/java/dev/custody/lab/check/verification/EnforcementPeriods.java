@@ -1,6 +1,5 @@
 package dev.custody.lab.check.verification;
 
-import dev.custody.api.model.GroupView;
 import dev.custody.lab.check.history.Event;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.Event.JobAnswer;
@@ -22,9 +21,6 @@ final class EnforcementPeriods {
     /** The time that a region may need to react to such an event. */
     private static final long REACTION_MICROS = 3_000_000;
 
-    /** A peer's primary that does not answer for this long counts as a cut. */
-    private static final long PEER_TIMEOUT_MICROS = 15_000_000;
-
     private final List<StatusSample> samples;
     private final List<Interval> exemptions = new ArrayList<>();
 
@@ -38,7 +34,6 @@ final class EnforcementPeriods {
                             || (fault.kind() == FaultKind.REGION_KILL
                                     && !fault.nodes().getFirst().startsWith(region + "-")))
                     .forEach(fault -> addExemption(fault.time()));
-            addPeerTimeouts();
         }
         record.listEvents(JobAnswer.class).stream()
                 .filter(answer -> answer.result().outcome() != Outcome.REFUSED && mayEndEnforcement(answer))
@@ -85,27 +80,6 @@ final class EnforcementPeriods {
                         samples.get(index).time().endMicros()));
             }
         }
-    }
-
-    private void addPeerTimeouts() {
-        long contactMicros = 0;
-        boolean wasUnreachable = false;
-        for (StatusSample sample : samples) {
-            boolean isUnreachable = isPeerSilent(sample.status());
-            if ((isUnreachable || wasUnreachable) && sample.time().endMicros() - contactMicros >= PEER_TIMEOUT_MICROS) {
-                addExemption(new Interval(contactMicros, sample.time().endMicros()));
-            }
-            contactMicros = isUnreachable ? contactMicros : sample.time().startMicros();
-            wasUnreachable = isUnreachable;
-        }
-    }
-
-    /** A group stays protected during the first seconds of the silence, and shows it only in {@code peer}. */
-    private static boolean isPeerSilent(GroupView.Status status) {
-        return status.protection() == Protection.PEER_UNREACHABLE
-                || (status.protection() == Protection.PROTECTED
-                        && status.peer() != null
-                        && !status.peer().reachable());
     }
 
     private void addExemption(Interval time) {

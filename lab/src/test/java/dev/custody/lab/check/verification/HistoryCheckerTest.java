@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each history starts with north active at epoch 1, and write 1 acknowledged in cell 0. */
 class HistoryCheckerTest {
@@ -249,28 +250,14 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"10, BOUNDED_LAG", "15,"})
-    void excusesLagOnlyAfterPeerTimeout(int seconds, Promise expectedPromise) {
+    @ValueSource(ints = {10, 15, 60})
+    void excusesNoSilenceOfThePeerWithoutACut(int seconds) {
         history.addProtection(Protection.PROTECTED);
         history.writeCells(NORTH, true, 1);
         history.skipSteps(seconds);
         history.addProtection(Protection.PEER_UNREACHABLE);
 
-        assertViolation(loseLastTwoWrites(), expectedPromise);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"10, BOUNDED_LAG", "15,"})
-    void countsPeerTimeoutWhileStatusStaysProtected(int seconds, Promise expectedPromise) {
-        history.addProtection(Protection.PROTECTED);
-        history.writeCells(NORTH, true, 1);
-        history.skipSteps(5);
-        history.addProtection(
-                Protection.PROTECTED, new GroupView.Peer(false, CustodyState.STANDBY, 1, Protection.UNKNOWN));
-        history.skipSteps(seconds - 6);
-        history.addProtection(Protection.PEER_UNREACHABLE);
-
-        assertViolation(loseLastTwoWrites(), expectedPromise);
+        assertViolation(loseLastTwoWrites(), Promise.BOUNDED_LAG);
     }
 
     @ParameterizedTest
