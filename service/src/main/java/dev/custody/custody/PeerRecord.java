@@ -13,16 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotIds the snapshots retained on its live history, oldest first; after a release the last is final
  * @param atFork whether it has stood down, or is being reseeded, and has not yet received the survivor's delta
  * @param branchSnapshotId the newest snapshot of the peer branch that it holds, which is no part of its live history
+ * @param epochFloor see {@link RegionCustody#epochFloor}
  */
 public record PeerRecord(
         @Wire(1) @Stored("logIndex") long logIndex,
         @Wire(2) @Stored("custody") CustodyRecord custody,
         @Wire(3) @Stored("snapshotIds") List<UUID> snapshotIds,
         @Wire(4) @Stored("atFork") boolean atFork,
-        @Wire(5) @Stored("branchSnapshotId") @Nullable UUID branchSnapshotId) {
+        @Wire(5) @Stored("branchSnapshotId") @Nullable UUID branchSnapshotId,
+        @Wire(6) @Stored("epochFloor") long epochFloor) {
 
     public PeerRecord(long logIndex, CustodyRecord custody, List<UUID> snapshotIds, boolean atFork) {
-        this(logIndex, custody, snapshotIds, atFork, null);
+        this(logIndex, custody, snapshotIds, atFork, null, 0);
     }
 
     /** Returns the snapshot on which the sender would stage a delta. */
@@ -36,8 +38,8 @@ public record PeerRecord(
     public boolean supersedes(@Nullable PeerRecord known) {
         return known == null
                 || (logIndex >= known.logIndex
-                        && !known.equals(
-                                new PeerRecord(known.logIndex, custody, snapshotIds, atFork, branchSnapshotId)));
+                        && !known.equals(new PeerRecord(
+                                known.logIndex, custody, snapshotIds, atFork, branchSnapshotId, epochFloor)));
     }
 
     /** Returns the newest snapshot that both regions retain, or null if there is none. */

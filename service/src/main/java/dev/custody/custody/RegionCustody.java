@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param heldEpochs the epochs that the region has issued since it was last standby
  * @param atFork whether it has stood down and not yet received the survivor's delta
  * @param peer the last record seen from the peer region
+ * @param epochFloor both regions issue epochs above it, because a peer that lost its data may have used any below
  */
 public record RegionCustody(
         @Stored("current") CustodyRecord current,
@@ -22,13 +23,35 @@ public record RegionCustody(
         @Stored("heldEpochs") List<Long> heldEpochs,
         @Stored("demotion") @Nullable Demotion demotion,
         @Stored("atFork") boolean atFork,
-        @Stored("peer") @Nullable PeerRecord peer) {
+        @Stored("peer") @Nullable PeerRecord peer,
+        @Stored("epochFloor") long epochFloor) {
+    /** Covers 500 takeovers that a lost peer made after its last record. */
+    private static final long UNSEEN_EPOCH_MARGIN = 1_000;
+
     public static final RegionCustody UNCREATED =
-            new RegionCustody(CustodyRecord.UNCREATED, false, 0, List.of(), null, false, null);
+            new RegionCustody(CustodyRecord.UNCREATED, false, 0, List.of(), null, false, null, 0);
 
     /** Returns the region's next epoch: above every epoch held or seen, and never one that the peer could issue. */
     public long computeNextEpoch(boolean issuesOddEpochs) {
-        return computeEpochAbove(Math.max(current.epoch(), getPeerEpoch()), issuesOddEpochs);
+        return computeEpochAbove(findHighestEpoch(), issuesOddEpochs);
+    }
+
+    /** Call it before the record of a peer that was replaced or restored from old media replaces the last one. */
+    public RegionCustody raiseEpochFloor() {
+        return new RegionCustody(
+                current,
+                splitBrainRisk,
+                activeSinceEpoch,
+                heldEpochs,
+                demotion,
+                atFork,
+                peer,
+                findHighestEpoch() + UNSEEN_EPOCH_MARGIN);
+    }
+
+    private long findHighestEpoch() {
+        long peerEpoch = peer == null ? 0 : Math.max(peer.custody().epoch(), peer.epochFloor());
+        return Math.max(Math.max(current.epoch(), epochFloor), peerEpoch);
     }
 
     static long computeEpochAbove(long highestEpoch, boolean issuesOddEpochs) {
@@ -98,7 +121,7 @@ public record RegionCustody(
                 current.recoveredFrom(),
                 requestId,
                 failoverOperator);
-        return new RegionCustody(released, splitBrainRisk, 0, heldEpochs, null, false, peer);
+        return new RegionCustody(released, splitBrainRisk, 0, heldEpochs, null, false, peer, epochFloor);
     }
 
     public RegionCustody beginDemotion(Demotion newDemotion) {
@@ -106,12 +129,14 @@ public record RegionCustody(
             throw new IllegalStateException(
                     "%s cannot yield to peerEpoch=%d".formatted(current, newDemotion.peerEpoch()));
         }
-        return new RegionCustody(current, splitBrainRisk, activeSinceEpoch, heldEpochs, newDemotion, false, peer);
+        return new RegionCustody(
+                current, splitBrainRisk, activeSinceEpoch, heldEpochs, newDemotion, false, peer, epochFloor);
     }
 
     /** Becomes standby at {@code epoch}: at a seal, after a planned handover, or with each delta committed. */
     public RegionCustody follow(long epoch, boolean isAtFork) {
-        return new RegionCustody(CustodyRecord.createStandby(epoch), false, 0, List.of(), null, isAtFork, peer);
+        return new RegionCustody(
+                CustodyRecord.createStandby(epoch), false, 0, List.of(), null, isAtFork, peer, epochFloor);
     }
 
     /** Records a newer peer record, which may set or clear the flag, or complete a planned handover. */
@@ -123,8 +148,8 @@ public record RegionCustody(
         } else if (!current.isStandby()) {
             flagged |= !isHandover(peerCustody, newPeer.snapshotIds(), current, localSnapshotIds);
         }
-        RegionCustody observed =
-                new RegionCustody(current, flagged, activeSinceEpoch, heldEpochs, demotion, atFork, newPeer);
+        RegionCustody observed = new RegionCustody(
+                current, flagged, activeSinceEpoch, heldEpochs, demotion, atFork, newPeer, epochFloor);
         return demotion == null && isHandover(current, localSnapshotIds, peerCustody, newPeer.snapshotIds())
                 ? observed.follow(peerCustody.epoch(), false)
                 : observed;
@@ -151,6 +176,13 @@ public record RegionCustody(
         List<Long> epochs =
                 Stream.concat(heldEpochs.stream(), Stream.of(active.epoch())).toList();
         return new RegionCustody(
-                active, flagged, current.isActive() ? activeSinceEpoch : active.epoch(), epochs, null, false, peer);
+                active,
+                flagged,
+                current.isActive() ? activeSinceEpoch : active.epoch(),
+                epochs,
+                null,
+                false,
+                peer,
+                epochFloor);
     }
 }

@@ -82,7 +82,14 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.reader = new DiskReader(context);
         this.servers = new ServerControl(context, shard.context().servers());
         this.mirror = new GroupMirror(
-                context, writeTimes, servers, shard.transfers(), shard.scans(), shard.ticker(), shard.branchBudget());
+                context,
+                writeTimes,
+                servers,
+                shard.transfers(),
+                shard.scans(),
+                shard.ticker(),
+                shard.linkViews(),
+                shard.branchBudget());
         this.lag = new LagControl(context, mirror, shard.transfers());
         this.startWaiter = new ServerStartWaiter(context, mirror, servers, otherGroups);
         this.commands = new CustodyCommands(context, mirror, servers, shard.reservations(), shard.branchBudget());
@@ -118,6 +125,15 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     void handleMirrorMessage(String peerNode, MirrorMessage message) {
         markBusy();
         mirror.handleMessage(peerNode, message);
+    }
+
+    void handleForwardedAnswer(String followerNode, GroupMessage.ForwardedAnswer forwarded) {
+        markBusy();
+        mirror.handleForwardedAnswer(followerNode, forwarded.peerNode(), forwarded.answer());
+    }
+
+    boolean hasEqualLink(String nodeName) {
+        return mirror.getLinkHandover().hasEqualLink(nodeName);
     }
 
     void handleCall(NodeId caller, Call call) {

@@ -116,6 +116,11 @@ final class GroupReplica implements StateMachine {
         }
     }
 
+    @Override
+    public boolean mayYieldTo(String nodeName) {
+        return primary == null || primary.hasEqualLink(nodeName);
+    }
+
     private void notifyFailpoints(GroupCommand committed) {
         if (committed instanceof GroupCommand.BeginStandDown) {
             notifyOnPrimary(Failpoint.AFTER_POINT_OF_NO_RETURN);

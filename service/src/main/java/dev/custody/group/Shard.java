@@ -5,6 +5,7 @@ import dev.custody.group.command.SpaceReservations;
 import dev.custody.group.delta.ChunkRelay;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.BranchBudget;
+import dev.custody.group.primary.LinkViews;
 import dev.custody.group.primary.NodeBranchLoad;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
@@ -32,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the groups of one shard on one node: their replicas, their primaries, and calls to primaries elsewhere. */
 public final class Shard {
@@ -52,6 +54,7 @@ public final class Shard {
         DeferredTasks deferredTasks = new DeferredTasks(context.loop());
         this.client = new RoutingGroupClient(context.loop(), deferredTasks, context.regionNetwork(), context.catalog());
         var reservations = new SpaceReservations();
+        var ticker = new PrimaryTicker(context.loop(), deferredTasks, context.linkNetwork(), primaries.values());
         this.services = new ShardServices(
                 context,
                 store,
@@ -63,7 +66,8 @@ public final class Shard {
                 new ScanQueue(context.loop(), store),
                 reservations,
                 new BranchBudget(context.loop(), store, branchLoad, reservations::getTotalBytes),
-                new PrimaryTicker(context.loop(), deferredTasks, context.linkNetwork(), primaries.values()),
+                ticker,
+                new LinkViews(context.loop(), context.regionNetwork(), context.linkNetwork(), ticker),
                 primaries);
 
         this.replicaManager = new ReplicaManager(
@@ -125,6 +129,10 @@ public final class Shard {
             }
             case GroupMessage.ForwardedQuery(String peerNode, CustodyQuery query) ->
                 deferReport(query, () -> deliverToPrimary(peerNode, query));
+            case GroupMessage.ForwardedAnswer forwarded ->
+                deferReport(forwarded.answer(), () -> deliverForwardedAnswer(sender.name(), forwarded));
+            case GroupMessage.LinkQuery _ -> services.linkViews().answerQuery(sender.name());
+            case GroupMessage.LinkAnswer answer -> services.linkViews().handleAnswer(sender.name(), answer);
         }
     }
 
@@ -158,19 +166,32 @@ public final class Shard {
     }
 
     private void routeMirrorMessage(NodeId sender, MirrorMessage message) {
-        if (deliverToPrimary(sender.name(), message) || !(message instanceof CustodyQuery query)) {
+        if (deliverToPrimary(sender.name(), message)) {
             return;
         }
-        Placement placement = context.catalog().findPlacement(query.groupId());
-        if (placement == null) {
+        Placement placement = context.catalog().findPlacement(message.groupId());
+        if (message instanceof MirrorMessage.CustodyAnswer answer) {
+            forwardToPrimary(placement, new GroupMessage.ForwardedAnswer(sender.name(), answer));
+        } else if (message instanceof CustodyQuery query) {
+            forwardToPrimary(placement, new GroupMessage.ForwardedQuery(sender.name(), query));
             PeerRecord peer = query.report().record();
             // A standby that awaits a reseed's seal or the survivor's delta must learn that its peer has been replaced.
-            if (!peer.custody().isStandby() || peer.atFork()) {
+            if (placement == null && (!peer.custody().isStandby() || peer.atFork())) {
                 context.catalog().requestPlacement(query.groupName());
             }
-        } else if (placement.primary() != null) {
-            context.regionNetwork()
-                    .send(placement.primary().name(), new GroupMessage.ForwardedQuery(sender.name(), query));
+        }
+    }
+
+    private void forwardToPrimary(@Nullable Placement placement, GroupMessage message) {
+        if (placement != null && placement.primary() != null) {
+            context.regionNetwork().send(placement.primary().name(), message);
+        }
+    }
+
+    private void deliverForwardedAnswer(String followerNode, GroupMessage.ForwardedAnswer forwarded) {
+        GroupPrimary primary = services.primaries().get(forwarded.answer().groupId());
+        if (primary != null) {
+            primary.handleForwardedAnswer(followerNode, forwarded);
         }
     }
 

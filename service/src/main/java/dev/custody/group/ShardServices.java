@@ -3,6 +3,7 @@ package dev.custody.group;
 import dev.custody.group.command.SpaceReservations;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.BranchBudget;
+import dev.custody.group.primary.LinkViews;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.ShardContext;
@@ -27,4 +28,5 @@ record ShardServices(
         SpaceReservations reservations,
         BranchBudget branchBudget,
         PrimaryTicker ticker,
+        LinkViews linkViews,
         Map<UUID, GroupPrimary> primaries) {}

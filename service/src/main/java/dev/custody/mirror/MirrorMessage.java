@@ -28,7 +28,10 @@ public sealed interface MirrorMessage extends Message {
             @Wire(6) @Nullable UUID countedForkId)
             implements MirrorMessage {}
 
-    /** {@code queryId} is 0 when the report answers a chunk, as the acknowledgement of a complete delta does. */
+    /**
+     * {@code queryId} is 0 when the report answers a chunk, as the acknowledgement of a complete delta does, or precedes an
+     * answer that waits for a commit.
+     */
     @Wire(7)
     record CustodyAnswer(
             @Wire(1) UUID groupId,

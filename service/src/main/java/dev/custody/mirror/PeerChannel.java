@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One primary's contact with the group's primary in the peer region: finds it, exchanges reports with it, and knows
- * whether it answers. An idle group costs one exchange per {@link #REFRESH_MILLIS}; node heartbeats detect a cut.
+ * whether it answers. Only an answer is contact: a peer without a quorum, or behind a one-way link, still sends queries.
+ * An idle group costs one exchange per {@link #REFRESH_MILLIS}; node heartbeats detect a cut.
  */
 public final class PeerChannel {
     private static final long REFRESH_MILLIS = 30_000;
@@ -36,11 +37,18 @@ public final class PeerChannel {
     private final LongSupplier peerLogIndex;
     private final Map<Long, FreshQuery> freshQueries = new LinkedHashMap<>();
 
+    /** The node that answered last. */
     private @Nullable String peerNode;
+
+    /** Another node that has sent a query since, and may be the peer's new primary. */
+    private @Nullable String queryingNode;
+
+    private boolean isPeerQuorumReachable;
     private List<String> peerReplicaNodes = List.of();
     private long connectionGeneration;
     private boolean inContact;
     private long lastContactMillis;
+    private long lastReportMillis;
 
     /** The routine query that awaits its answer, or 0. */
     private long pendingQueryId;
@@ -73,6 +81,11 @@ public final class PeerChannel {
         return inContact && peerNode != null && link.isReachable(peerNode) ? peerNode : null;
     }
 
+    /** Returns the node that last acted as the peer's primary, reachable or not. */
+    public @Nullable String findLastPeerNode() {
+        return queryingNode != null ? queryingNode : peerNode;
+    }
+
     /** Sends the local report now, and again until the peer answers. */
     public void exchangeReports() {
         if (pendingQueryId == 0) {
@@ -97,13 +110,13 @@ public final class PeerChannel {
         return peerReplicaNodes;
     }
 
-    public long measureContactAgeMillis() {
-        return loop.getMonotonicMillis() - lastContactMillis;
+    public long measureReportAgeMillis() {
+        return loop.getMonotonicMillis() - lastReportMillis;
     }
 
-    /** Returns whether the peer has sent a report within {@code maxAgeMillis}, and asks for one if it has not. */
+    /** Returns whether the peer has answered within {@code maxAgeMillis}, and asks for one if it has not. */
     public boolean confirmContact(long maxAgeMillis) {
-        boolean isRecent = measureContactAgeMillis() < maxAgeMillis;
+        boolean isRecent = inContact && loop.getMonotonicMillis() - lastContactMillis < maxAgeMillis;
         if (!isRecent) {
             verifyContact();
         }
@@ -125,16 +138,30 @@ public final class PeerChannel {
         sendPendingQueries();
     }
 
-    /** Records that the peer's primary, on {@code senderName}, has sent a report. */
+    /** Records a query from {@code senderName}, and asks in return unless that node has answered recently. */
+    public void recordQuery(String senderName, List<String> replicaNodes) {
+        peerReplicaNodes = replicaNodes;
+        lastReportMillis = loop.getMonotonicMillis();
+        if (senderName.equals(findLastPeerNode())) {
+            var _ = confirmContact(ANSWER_TIMEOUT_MILLIS);
+        } else {
+            queryingNode = senderName;
+            exchangeReports();
+        }
+    }
+
+    /** Records that the peer's primary, on {@code senderName}, has answered a query or a chunk. */
     public void recordContact(String senderName, List<String> replicaNodes) {
         peerReplicaNodes = replicaNodes;
         if (!inContact) {
             pendingSinceMillis = loop.getMonotonicMillis();
         }
         peerNode = senderName;
+        queryingNode = null;
         connectionGeneration = link.getConnectionGeneration(senderName);
         inContact = true;
         lastContactMillis = loop.getMonotonicMillis();
+        lastReportMillis = lastContactMillis;
     }
 
     /** The peer answers under its lease, so an answer can be older than what preceded its query only by data loss. */
@@ -149,7 +176,7 @@ public final class PeerChannel {
                 : OptionalLong.empty();
     }
 
-    private boolean answersPendingQuery(CustodyAnswer answer) {
+    public boolean answersPendingQuery(CustodyAnswer answer) {
         return pendingQueryId != 0 && answer.queryId() == pendingQueryId;
     }
 
@@ -183,6 +210,7 @@ public final class PeerChannel {
                 connectionGeneration = generation;
                 exchangeReports();
             }
+            verifyContactIfQuorumIsLost();
         }
         if (nowMillis >= nextSendMillis) {
             if (hasPendingQueries()) {
@@ -190,6 +218,16 @@ public final class PeerChannel {
             } else {
                 exchangeReports();
             }
+        }
+    }
+
+    /** A primary that has lost its followers still sends node heartbeats, but answers nothing. */
+    private void verifyContactIfQuorumIsLost() {
+        boolean wasReachable = isPeerQuorumReachable;
+        isPeerQuorumReachable =
+                peerReplicaNodes.stream().filter(link::isReachable).count() > 1;
+        if (wasReachable && !isPeerQuorumReachable) {
+            verifyContact();
         }
     }
 
@@ -231,8 +269,9 @@ public final class PeerChannel {
 
     /** Tries the last known primary first, then random nodes, which forward to the current one. */
     private @Nullable String chooseDestination() {
-        if (sendCount == 0 && peerNode != null && link.isReachable(peerNode)) {
-            return peerNode;
+        String lastNode = findLastPeerNode();
+        if (sendCount == 0 && lastNode != null && link.isReachable(lastNode)) {
+            return lastNode;
         }
         List<String> nodeNames = link.listNodes();
         int firstIndex = nodeNames.isEmpty() ? 0 : loop.getRandom().nextInt(nodeNames.size());

@@ -36,6 +36,7 @@ final class FollowerSet {
     private final Map<NodeId, FollowerProgress> followers = new LinkedHashMap<>();
     private final BulkReplication bulkReplication;
     private List<NodeId> requiredMembers = List.of();
+    private List<String> requestedSuccessorNames = List.of();
     private int observedVersion = -1;
 
     FollowerSet(ReplicationContext context, Replica replica, Primary primary) {
@@ -77,6 +78,14 @@ final class FollowerSet {
         shortage.recordRefusal(byteCount);
         replica.markUnsettled();
         return false;
+    }
+
+    /** See {@link ReplicatedLog#requestHandover}. */
+    void requestHandover(List<String> nodeNames) {
+        requestedSuccessorNames = nodeNames;
+        if (!nodeNames.isEmpty()) {
+            replica.markUnsettled();
+        }
     }
 
     /** See {@link ReplicatedLog#getAvailableBytes}. */
@@ -149,6 +158,7 @@ final class FollowerSet {
         return (preferredName.equals(context.localNode().name())
                         || !context.detector().isAvailable(preferredName))
                 && !shortage.isActive()
+                && requestedSuccessorNames.isEmpty()
                 && followers.size() == requiredMembers.size()
                 && followers.values().stream().allMatch(FollowerProgress::isSettled);
     }
@@ -307,7 +317,7 @@ final class FollowerSet {
         boolean mustHandOver =
                 primary.getCopy().isDamaged() || context.detector().isLocalNodeStopping();
         boolean isFull = shortage.isFull(context.localNode());
-        if (!mustHandOver && !isFull && isPreferred) {
+        if (!mustHandOver && !isFull && isPreferred && requestedSuccessorNames.isEmpty()) {
             return null;
         }
         List<NodeId> successors = listSuccessors().stream()
@@ -328,6 +338,12 @@ final class FollowerSet {
                     ? successorsWithSpace.getFirst()
                     : null;
         }
+        if (!requestedSuccessorNames.isEmpty()) {
+            return successors.stream()
+                    .filter(member -> requestedSuccessorNames.contains(member.name()))
+                    .findFirst()
+                    .orElse(null);
+        }
         // A new term would abort the copies in progress.
         if (!Placements.coversReplicas(placement, placement.inSync())
                 || !successor.name().equals(placement.replicas().getFirst())) {
@@ -342,11 +358,12 @@ final class FollowerSet {
         return follower != null
                 && follower.getAgeTicks() >= PREFERRED_PRIMARY_DELAY_TICKS
                 && context.getAvailableBytes(successor) >= computeJoinMarginBytes()
+                && primary.getCopy().getStateMachine().mayYieldTo(successor.name())
                 && primary.getCommitIndex() == primary.getLastIndex();
     }
 
     /** Lists the live members that are known to be undamaged, the most preferred first. */
-    private List<NodeId> listSuccessors() {
+    List<NodeId> listSuccessors() {
         Placement placement = replica.getPlacement();
         return listFollowers(follower -> placement.inSync().contains(follower.getNode())
                         && follower.hasReplied()

@@ -98,6 +98,16 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     @Override
+    public List<String> listSuccessorNodes() {
+        return Placements.listNames(followers.listSuccessors());
+    }
+
+    @Override
+    public void requestHandover(List<String> nodeNames) {
+        followers.requestHandover(nodeNames);
+    }
+
+    @Override
     public void runAfterCommit(Runnable callback) {
         if (!closed && copy.getAppliedIndex() == log.getLastIndex()) {
             commitCallbacks.runInOrder(callback);

@@ -41,6 +41,12 @@ public interface ReplicatedLog {
     /** Lists the nodes for a {@link PayloadSharing}: this one, then the followers that take shared payloads now. */
     List<String> listEntryNodes();
 
+    /** Lists the live, undamaged in-sync followers, which can take the primary role. */
+    List<String> listSuccessorNodes();
+
+    /** Moves the primary role to one of {@code nodeNames} as soon as one can take it. An empty list cancels the request. */
+    void requestHandover(List<String> nodeNames);
+
     /**
      * Runs {@code callback} as soon as all the entries appended so far are committed and applied, before any later entry
      * is applied. If they already are, it runs inside this call.

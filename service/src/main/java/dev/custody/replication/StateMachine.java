@@ -18,6 +18,11 @@ public interface StateMachine {
     /** The log given to {@link #startPrimary} must no longer be used. */
     void stopPrimary();
 
+    /** Returns whether the preferred replica, on {@code nodeName}, could do a primary's work as well as this one. */
+    default boolean mayYieldTo(String nodeName) {
+        return true;
+    }
+
     /** Creates the state machine of a replica; again whenever the replica is replaced by a copy of another. */
     interface Factory {
         /** {@code encodedState} is empty for a new replica. */

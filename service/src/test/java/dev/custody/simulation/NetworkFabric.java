@@ -31,6 +31,7 @@ public final class NetworkFabric {
     /** The state of the traffic from one node name to another. It outlives restarts. */
     private static final class Route {
         boolean blocked;
+        boolean dropsMessages;
         long lastDeliveryMicros;
         final Map<Integer, Long> lastBulkDeliveryMicrosByStripe = new HashMap<>();
     }
@@ -99,6 +100,11 @@ public final class NetworkFabric {
     /** Silently drops the traffic in one direction, including messages in flight. */
     public void blockRoute(String sender, String receiver) {
         getRoute(sender, receiver).blocked = true;
+    }
+
+    /** Drops the messages in one direction for good, but not the heartbeats, which have a connection of their own. */
+    public void dropMessages(String sender, String receiver) {
+        getRoute(sender, receiver).dropsMessages = true;
     }
 
     public void partitionNodes(Collection<String> firstSide, Collection<String> secondSide) {
@@ -258,7 +264,10 @@ public final class NetworkFabric {
         private void transmit(String nodeName, Message message) {
             Endpoint receiver = endpoints.get(nodeName);
             Route route = getRoute(node.name(), nodeName);
-            if (receiver == null || route.blocked || !addressableNodes.contains(nodeName)) {
+            if (receiver == null
+                    || route.blocked
+                    || (route.dropsMessages && message != null)
+                    || !addressableNodes.contains(nodeName)) {
                 return;
             }
             scheduler.scheduleAt(drawDeliveryMicros(route, message), () -> {

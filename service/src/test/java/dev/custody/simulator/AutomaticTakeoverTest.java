@@ -3,9 +3,7 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
-import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.Protection;
 import java.time.Duration;
@@ -27,7 +25,7 @@ final class AutomaticTakeoverTest {
 
     @Test
     void takesOverAfterThePeriodAndNeverStandsThePeerDown() {
-        enableTakeover();
+        pair.enableAutomaticTakeover(PERIOD);
         cutLinkFor(PERIOD.minusSeconds(1));
         assertThat(getSouthState()).isEqualTo(CustodyState.STANDBY);
 
@@ -41,7 +39,7 @@ final class AutomaticTakeoverTest {
 
     @Test
     void staysArmedThroughAFailoverDuringTheCut() {
-        enableTakeover();
+        pair.enableAutomaticTakeover(PERIOD);
         cutLinkFor(Duration.ofSeconds(10));
         pair.findPrimary(pair.south).crash();
 
@@ -52,7 +50,7 @@ final class AutomaticTakeoverTest {
 
     @Test
     void ignoresCutsShorterThanThePeriod() {
-        enableTakeover();
+        pair.enableAutomaticTakeover(PERIOD);
         for (int cutCount = 0; cutCount < 10; cutCount++) {
             cutLinkFor(PERIOD.minusSeconds(5));
             pair.link.healPartitions();
@@ -65,7 +63,7 @@ final class AutomaticTakeoverTest {
     @ParameterizedTest
     @CsvSource({"PAUSE_MIRROR", "RELEASE"})
     void doesNotActAfterThePeerStoppedProtectingOnPurpose(JobAction action) {
-        enableTakeover();
+        pair.enableAutomaticTakeover(PERIOD);
         pair.runJob(pair.north, action);
         pair.scheduler.runFor(Duration.ofSeconds(2));
 
@@ -76,7 +74,7 @@ final class AutomaticTakeoverTest {
 
     @Test
     void doublesThePeriodAfterARecentTakeover() {
-        enableTakeover();
+        pair.enableAutomaticTakeover(PERIOD);
         cutLinkFor(PERIOD.multipliedBy(2));
         pair.link.healPartitions();
         pair.awaitStatus(pair.north, status -> status.protection() == Protection.SPLIT);
@@ -89,24 +87,6 @@ final class AutomaticTakeoverTest {
         assertThat(getSouthState()).isEqualTo(CustodyState.STANDBY);
         pair.scheduler.runFor(Duration.ofSeconds(15));
         assertThat(getSouthState()).isEqualTo(CustodyState.ACTIVE);
-    }
-
-    private void enableTakeover() {
-        GroupSpec spec = pair.north
-                .awaitReply(GROUP_NAME, new GroupRequest.GetDetail(null))
-                .spec();
-        var enabled = new GroupSpec(
-                spec.name(),
-                spec.priority(),
-                spec.rpoMillis(),
-                spec.rpoPolicy(),
-                spec.labels(),
-                spec.servers(),
-                PERIOD.toMillis(),
-                true);
-        pair.north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(enabled, false));
-        pair.awaitMirrored();
-        pair.scheduler.runFor(Duration.ofSeconds(2));
     }
 
     private void cutLinkFor(Duration duration) {

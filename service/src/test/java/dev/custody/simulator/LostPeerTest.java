@@ -15,6 +15,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +110,32 @@ class LostPeerTest {
     }
 
     /** Returns the image of south, which has the lower epoch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neitherRegionIssuesAnEpochOfTheLostPeerAgain(boolean areEpochsSeen) {
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.awaitStatus(pair.south, status -> status.protection() == Protection.SPLIT);
+        if (!areEpochsSeen) {
+            pair.cutLink();
+        }
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+        long lostEpoch = pair.north.awaitStatus(GROUP_NAME).epoch();
+        crashNorth();
+        pair.link.healPartitions();
+        Site replacement = replaceNorth();
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+        pair.cutLink();
+
+        replacement.forceTakeover(GROUP_NAME);
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+
+        assertThat(replacement.awaitStatus(GROUP_NAME).epoch()).isGreaterThan(lostEpoch);
+        assertThat(pair.south.awaitStatus(GROUP_NAME).epoch()).isGreaterThan(lostEpoch);
+    }
+
     private byte[] splitGroup() {
         pair.writeBytes(pair.north, 8192);
         pair.awaitMirrored();

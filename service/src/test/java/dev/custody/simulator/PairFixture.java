@@ -114,6 +114,30 @@ final class PairFixture {
                 .orElseThrow();
     }
 
+    void enableAutomaticTakeover(Duration period) {
+        GroupSpec spec =
+                north.awaitReply(GROUP_NAME, new GroupRequest.GetDetail(null)).spec();
+        var enabled = new GroupSpec(
+                spec.name(),
+                spec.priority(),
+                spec.rpoMillis(),
+                spec.rpoPolicy(),
+                spec.labels(),
+                spec.servers(),
+                period.toMillis(),
+                true);
+        north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(enabled, false));
+        awaitMirrored();
+        scheduler.runFor(Duration.ofSeconds(2));
+    }
+
+    List<SimulatedNode> listFollowers(Site site) {
+        SimulatedNode primary = findPrimary(site);
+        return site.region().listNodes().stream()
+                .filter(node -> !node.equals(primary))
+                .toList();
+    }
+
     /** Crashes all the nodes of the region, applies {@code changeDisk} to each, and starts them. */
     void restartRegion(Site site, Consumer<SimulatedNode> changeDisk) {
         List<SimulatedNode> nodes = site.region().listNodes();

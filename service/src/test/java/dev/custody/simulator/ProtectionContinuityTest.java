@@ -5,11 +5,14 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage;
+import dev.custody.model.Names;
 import dev.custody.model.Protection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,9 +69,15 @@ class ProtectionContinuityTest {
     @Test
     void claimsNoProtectionAfterFailoverWithoutContact() {
         pair.link.setDropFilter(message -> message instanceof MirrorMessage);
+        SimulatedNode follower = pair.listFollowers(pair.north).getFirst();
         pair.findPrimary(pair.north).crash();
 
-        assertThat(pair.north.awaitStatus(PairFixture.GROUP_NAME).protection()).isEqualTo(Protection.UNKNOWN);
+        // A call through a random node could try the crashed one until the first 4 s have passed.
+        CompletableFuture<Status> firstStatus = follower.getProcess()
+                .client()
+                .call(Names.deriveGroupId(GROUP_NAME), new GroupRequest.GetStatus(), Site.RECOVERY_TIMEOUT);
+        pair.scheduler.runUntil("the new primary answers", firstStatus::isDone, Site.RECOVERY_TIMEOUT);
+        assertThat(firstStatus.join().protection()).isEqualTo(Protection.UNKNOWN);
         assertThat(sampleStatuses(3))
                 .extracting(Status::protection)
                 .containsOnly(Protection.UNKNOWN, Protection.PEER_UNREACHABLE);

@@ -7,10 +7,12 @@ import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a takeover, and the status after it, say about the writes that may be missing. */
@@ -57,12 +59,33 @@ class RecoveryReportTest {
         assertThat(takeOverAndReadAgeSeconds()).isBetween(100.0, 102.0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"120, 0", "0, -120"})
+    void ageIgnoresTheWallClocks(int senderOffsetSeconds, int standbyStepSeconds) {
+        pair.findPrimary(pair.north).getProcess().loop().stepWallClock(Duration.ofSeconds(senderOffsetSeconds));
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        pair.writeBytes(pair.north, 4096);
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        pair.cutLink();
+        pair.writeBytes(pair.north, 4096);
+        pair.findPrimary(pair.south).getProcess().loop().stepWallClock(Duration.ofSeconds(standbyStepSeconds));
+        pair.scheduler.runFor(Duration.ofSeconds(45));
+
+        assertThat(takeOverAndReadAgeSeconds()).isBetween(45.0, 48.0);
+    }
+
     private double takeOverAndReadAgeSeconds() {
         String message = pair.south
                 .runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE)
                 .message();
-        Matcher matcher = Pattern.compile("([0-9.]+) s earlier").matcher(message);
+        Matcher matcher = Pattern.compile("([0-9.]+) s earlier|at (\\S+) by a clock of south")
+                .matcher(message);
         assertThat(matcher.find()).as(message).isTrue();
-        return Double.parseDouble(matcher.group(1));
+        if (matcher.group(1) != null) {
+            return Double.parseDouble(matcher.group(1));
+        }
+        long nowMillis = pair.findPrimary(pair.south).getProcess().loop().getWallClockMillis();
+        return (nowMillis - Instant.parse(matcher.group(2)).toEpochMilli()) / 1000.0;
     }
 }

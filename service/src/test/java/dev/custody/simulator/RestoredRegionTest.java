@@ -12,6 +12,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores all the nodes of a region from old media. */
 class RestoredRegionTest {
@@ -33,6 +34,33 @@ class RestoredRegionTest {
         pair.runJob(pair.south, JobAction.RESEED);
         pair.awaitMirrored();
         assertThat(pair.south.awaitDetail(GROUP_NAME).backups()).hasSize(1);
+    }
+
+    /** With many writes, the restored region's log passes its former index before the peer hears from it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void reportsNoForkWhenTheFormerSenderReturnsFromOldMedia(int restoredWriteCount) {
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.awaitMirrored();
+        saveDisks(pair.north);
+        pair.runJob(pair.north, JobAction.FAILOVER);
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+        pair.writeBytes(pair.south, 8 * BLOCK_BYTES);
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+
+        pair.cutLink();
+        pair.restartRegion(pair.north, SimulatedNode::rollBackDisk);
+        for (int remaining = restoredWriteCount; remaining > 0; remaining--) {
+            pair.writeBytes(pair.north, BLOCK_BYTES);
+        }
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.south, each -> each.protection() == Protection.SPLIT);
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        Status status = pair.south.awaitStatus(GROUP_NAME);
+        assertThat(status.forkSnapshot()).isNull();
+        assertThat(status.divergedBytes()).isGreaterThanOrEqualTo(8 * BLOCK_BYTES);
+        assertThat(status.peerBranch().ageSeconds()).isNull();
     }
 
     @Test

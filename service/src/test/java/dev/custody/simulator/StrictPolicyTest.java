@@ -10,6 +10,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.GroupSpec.RpoPolicy;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
+import dev.custody.model.Protection;
 import dev.custody.model.WriteRestriction;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -49,12 +50,42 @@ final class StrictPolicyTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "STANDBY_FULL")
     void defaultPolicyKeepsWritingThroughTheOutage(Outage outage) {
         applyPolicy(RpoPolicy.ENFORCE);
         startOutage(outage);
 
         assertWritesPassObjective(pair.north);
+    }
+
+    @Test
+    void defaultPolicyHoldsWritesForAFullStandbyUntilMirroringIsPaused() {
+        applyPolicy(RpoPolicy.ENFORCE);
+        startOutage(Outage.STANDBY_FULL);
+        exceedObjective(pair.north);
+
+        CompletableFuture<Void> write = startHeldWrite();
+        assertThat(pair.north.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.STANDBY_FULL);
+
+        pair.runJob(pair.north, JobAction.PAUSE_MIRROR);
+        pair.awaitWrite(write);
+    }
+
+    @Test
+    void holdsTheFirstWriteOnceTheStandbyIsKnownToLackItsSnapshot() {
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        pair.south.region().listNodes().forEach(SimulatedNode::saveDisk);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.awaitMirrored();
+        pair.link.setDropFilter(message -> message instanceof DeltaChunk);
+        pair.restartRegion(pair.south, SimulatedNode::rollBackDisk);
+        pair.awaitStatus(pair.north, status -> status.lagSeconds() == null);
+
+        CompletableFuture<Void> write = startHeldWrite();
+
+        pair.link.setDropFilter(_ -> false);
+        pair.runJob(pair.south, JobAction.RESEED);
+        pair.awaitWrite(write);
     }
 
     @Test

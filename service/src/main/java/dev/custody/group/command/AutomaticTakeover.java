@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.PrimaryContext;
-import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.Layout;
+import dev.custody.mirror.PeerReport;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Protection;
 import java.time.Duration;
@@ -36,13 +36,14 @@ public final class AutomaticTakeover {
     }
 
     public void advance(long nowMillis) {
-        boolean hasContact = mirror.isPeerReachable();
         GroupState state = context.getProposed();
         Long periodMillis = findPeriodMillis(state);
-        boolean shouldBeArmed = periodMillis != null && (hasContact ? isPeerProtected() : state.isTakeoverArmed());
+        boolean shouldBeArmed = periodMillis != null && isPeerProtected(state);
         if (shouldBeArmed != state.isTakeoverArmed()) {
             context.propose(new GroupCommand.ArmTakeover(shouldBeArmed));
-        } else if (shouldBeArmed && hasSilenceLasted(nowMillis, requireNonNull(periodMillis))) {
+        } else if (shouldBeArmed
+                && hasSilenceLasted(nowMillis, requireNonNull(periodMillis))
+                && !mirror.getLinkHandover().isHandoverExpected()) {
             takeOver(state);
         }
     }
@@ -59,9 +60,22 @@ public final class AutomaticTakeover {
         return isEligible && layout != null ? layout.spec().autoTakeoverMillis() : null;
     }
 
-    private boolean isPeerProtected() {
-        GroupReply.PeerStatus peer = mirror.describePeer();
-        return peer != null && peer.protection() == Protection.PROTECTED;
+    /** A peer without a quorum still sends queries, in which only a pause is committed state. */
+    private boolean isPeerProtected(GroupState state) {
+        PeerReport lastReport = mirror.findPeerReport();
+        if (lastReport != null && lastReport.protection() == Protection.PAUSED) {
+            return false;
+        }
+        PeerReport answer = mirror.findAnsweredReport();
+        if (answer == null) {
+            return state.isTakeoverArmed();
+        }
+        if (answer.protection() == Protection.PEER_UNREACHABLE) {
+            // The peer's primary has had no answer yet, as after any failover there.
+            long rpoMillis = requireNonNull(state.getChain().getLayout()).spec().rpoMillis();
+            return state.isTakeoverArmed() && answer.ageMillis() <= rpoMillis;
+        }
+        return answer.protection() == Protection.PROTECTED;
     }
 
     private boolean hasSilenceLasted(long nowMillis, long periodMillis) {

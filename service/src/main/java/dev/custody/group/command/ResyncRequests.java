@@ -122,7 +122,7 @@ public final class ResyncRequests {
     private @Nullable DeltaBacklog estimateBacklog(long intervalMillis) {
         DeltaBacklog backlog = mirror.findPeerBacklog();
         var _ = mirror.getChannel().confirmContact(backlog == null ? 0 : intervalMillis / 2);
-        long ageMillis = mirror.getChannel().measureContactAgeMillis();
+        long ageMillis = mirror.getChannel().measureReportAgeMillis();
         return backlog == null
                 ? null
                 : backlog.extrapolateBy(

@@ -20,7 +20,6 @@ import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -127,11 +126,8 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
         if (getCustody().atFork()) {
             return ", recovered from the fork of an incomplete resync, without the later writes of {peer}";
         }
-        long ageMillis = Math.max(0, context.getLoop().getWallClockMillis() - mirror.getCompleteUntilMillis());
-        return String.format(
-                Locale.ROOT,
-                ", recovered from a snapshot last known to be complete %.1f s earlier; later writes of {peer} may be missing",
-                ageMillis / 1000.0);
+        return ", recovered from a snapshot last known to be complete %s; later writes of {peer} may be missing"
+                .formatted(mirror.describeCompleteness());
     }
 
     private @Nullable String findNewerBackupId() {

@@ -8,6 +8,7 @@ import dev.custody.group.delta.DeltaReceiver;
 import dev.custody.group.delta.DeltaSender;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.BranchBudget;
+import dev.custody.group.primary.LinkViews;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
@@ -52,11 +53,17 @@ public final class GroupMirror {
     private final CopyQueue copyQueue;
     private final BranchLifecycle branch;
     private final PeerSilence silence;
+    private final LinkHandover linkHandover;
+    private final ForkCheck forkCheck;
     private final ProtectionRules rules;
     private final StandbyCompleteness completeness;
     private final long startMillis;
     private final List<Runnable> firstContactTasks = new ArrayList<>();
     private @Nullable PeerReport peerReport;
+
+    /** The last report that came in an answer. A primary without a quorum sends reports only in queries. */
+    private @Nullable PeerReport answeredReport;
+
     private LocalReport.@Nullable Announcement announcement;
 
     /** No write was acknowledged after this monotonic time. An earlier primary's are bounded by this one's start. */
@@ -69,6 +76,7 @@ public final class GroupMirror {
             TransferScheduler transfers,
             ScanQueue scans,
             PrimaryTicker ticker,
+            LinkViews linkViews,
             BranchBudget budget) {
         this.context = context;
         this.ticker = ticker;
@@ -89,6 +97,8 @@ public final class GroupMirror {
         this.branch = new BranchLifecycle(context, channel, budget);
         this.startMillis = context.getLoop().getMonotonicMillis();
         this.silence = new PeerSilence(startMillis);
+        this.linkHandover = new LinkHandover(context, channel, link, linkViews);
+        this.forkCheck = new ForkCheck(context, channel);
         this.rules = new ProtectionRules(context, this);
         this.completeness = new StandbyCompleteness(context);
         this.newestWriteMillis = startMillis;
@@ -102,17 +112,15 @@ public final class GroupMirror {
     public void handleMessage(String peerNode, MirrorMessage message) {
         switch (message) {
             case CustodyQuery query -> {
-                observeReport(peerNode, query.report(), false);
+                observeQuery(peerNode, query.report());
                 if (query.confirmTerm()) {
                     branch.handleFreshQuery();
                 }
                 responder.answerQuery(peerNode, query);
             }
             case CustodyAnswer answer -> {
-                observeReport(peerNode, answer.report(), channel.provesRollback(answer));
-                channel.measureQueryAgeMillis(answer)
-                        .ifPresent(ageMillis -> completeness.recordAnswer(answer.report(), ageMillis));
-                channel.handleAnswer(answer);
+                linkHandover.recordDirectAnswer();
+                handleAnswer(peerNode, answer);
             }
             case DeltaChunk chunk -> receiver.handleChunk(peerNode, chunk);
             case ChunkFeedback feedback -> {
@@ -120,6 +128,28 @@ public final class GroupMirror {
                 copyQueue.handleFeedback(feedback);
             }
         }
+    }
+
+    /** Only the first copy of a routine query's answer counts, so a direct answer outruns the forwarded ones. */
+    public void handleForwardedAnswer(String followerNode, String peerNode, CustodyAnswer answer) {
+        if (channel.answersPendingQuery(answer)) {
+            handleAnswer(peerNode, answer);
+            linkHandover.recordForwardedAnswer(followerNode);
+        }
+    }
+
+    public LinkHandover getLinkHandover() {
+        return linkHandover;
+    }
+
+    /** Returns the peer's last report, from a query or an answer. */
+    public @Nullable PeerReport findPeerReport() {
+        return peerReport;
+    }
+
+    /** Returns the peer's last answer, or null while it does not answer. */
+    public @Nullable PeerReport findAnsweredReport() {
+        return isPeerReachable() ? answeredReport : null;
     }
 
     public CopyQueue getCopyQueue() {
@@ -183,6 +213,8 @@ public final class GroupMirror {
             channel.exchangeReports();
         }
         channel.advanceTime(nowMillis);
+        linkHandover.advance(nowMillis);
+        forkCheck.advance();
         sender.advance(nowMillis, peerReport);
         copyQueue.advance(nowMillis, peerReport);
         branch.advance(peerReport);
@@ -206,12 +238,13 @@ public final class GroupMirror {
     }
 
     public void readFreshReport(Duration timeout, Consumer<@Nullable PeerReport> callback) {
-        channel.readFreshReport(timeout, callback);
+        linkHandover.runUnlessHandedOver(() -> channel.readFreshReport(timeout, callback));
     }
 
     /** The peer counts its data since {@code forkSnapshotId} for this report. */
     public void readCountedReport(UUID forkSnapshotId, Consumer<@Nullable PeerReport> callback) {
-        channel.readFreshReport(PEER_CHECK_TIMEOUT.plus(DeltaSender.COUNT_TIMEOUT), forkSnapshotId, callback);
+        linkHandover.runUnlessHandedOver(() ->
+                channel.readFreshReport(PEER_CHECK_TIMEOUT.plus(DeltaSender.COUNT_TIMEOUT), forkSnapshotId, callback));
     }
 
     public boolean isPeerReachable() {
@@ -223,10 +256,15 @@ public final class GroupMirror {
         return context.isLinkUp();
     }
 
-    /** Like {@link #isLinkUp}, but also true while a process that has just started or resumed awaits its first heartbeats. */
+    /**
+     * Like {@link #isLinkUp}, but also true while a process that has just started or resumed awaits its first heartbeats,
+     * or a follower may have a link.
+     */
     public boolean mayLinkBeUp() {
         long nowMillis = context.getLoop().getMonotonicMillis();
-        return nowMillis - ticker.computeResumeMillis(nowMillis) < PEER_CHECK_TIMEOUT.toMillis() || isLinkUp();
+        return nowMillis - ticker.computeResumeMillis(nowMillis) < PEER_CHECK_TIMEOUT.toMillis()
+                || isLinkUp()
+                || linkHandover.isHandoverExpected();
     }
 
     /** Runs {@code task} once the peer is reachable, or has failed to answer a query. */
@@ -238,8 +276,9 @@ public final class GroupMirror {
         }
     }
 
-    public long getCompleteUntilMillis() {
-        return completeness.getCompleteUntilMillis();
+    /** See {@link StandbyCompleteness#describeCompleteness}. */
+    public String describeCompleteness() {
+        return completeness.describeCompleteness();
     }
 
     /** From the oldest acknowledged write that the standby lacks to the newest one; 0 only if it lacks none. */
@@ -327,7 +366,7 @@ public final class GroupMirror {
     }
 
     private boolean isAwaitingFirstContact(long timeoutMillis) {
-        return peerReport == null
+        return answeredReport == null
                 && context.getCommitted().getCustody().peer() != null
                 && context.getLoop().getMonotonicMillis() - startMillis < timeoutMillis
                 && mayLinkBeUp();
@@ -348,18 +387,49 @@ public final class GroupMirror {
                 peerReport == null ? 0 : peerReport.record().logIndex());
     }
 
-    /** An older report is a delayed one, unless the peer was restored from old media or replaced. */
-    private void observeReport(String peerNode, PeerReport report, boolean isRolledBack) {
-        PeerRecord record = report.record();
-        if (record.logIndex() < getPeerLogIndex() && !isRolledBack) {
+    private void observeQuery(String peerNode, PeerReport report) {
+        if (isDelayed(report)) {
             channel.verifyContact();
             return;
         }
+        observeReport(report, false);
+        channel.recordQuery(peerNode, report.replicaNodes());
+        if (answeredReport != null && answeredReport.protection() != report.protection()) {
+            channel.verifyContact();
+        }
+    }
+
+    private void handleAnswer(String peerNode, CustodyAnswer answer) {
+        PeerReport report = answer.report();
+        boolean isRolledBack = channel.provesRollback(answer);
+        if (isDelayed(report) && !isRolledBack) {
+            channel.verifyContact();
+        } else {
+            answeredReport = report;
+            channel.recordContact(peerNode, report.replicaNodes());
+            observeReport(report, isRolledBack);
+        }
+        channel.measureQueryAgeMillis(answer).ifPresent(ageMillis -> completeness.recordAnswer(report, ageMillis));
+        channel.handleAnswer(answer);
+    }
+
+    /** An older report is a delayed one, unless the peer was restored from old media or replaced. */
+    private boolean isDelayed(PeerReport report) {
+        return report.record().logIndex() < getPeerLogIndex();
+    }
+
+    private void observeReport(PeerReport report, boolean isRolledBack) {
+        PeerRecord record = report.record();
         peerReport = report;
-        channel.recordContact(peerNode, report.replicaNodes());
         if (isRolledBack || record.supersedes(context.getProposed().getCustody().peer())) {
-            context.propose(
-                    new GroupCommand.ObservePeer(record, context.getLoop().getWallClockMillis()));
+            // A restored peer's log may have passed its former index, but an epoch never falls otherwise.
+            boolean hasLostEpoch = record.custody().epoch()
+                    < context.getProposed().getCustody().getPeerEpoch();
+            context.propose(new GroupCommand.ObservePeer(
+                    record, context.getLoop().getWallClockMillis(), isRolledBack || hasLostEpoch));
+        }
+        if (isRolledBack) {
+            forkCheck.handleCurrentRecord(record);
         }
         branch.handleReport();
         receiver.handleReport(report);

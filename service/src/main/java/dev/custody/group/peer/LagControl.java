@@ -1,5 +1,6 @@
 package dev.custody.group.peer;
 
+import dev.custody.custody.PeerRecord;
 import dev.custody.group.delta.DeltaSender;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.PrimaryContext;
@@ -155,9 +156,10 @@ public final class LagControl {
     private boolean mayKeepEnforcing(long nowMillis) {
         return switch (mirror.computeMirrorState()) {
             case PROTECTED, CATCHING_UP -> mirror.canSendDeltas();
+            case STANDBY_FULL -> true;
             case PEER_UNREACHABLE ->
                 nowMillis - startMillis < START_GRACE_MILLIS
-                        || (mirror.isLinkUp()
+                        || ((mirror.isLinkUp() || mirror.getLinkHandover().isHandoverExpected())
                                 && mirror.measureSilenceMillis(nowMillis) < PeerSilence.MAX_FAILOVER_MILLIS);
             default -> false;
         };
@@ -178,6 +180,16 @@ public final class LagControl {
             return true;
         }
         long rpoMillis = layout.spec().rpoMillis();
-        return mirror.measureAgeMillis() <= rpoMillis - rpoMillis / ACKNOWLEDGEMENT_MARGINS_PER_RPO;
+        return !hasStandbyLostSnapshot(state)
+                && mirror.measureAgeMillis() <= rpoMillis - rpoMillis / ACKNOWLEDGEMENT_MARGINS_PER_RPO;
+    }
+
+    /** The age counts from the snapshot that was acknowledged last, which a replaced, restored or reseeded standby lacks. */
+    private static boolean hasStandbyLostSnapshot(GroupState state) {
+        PeerRecord peer = state.getCustody().peer();
+        return peer != null
+                && peer.custody().isStandby()
+                && !peer.snapshotIds()
+                        .contains(state.getChain().getOldest().snapshot().id());
     }
 }

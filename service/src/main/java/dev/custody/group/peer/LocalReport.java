@@ -28,8 +28,11 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
     /** The part of the report whose change the peer is told of at once. */
     record Announcement(
             CustodyRecord custody,
+            long epochFloor,
             boolean isProtected,
             boolean hasSpace,
+            boolean hasFollower,
+            @Nullable UUID standbySnapshotId,
             @Nullable Integer resyncPriority,
             boolean canBranchGrow,
             boolean hasBranchSnapshot,
@@ -44,8 +47,14 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
         CopyProgress progress = mirror.getReceiver().describeCopyProgress();
         return new Announcement(
                 state.getCustody().current(),
+                state.getCustody().epochFloor(),
                 mirror.computeProtection() == Protection.PROTECTED,
                 mirror.getReceiver().hasSpace(),
+                !context.getLog().listSuccessorNodes().isEmpty(),
+                // The answer tells a standby how old each snapshot is, without comparing the regions' clocks.
+                state.getCustody().current().isStandby()
+                        ? state.getChain().getNewest().snapshot().id()
+                        : null,
                 findResyncPriority(),
                 mirror.getReceiver().canBranchGrow(state),
                 state.getBranch().findSnapshot() != null,

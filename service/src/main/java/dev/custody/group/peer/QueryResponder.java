@@ -19,6 +19,8 @@ final class QueryResponder {
     private final DeltaSender sender;
     private final Supplier<PeerReport> buildReport;
     private int unansweredQueryCount;
+    private long lastRoutineQueryId;
+    private boolean isInterimAnswerPending;
 
     QueryResponder(PrimaryContext context, Network link, DeltaSender sender, Supplier<PeerReport> buildReport) {
         this.context = context;
@@ -28,18 +30,44 @@ final class QueryResponder {
     }
 
     void answerQuery(String peerNode, CustodyQuery query) {
+        boolean isRepeated = query.queryId() == lastRoutineQueryId;
+        if (!query.confirmTerm()) {
+            lastRoutineQueryId = query.queryId();
+        }
+        if (isRepeated && unansweredQueryCount > 0) {
+            sendInterimAnswer(peerNode);
+        }
         if (unansweredQueryCount == MAX_UNANSWERED_QUERY_COUNT) {
             return;
         }
+        boolean wasAnswerLost = isRepeated && unansweredQueryCount == 0;
         unansweredQueryCount++;
-        sender.countData(query.countedForkId(), applyCount -> sendAnswer(peerNode, query, applyCount));
+        sender.countData(query.countedForkId(), applyCount -> sendAnswer(peerNode, query, applyCount, wasAnswerLost));
     }
 
-    private void sendAnswer(String peerNode, CustodyQuery query, UnaryOperator<PeerReport> applyCount) {
+    /** A slow disk delays commits, but the lease shows that this side still has its quorum, so the peer sees no cut. */
+    private void sendInterimAnswer(String peerNode) {
+        if (!isInterimAnswerPending) {
+            isInterimAnswerPending = true;
+            context.getLog().runUnderLease(() -> {
+                isInterimAnswerPending = false;
+                link.send(peerNode, new CustodyAnswer(context.getGroupId(), 0, buildReport.get()));
+            });
+        }
+    }
+
+    private void sendAnswer(
+            String peerNode, CustodyQuery query, UnaryOperator<PeerReport> applyCount, boolean wasAnswerLost) {
         Runnable answer = () -> {
             unansweredQueryCount--;
-            link.send(
-                    peerNode, new CustodyAnswer(query.groupId(), query.queryId(), applyCount.apply(buildReport.get())));
+            var message = new CustodyAnswer(query.groupId(), query.queryId(), applyCount.apply(buildReport.get()));
+            link.send(peerNode, message);
+            if (wasAnswerLost) {
+                // The peer's followers forward it, in case only the path to its primary is broken.
+                query.report().replicaNodes().stream()
+                        .filter(nodeName -> !nodeName.equals(peerNode))
+                        .forEach(nodeName -> link.send(nodeName, message));
+            }
         };
         if (query.confirmTerm()) {
             context.getLog().runAfterCommit(() -> context.getLog().confirmTerm(answer));

@@ -4,6 +4,9 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.PeerReport;
+import java.time.Instant;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the last time at which a standby was known to hold every write of its peer. An idle group takes no snapshots,
@@ -11,15 +14,29 @@ import dev.custody.mirror.PeerReport;
  */
 final class StandbyCompleteness {
     private final PrimaryContext context;
-    private long confirmedMillis;
+
+    /** A monotonic time. */
+    private @Nullable Long confirmedMillis;
+
+    private boolean isLogged = true;
 
     StandbyCompleteness(PrimaryContext context) {
         this.context = context;
     }
 
-    /** Returns a wall-clock time before which the standby lacks no acknowledged write. */
-    long getCompleteUntilMillis() {
-        return Math.max(confirmedMillis, getLoggedMillis());
+    /**
+     * Says until when the standby lacks no acknowledged write. Only this primary's own evidence gives an age, because no
+     * other clock need agree with its clock.
+     */
+    String describeCompleteness() {
+        if (confirmedMillis != null) {
+            return String.format(Locale.ROOT, "%.1f s earlier", measureAgeMillis(confirmedMillis) / 1000.0);
+        }
+        GroupState state = context.getProposed();
+        long snapshotMillis = state.getChain().getNewest().snapshot().timeMillis();
+        return state.getCompleteUntilMillis() > snapshotMillis
+                ? "at %s by a clock of {local}".formatted(Instant.ofEpochMilli(state.getCompleteUntilMillis()))
+                : "at %s by a clock of {peer}".formatted(Instant.ofEpochMilli(snapshotMillis));
     }
 
     /** The peer made {@code answer} under its lease, for a query that was first sent {@code queryAgeMillis} ago. */
@@ -31,22 +48,22 @@ final class StandbyCompleteness {
                         .snapshotIds()
                         .contains(state.getChain().getNewest().snapshot().id());
         if (isFollowing) {
-            confirmedMillis = context.getLoop().getWallClockMillis() - queryAgeMillis - answer.ageMillis();
+            confirmedMillis = context.getLoop().getMonotonicMillis() - queryAgeMillis - answer.ageMillis();
+            isLogged = false;
         }
     }
 
     void advance(boolean hasContact) {
         if (!context.getProposed().getCustody().current().isStandby()) {
-            confirmedMillis = 0;
-        } else if (!hasContact && confirmedMillis > getLoggedMillis()) {
-            context.propose(new GroupCommand.RecordCompleteness(confirmedMillis));
+            confirmedMillis = null;
+        } else if (!hasContact && confirmedMillis != null && !isLogged) {
+            isLogged = true;
+            context.propose(new GroupCommand.RecordCompleteness(
+                    context.getLoop().getWallClockMillis() - measureAgeMillis(confirmedMillis)));
         }
     }
 
-    private long getLoggedMillis() {
-        GroupState state = context.getProposed();
-        return Math.max(
-                state.getCompleteUntilMillis(),
-                state.getChain().getNewest().snapshot().timeMillis());
+    private long measureAgeMillis(long monotonicMillis) {
+        return context.getLoop().getMonotonicMillis() - monotonicMillis;
     }
 }

@@ -36,6 +36,8 @@ public final class PrimaryTicker {
 
     private record LinkState(String nodeName, boolean isReachable, long connectionGeneration) {}
 
+    private record ReachabilityChange(boolean isReachable, long timeMillis) {}
+
     /** What the ticker needs of a group's primary. */
     public interface Primary {
         Priority getPriority();
@@ -56,6 +58,8 @@ public final class PrimaryTicker {
 
     /** The primaries whose advance is queued, with its highest priority. It is never iterated. */
     private final Map<Primary, Priority> queuedPriorities = new HashMap<>();
+
+    private final Map<String, ReachabilityChange> lastChangesByPeerNode = new HashMap<>();
 
     private List<LinkState> linkStates = List.of();
     private long nextWaitingMillis = Long.MIN_VALUE;
@@ -85,6 +89,14 @@ public final class PrimaryTicker {
     /** Returns when this process last started or resumed from a pause. Silence before that time proves nothing. */
     public long computeResumeMillis(long nowMillis) {
         return nowMillis - lastTickMillis > PAUSE_MILLIS ? nowMillis : resumeMillis;
+    }
+
+    /** Returns for how long, until {@code endMillis}, the reachability of {@code peerNode} had been {@code isReachable}. */
+    long measureReachabilityMillis(String peerNode, boolean isReachable, long endMillis) {
+        ReachabilityChange change = lastChangesByPeerNode.get(peerNode);
+        return change == null || change.isReachable() != isReachable || link.isReachable(peerNode) != isReachable
+                ? 0
+                : endMillis - Math.max(change.timeMillis(), computeResumeMillis(loop.getMonotonicMillis()));
     }
 
     public void markBusy(Primary primary) {
@@ -149,7 +161,12 @@ public final class PrimaryTicker {
         List<LinkState> previousStates = linkStates;
         linkStates = new ArrayList<>();
         for (String nodeName : link.listNodes()) {
-            linkStates.add(new LinkState(nodeName, link.isReachable(nodeName), link.getConnectionGeneration(nodeName)));
+            boolean isReachable = link.isReachable(nodeName);
+            linkStates.add(new LinkState(nodeName, isReachable, link.getConnectionGeneration(nodeName)));
+            ReachabilityChange change = lastChangesByPeerNode.get(nodeName);
+            if (change == null || change.isReachable() != isReachable) {
+                lastChangesByPeerNode.put(nodeName, new ReachabilityChange(isReachable, lastTickMillis));
+            }
         }
         return !linkStates.equals(previousStates);
     }

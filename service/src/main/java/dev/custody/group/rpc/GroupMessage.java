@@ -73,4 +73,17 @@ public sealed interface GroupMessage extends Message {
     @Wire(5)
     record ForwardedQuery(@Wire(1) String peerNode, @Wire(2) MirrorMessage.CustodyQuery query)
             implements GroupMessage {}
+
+    /** An answer that {@code peerNode}, in the peer region, sent to a node that is not the primary. */
+    @Wire(110)
+    record ForwardedAnswer(
+            @Wire(1) String peerNode, @Wire(2) MirrorMessage.CustodyAnswer answer) implements GroupMessage {}
+
+    /** Asks another node of the region which nodes of the peer region it reaches. */
+    @Wire(111)
+    record LinkQuery() implements GroupMessage {}
+
+    /** {@code stablePeerNodes} have been reachable without interruption for some seconds. */
+    @Wire(112)
+    record LinkAnswer(@Wire(1) boolean isLinkUp, @Wire(2) List<String> stablePeerNodes) implements GroupMessage {}
 }

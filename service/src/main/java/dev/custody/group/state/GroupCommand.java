@@ -264,14 +264,21 @@ public sealed interface GroupCommand {
     @Stored("CloseAttempt")
     record CloseAttempt(@Stored("request") RequestTable.Entry request) implements GroupCommand {}
 
+    /** {@code isRolledBack} says that the peer has lost the state of its previous record. */
     @Stored("ObservePeer")
     record ObservePeer(
             @Stored("peer") PeerRecord peer,
-            @Stored("timeMillis") long timeMillis) implements GroupCommand {}
+            @Stored("timeMillis") long timeMillis,
+            @Stored("isRolledBack") boolean isRolledBack)
+            implements GroupCommand {}
 
     /** The standby holds every write that its peer acknowledged before {@code timeMillis}. */
     @Stored("RecordCompleteness")
     record RecordCompleteness(@Stored("timeMillis") long timeMillis) implements GroupCommand {}
+
+    /** A current answer of the peer has listed no snapshot of this region, whose oldest was {@code snapshotId}. */
+    @Stored("RuleOutFork")
+    record RuleOutFork(@Stored("snapshotId") UUID snapshotId) implements GroupCommand {}
 
     @Stored("ArmTakeover")
     record ArmTakeover(@Stored("armed") boolean armed) implements GroupCommand {}

@@ -68,6 +68,9 @@ public final class GroupState {
     @Stored("completeUntilMillis")
     private long completeUntilMillis;
 
+    @Stored("ruledOutForkId")
+    private @Nullable UUID ruledOutForkId;
+
     @Stored("custody")
     private RegionCustody custody = RegionCustody.UNCREATED;
 
@@ -212,7 +215,7 @@ public final class GroupState {
 
     /** Returns the snapshot on which the peer would stage a delta, or null if none can start from it. */
     public @Nullable Retained findDeltaBase() {
-        return new SharedHistory(custody, chain).findDeltaBase();
+        return new SharedHistory(custody, chain, ruledOutForkId).findDeltaBase();
     }
 
     public ResyncState getResync() {
@@ -273,15 +276,26 @@ public final class GroupState {
     public PeerRecord toPeerRecord() {
         Demotion demotion = custody.demotion();
         if (demotion != null && demotion.reseed()) {
-            return new PeerRecord(logIndex, custody.current(), List.of(Snapshot.INITIAL.id()), true);
+            return new PeerRecord(
+                    logIndex, custody.current(), List.of(Snapshot.INITIAL.id()), true, null, custody.epochFloor());
         }
         return new PeerRecord(
-                logIndex, custody.current(), chain.listSnapshotIds(), custody.atFork(), branch.findNewestId());
+                logIndex,
+                custody.current(),
+                chain.listSnapshotIds(),
+                custody.atFork(),
+                branch.findNewestId(),
+                custody.epochFloor());
     }
 
     /** See {@link SharedHistory#findLikelyFork}. */
     public @Nullable Retained findLikelyFork() {
-        return new SharedHistory(custody, chain).findLikelyFork();
+        return new SharedHistory(custody, chain, ruledOutForkId).findLikelyFork();
+    }
+
+    /** See {@link SharedHistory#findAssumedForkId}. */
+    public @Nullable UUID findAssumedForkId() {
+        return new SharedHistory(custody, chain, ruledOutForkId).findAssumedForkId();
     }
 
     public Set<Long> listRetainedLayerIds() {
@@ -407,12 +421,17 @@ public final class GroupState {
                 paused = false;
             }
             case GroupCommand.CloseAttempt(RequestTable.Entry request) -> requests.putEntry(request);
-            case GroupCommand.ObservePeer observation ->
+            case GroupCommand.ObservePeer observation -> {
+                if (observation.isRolledBack()) {
+                    custody = custody.raiseEpochFloor();
+                }
                 custody = beginTransition(editor).applyPeerRecord(observation.peer());
+            }
             case GroupCommand.ConfirmAudit confirmation ->
                 unconfirmedChanges.headMap(confirmation.logIndex(), true).clear();
             case GroupCommand.RecordCompleteness(long timeMillis) -> completeUntilMillis = timeMillis;
             case GroupCommand.TrimHistory _ -> requests.trimEntries();
+            case GroupCommand.RuleOutFork(UUID snapshotId) -> ruledOutForkId = snapshotId;
             case GroupCommand.ArmTakeover(boolean armed) -> takeoverArmed = armed;
             case GroupCommand.SetEnforcement enforcement -> enforcing = enforcement.enforcing();
             case GroupCommand.TakeSnapshot(UUID snapshotId, long timeMillis) -> {

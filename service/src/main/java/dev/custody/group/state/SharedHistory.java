@@ -2,12 +2,17 @@ package dev.custody.group.state;
 
 import dev.custody.custody.PeerRecord;
 import dev.custody.custody.RegionCustody;
+import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.Retained;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the local snapshots that the peer holds too, by its last record. */
-record SharedHistory(RegionCustody custody, SnapshotChain chain) {
+record SharedHistory(
+        RegionCustody custody,
+        SnapshotChain chain,
+        @Nullable UUID ruledOutForkId) {
 
     @Nullable
     Retained findDeltaBase() {
@@ -31,11 +36,22 @@ record SharedHistory(RegionCustody custody, SnapshotChain chain) {
         if (peer == null || custody.current().isStandby()) {
             return oldest;
         }
-        // A sender's record from the epoch of the oldest snapshot may predate that snapshot.
-        boolean mayBeOutdated = !peer.custody().isStandby()
-                && !peer.atFork()
-                && peer.custody().epoch() <= oldest.snapshot().epoch();
         Retained fork = chain.findSnapshot(peer.findFork(chain.listSnapshotIds()));
-        return fork == null && mayBeOutdated ? oldest : fork;
+        return fork == null && findAssumedForkId() != null ? oldest : fork;
+    }
+
+    /** Returns the oldest snapshot's ID if the last peer record shows no fork, but may predate that snapshot. */
+    @Nullable
+    UUID findAssumedForkId() {
+        PeerRecord peer = custody.peer();
+        Snapshot oldest = chain.getOldest().snapshot();
+        boolean mayBeOutdated = peer != null
+                && !custody.current().isStandby()
+                && !peer.custody().isStandby()
+                && !peer.atFork()
+                && peer.custody().epoch() <= oldest.epoch()
+                && !oldest.id().equals(ruledOutForkId)
+                && peer.findFork(chain.listSnapshotIds()) == null;
+        return mayBeOutdated ? oldest.id() : null;
     }
 }

@@ -1,0 +1,205 @@
+package dev.custody.simulator;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.mirror.MirrorMessage;
+import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
+import dev.custody.replication.ReplicationMessage;
+import dev.custody.transport.Message;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults that leave a part of the link or of a region working. The group takes over automatically after 30 s. */
+final class PartialLinkFaultTest {
+    enum NodeFault {
+        SENDER_WITHOUT_LINK,
+        STANDBY_WITHOUT_LINK,
+        CUT_BETWEEN_PRIMARIES,
+        SENDER_RECEIVES_NOTHING,
+        STANDBY_RECEIVES_NOTHING
+    }
+
+    private final PairFixture pair = new PairFixture();
+    private final List<String> northNodes = pair.north.region().listNodeNames();
+    private final List<String> southNodes = pair.south.region().listNodeNames();
+
+    @BeforeEach
+    void enableTakeover() {
+        pair.enableAutomaticTakeover(Duration.ofSeconds(30));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void staysProtectedWhenOneNodeLosesItsPathToThePeer(NodeFault fault) {
+        injectFault(fault);
+
+        for (int remaining = 40; remaining > 0; remaining--) {
+            pair.writeBytes(pair.north, BLOCK_BYTES);
+            pair.scheduler.runFor(Duration.ofSeconds(5));
+            assertThat(pair.north.awaitStatus(GROUP_NAME).ageSeconds()).isLessThan(30);
+        }
+
+        assertThat(pair.north.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.PROTECTED);
+        assertThat(pair.south.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.STANDBY);
+        assertThat(sumTerms()).as("the role does not return to the faulty node").isLessThanOrEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void staysMirroredWhenOneNodeReceivesOnlyHeartbeats(boolean isSender) {
+        String faultyNode = pair.findPrimary(isSender ? pair.north : pair.south).getName();
+        (isSender ? southNodes : northNodes).forEach(node -> pair.link.dropMessages(node, faultyNode));
+
+        for (int remaining = 40; remaining > 0; remaining--) {
+            pair.writeBytes(pair.north, BLOCK_BYTES);
+            pair.scheduler.runFor(Duration.ofSeconds(5));
+            assertThat(pair.north.awaitStatus(GROUP_NAME).ageSeconds()).isLessThan(55);
+        }
+
+        assertThat(pair.south.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.STANDBY);
+    }
+
+    @Test
+    void keepsHoldingWritesWhileTheSenderHandsOver() {
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+        SimulatedNode sender = pair.findPrimary(pair.north);
+        CompletableFuture<Void> write = pair.startWrite(pair.north, BLOCK_BYTES);
+
+        injectFault(NodeFault.SENDER_WITHOUT_LINK);
+        pair.scheduler.runFor(Duration.ofSeconds(60));
+
+        assertThat(write).isNotDone();
+        assertThat(pair.findPrimary(pair.north)).isNotEqualTo(sender);
+    }
+
+    @Test
+    void refusesUnforcedTakeoverOnANodeWithoutLink() {
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        injectFault(NodeFault.STANDBY_WITHOUT_LINK);
+        pair.scheduler.runFor(Duration.ofMillis(3_100));
+
+        assertThat(pair.south
+                        .runJob(GROUP_NAME, JobAction.TAKEOVER, false, JobTarget.NONE)
+                        .reason())
+                .isEqualTo(RefusalReason.PEER_ACTIVE);
+    }
+
+    @Test
+    void handsNothingOverOnAFlappingLink() {
+        long initialTerms = sumTerms();
+        for (int seconds = 1; seconds < 20; seconds++) {
+            pair.cutLink();
+            pair.scheduler.runFor(Duration.ofSeconds(seconds));
+            pair.link.healPartitions();
+            pair.scheduler.runFor(Duration.ofSeconds(20 - seconds));
+        }
+
+        assertThat(sumTerms()).isEqualTo(initialTerms);
+    }
+
+    @Test
+    void endsEnforcementWhenOnlyThePeersQueriesArrive() {
+        pair.enableAutomaticTakeover(Duration.ofHours(1));
+        // The standby's new primary repeats its query until it has an answer.
+        pair.findPrimary(pair.south).crash();
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        northNodes.forEach(sender -> southNodes.forEach(receiver -> pair.link.dropMessages(sender, receiver)));
+        pair.scheduler.runFor(Duration.ofSeconds(65));
+
+        assertThat(pair.north.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.PEER_UNREACHABLE);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+    }
+
+    @Test
+    void leavesProtectionWhenTheIdleStandbyLosesItsQuorum() {
+        pair.listFollowers(pair.south).forEach(SimulatedNode::crash);
+        pair.scheduler.runFor(Duration.ofSeconds(25));
+
+        for (int remaining = 60; remaining > 0; remaining--) {
+            Status status = pair.north.awaitStatus(GROUP_NAME);
+            assertThat(status.protection()).isEqualTo(Protection.PEER_UNREACHABLE);
+            assertThat(status.peer().reachable()).isFalse();
+            pair.scheduler.runFor(Duration.ofSeconds(2));
+        }
+    }
+
+    @Test
+    void takesOverFromAPrimaryWithoutQuorum() {
+        pair.enableAutomaticTakeover(Duration.ofMinutes(2));
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.listFollowers(pair.north).forEach(SimulatedNode::crash);
+        pair.scheduler.runFor(Duration.ofSeconds(135));
+
+        assertThat(pair.south.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.ACTIVE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesOverFromARegionThatIsLostNodeByNode(boolean isNewPrimaryAsked) {
+        pair.findPrimary(pair.north).crash();
+        // The new primary is lost before it has had an answer.
+        pair.link.setDropFilter(message -> switch (message) {
+            case MirrorMessage.CustodyAnswer answer ->
+                answer.report().record().custody().isStandby();
+            case MirrorMessage.CustodyQuery query ->
+                !isNewPrimaryAsked && query.report().record().custody().isStandby();
+            default -> false;
+        });
+        pair.scheduler.runFor(Duration.ofSeconds(6));
+        pair.north.region().listNodes().stream().filter(SimulatedNode::isAlive).forEach(SimulatedNode::crash);
+        pair.scheduler.runFor(Duration.ofSeconds(45));
+
+        assertThat(pair.south.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.ACTIVE);
+    }
+
+    @Test
+    void holdsWritesWhileAStandbyFollowerConfirmsNoEntry() {
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.south.region().getNetwork().setDropFilter(PartialLinkFaultTest::carriesAppendAck);
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+
+        CompletableFuture<Void> write = pair.startWrite(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(60));
+        assertThat(write).isNotDone();
+
+        pair.south.region().getNetwork().setDropFilter(_ -> false);
+        pair.awaitWrite(write);
+    }
+
+    private static boolean carriesAppendAck(Message message) {
+        return message instanceof ReplicationMessage.ReplicationBatch batch
+                && batch.messages().stream().anyMatch(ReplicationMessage.AppendAck.class::isInstance);
+    }
+
+    private void injectFault(NodeFault fault) {
+        String sender = pair.findPrimary(pair.north).getName();
+        String standby = pair.findPrimary(pair.south).getName();
+        switch (fault) {
+            case SENDER_WITHOUT_LINK -> pair.link.partitionNodes(List.of(sender), southNodes);
+            case STANDBY_WITHOUT_LINK -> pair.link.partitionNodes(northNodes, List.of(standby));
+            case CUT_BETWEEN_PRIMARIES -> pair.link.partitionNodes(List.of(sender), List.of(standby));
+            case SENDER_RECEIVES_NOTHING -> southNodes.forEach(node -> pair.link.blockRoute(node, sender));
+            case STANDBY_RECEIVES_NOTHING -> northNodes.forEach(node -> pair.link.blockRoute(node, standby));
+        }
+    }
+
+    private long sumTerms() {
+        return pair.north.awaitStatus(GROUP_NAME).term()
+                + pair.south.awaitStatus(GROUP_NAME).term();
+    }
+}
