@@ -11,6 +11,7 @@ import dev.custody.control.Region;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.Backup;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Names;
 import dev.custody.security.Role;
@@ -84,8 +85,12 @@ final class BackupRoutes {
     private BackupChanges listChanges(ApiCall call) {
         BackupView backup = getBackup(call.getPathParameter("id"));
         Attachment attachment = attachDisk(backup, call.getPathParameter("disk"));
-        var request =
-                new GroupRequest.ListBackupChanges(attachment, call.getInteger("offset", 0, attachment.sizeBytes()));
+        long sizeBytes = attachment.sizeBytes();
+        long offset = call.getInteger("offset", 0, sizeBytes);
+        if (backup.changeList() == Backup.ChangeList.WHOLE_DISKS && offset < sizeBytes) {
+            return new BackupChanges(List.of(new BackupChanges.Range(offset, sizeBytes - offset)), sizeBytes);
+        }
+        var request = new GroupRequest.ListBackupChanges(attachment, offset);
         GroupReply.Allocation changes = calls.callGroup(backup.group(), request, GroupCalls.COMMAND_TIMEOUT);
         if (changes.error() != null) {
             throw new ApiException(

@@ -2,16 +2,19 @@ package dev.custody.mirror;
 
 import dev.custody.model.Wire;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * What a region does with its copies of a group's backups, as far as that restricts the peer's copies.
  *
  * @param usedIds the backups that a restore reads or is about to read
  * @param deletingIds the backups that the sender is deleting, or has just deleted, as part of a deletion in both regions
+ * @param formerBranchIds the snapshots of resolved splits that the sender keeps until a second copy replaces them
  */
 public record BackupUsage(
         @Wire(1) List<String> heldIds,
         @Wire(2) List<String> usedIds,
-        @Wire(3) List<String> deletingIds) {
-    public static final BackupUsage NONE = new BackupUsage(List.of(), List.of(), List.of());
+        @Wire(3) List<String> deletingIds,
+        @Wire(4) List<UUID> formerBranchIds) {
+    public static final BackupUsage NONE = new BackupUsage(List.of(), List.of(), List.of(), List.of());
 }

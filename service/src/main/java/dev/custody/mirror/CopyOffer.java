@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks the peer to store a backup, which then crosses as a delta from a snapshot that both regions hold.
  *
+ * @param label its {@code changeList} is that of a copy whose region lacks the fork
  * @param historyIds the sealed snapshots that precede the backup, one of which may be the peer's branch
  * @param reseeded whether a reseed sealed them; the regions' copies may then differ, so none can be the base
  * @param automatic whether no operator waits for the copy, so that it may use spare space only

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostRanges the first ranges that this region is known to have lost
  * @param hasForkSpec whether {@code spec} is known to equal the fork's; false in the labels of releases before 0.3.0
  * @param deletedGroup null until the backup's group is deleted
+ * @param changeList that of this region's copy; null in the labels of releases before 0.3.0
  */
 public record Backup(
         @Wire(1) @Stored("id") String id,
@@ -38,7 +39,8 @@ public record Backup(
         @Wire(16) @Stored("replacedBy") @Nullable String replacedBy,
         @Wire(17) @Stored("lostRanges") List<LostRange> lostRanges,
         @Wire(18) @Stored("hasForkSpec") boolean hasForkSpec,
-        @Wire(19) @Stored("deletedGroup") @Nullable DeletedGroup deletedGroup) {
+        @Wire(19) @Stored("deletedGroup") @Nullable DeletedGroup deletedGroup,
+        @Wire(20) @Stored("changeList") @Nullable ChangeList changeList) {
     public static final Duration DELETED_GROUP_RETENTION = Duration.ofHours(24);
 
     /** The labels that a group had at its deletion. A later group of the same name has its own. */
@@ -83,7 +85,22 @@ public record Backup(
                 null,
                 List.of(),
                 false,
+                null,
                 null);
+    }
+
+    /** How closely a region can list the ranges that the backup has changed, most precise first. None omits one. */
+    public enum ChangeList {
+        @Wire(1)
+        @Stored("EXACT")
+        EXACT,
+        /** The list also holds ranges that the other side wrote. */
+        @Wire(2)
+        @Stored("SUPERSET")
+        SUPERSET,
+        @Wire(3)
+        @Stored("WHOLE_DISKS")
+        WHOLE_DISKS
     }
 
     /** What ended the state that the backup holds. */
@@ -127,7 +144,7 @@ public record Backup(
     }
 
     public Backup withState(long newDivergedBytes, @Nullable Long newDifferingBytes, boolean newHeld) {
-        return copyLabel(spec, newDivergedBytes, newDifferingBytes, newHeld, lostRanges, deletedGroup);
+        return copyLabel(spec, newDivergedBytes, newDifferingBytes, newHeld, lostRanges, deletedGroup, changeList);
     }
 
     private Backup copyLabel(
@@ -136,7 +153,8 @@ public record Backup(
             @Nullable Long newDifferingBytes,
             boolean newHeld,
             List<LostRange> newLostRanges,
-            @Nullable DeletedGroup newDeletedGroup) {
+            @Nullable DeletedGroup newDeletedGroup,
+            @Nullable ChangeList newChangeList) {
         return new Backup(
                 id,
                 group,
@@ -156,18 +174,29 @@ public record Backup(
                 replacedBy,
                 newLostRanges,
                 hasForkSpec,
-                newDeletedGroup);
+                newDeletedGroup,
+                newChangeList);
     }
 
     public Backup withLostRanges(List<LostRange> newLostRanges) {
-        return copyLabel(spec, divergedBytes, differingBytes, held, newLostRanges, deletedGroup);
+        return copyLabel(spec, divergedBytes, differingBytes, held, newLostRanges, deletedGroup, changeList);
     }
 
     public Backup withSpec(GroupSpec newSpec) {
-        return copyLabel(newSpec, divergedBytes, differingBytes, held, lostRanges, deletedGroup);
+        return copyLabel(newSpec, divergedBytes, differingBytes, held, lostRanges, deletedGroup, changeList);
     }
 
     public Backup withDeletedGroup(@Nullable DeletedGroup newDeletedGroup) {
-        return copyLabel(spec, divergedBytes, differingBytes, held, lostRanges, newDeletedGroup);
+        return copyLabel(spec, divergedBytes, differingBytes, held, lostRanges, newDeletedGroup, changeList);
+    }
+
+    public Backup withChangeList(@Nullable ChangeList newChangeList) {
+        return copyLabel(spec, divergedBytes, differingBytes, held, lostRanges, deletedGroup, newChangeList);
+    }
+
+    /** Returns {@link #changeList}, or for an earlier release's label the likeliest value in {@code storingRegion}. */
+    public ChangeList resolveChangeList(String storingRegion) {
+        boolean isOriginal = cause != Cause.PEER_BRANCH && storingRegion.equals(region);
+        return Objects.requireNonNullElse(changeList, isOriginal ? ChangeList.EXACT : ChangeList.SUPERSET);
     }
 }

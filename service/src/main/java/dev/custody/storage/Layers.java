@@ -126,6 +126,12 @@ public interface Layers {
     /** Estimates the part of that which is stored for {@code layerIds}, and that {@code liveLayerId} does not read. */
     long estimateStoredBytes(List<Long> layerIds, long liveLayerId);
 
+    /**
+     * Returns whether the changes from {@code baseLayerId} to {@code layerId} include all those from {@code forkLayerId},
+     * judged by the tree alone. None of them is {@link #EMPTY}.
+     */
+    boolean includesChanges(long baseLayerId, long forkLayerId, long layerId);
+
     /** Estimates the changes without reading any index, in time independent of their number. */
     ChangeEstimate estimateChanges(long baseLayerId, long layerId);
 }

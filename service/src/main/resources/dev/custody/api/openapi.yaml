@@ -748,6 +748,10 @@ components:
           description: The labels that the backup's group has now, or had when it was deleted. A selector matches these
           type: object
           additionalProperties: {type: string}
+        change_list:
+          description: How closely this copy lists the backup's changes. A superset also holds the other side's ranges
+          type: string
+          enum: [exact, superset, whole_disks]
     LostRange:
       type: object
       properties:

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.BackupChanges;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.JobView;
@@ -112,6 +113,15 @@ class BackupRoutesTest {
         api.expectError("POST", "/v1/jobs", BULK_JOB.formatted(action, selection), ApiError.Code.INVALID_REQUEST);
 
         assertThat(api.jobStore.listNewestJobs(1)).isEmpty();
+    }
+
+    @Test
+    void listsWholeDiskForCopyWhoseChangesAreUnknown() {
+        group.backups = List.of(group.backups.getFirst().withChangeList(Backup.ChangeList.WHOLE_DISKS));
+
+        assertThat(api.get(CONTENT_PATH.replace("content", "changes"), BackupChanges.class)
+                        .ranges())
+                .containsExactly(new BackupChanges.Range(0, SIZE_BYTES));
     }
 
     @Test

@@ -87,7 +87,11 @@ final class BackupCatalog {
             version = versions.identifyImage(image.join(), "backup " + label.id());
         }
         Content content = new Content(
-                label.withState(0, null, false).withLostRanges(List.of()).withDeletedGroup(null), version);
+                label.withState(0, null, false)
+                        .withLostRanges(List.of())
+                        .withDeletedGroup(null)
+                        .withChangeList(null),
+                version);
         assertThat(content)
                 .as("backup %s in %s", label.id(), site.region().getName())
                 .isEqualTo(contentsById.computeIfAbsent(label.id(), _ -> content));

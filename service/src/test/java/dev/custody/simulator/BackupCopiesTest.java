@@ -7,9 +7,12 @@ import static dev.custody.simulator.BackupFixture.startJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.CopyProgress;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.PeerReport;
+import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
@@ -145,5 +148,27 @@ final class BackupCopiesTest {
         };
         CopyProgress progress = report == null ? null : report.branch().progress();
         return progress != null && progress.state() == CopyProgress.State.COMPLETE;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void omitsNoChangeInCopyWithoutFork(boolean restoresBackup) {
+        var fixture = new BackupFixture(1);
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        if (restoresBackup) {
+            completeJob(fixture.south, JobAction.RESTORE_IN_PLACE, fixture.selectBackup());
+            fixture.pair.awaitMirrored(fixture.south, GROUP_NAME);
+        }
+        assertThat(findLabel(fixture.north, fixture.backupId).changeList()).isEqualTo(Backup.ChangeList.EXACT);
+
+        completeJob(fixture.north, JobAction.DELETE_BACKUP, fixture.selectBackup());
+        completeJob(fixture.south, JobAction.COPY_BACKUP, fixture.selectBackup());
+
+        assertThat(findLabel(fixture.north, fixture.backupId).changeList())
+                .isEqualTo(restoresBackup ? Backup.ChangeList.WHOLE_DISKS : Backup.ChangeList.SUPERSET);
+        var listing = new GroupRequest.ListBackupChanges(
+                BackupFixture.attachDisk(fixture.north, GROUP_NAME, fixture.backupId), 0);
+        assertThat(fixture.north.awaitReply(GROUP_NAME, listing).dataRanges())
+                .contains(new GroupReply.ByteRange(0, BackupFixture.LOSER_BYTES));
     }
 }

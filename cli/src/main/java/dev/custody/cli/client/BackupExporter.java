@@ -16,7 +16,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -43,8 +42,8 @@ public final class BackupExporter {
 
     /** Creates {@code outputDirectory} if it is missing, and never replaces a file in it. */
     public ExportManifest exportBackup(String backupId, Path outputDirectory) throws IOException {
-        Map.Entry<String, BackupView> location = cluster.locateBackup(backupId);
-        BackupView backup = location.getValue();
+        List<BackupView> copies = cluster.listBackupCopies(backupId);
+        BackupView backup = copies.getFirst();
         List<String> fileNames = listFileNames(backup);
         for (String fileName : fileNames) {
             if (Files.exists(outputDirectory.resolve(fileName), LinkOption.NOFOLLOW_LINKS)) {
@@ -55,7 +54,7 @@ public final class BackupExporter {
         Path stagingDirectory = Files.createTempDirectory(Directories.createDurably(outputDirectory), STAGING_PREFIX);
         List<Path> uncommittedFiles = new ArrayList<>();
         try {
-            ExportManifest manifest = writeFiles(cluster.getRegion(location.getKey()), backup, stagingDirectory);
+            ExportManifest manifest = writeFiles(copies, stagingDirectory);
             for (String fileName : fileNames) {
                 uncommittedFiles.add(Files.move(stagingDirectory.resolve(fileName), outputDirectory.resolve(fileName)));
                 syncPath(outputDirectory);
@@ -124,11 +123,14 @@ public final class BackupExporter {
         return true;
     }
 
-    private ExportManifest writeFiles(ApiClient region, BackupView backup, Path directory) throws IOException {
+    private ExportManifest writeFiles(List<BackupView> copies, Path directory) throws IOException {
+        BackupView backup = copies.getFirst();
+        List<ApiClient> regions =
+                copies.stream().map(copy -> cluster.getRegion(copy.storedIn())).toList();
         List<ExportManifest.Disk> disks = new ArrayList<>();
         List<LostRange> lostRanges = new ArrayList<>();
         for (DiskSpec disk : backup.spec().listDisks()) {
-            try (DiskDownload download = new DiskDownload(region, backup.id(), disk, warningListener);
+            try (DiskDownload download = new DiskDownload(regions, backup.id(), disk, 0, warningListener);
                     SparseFileWriter writer = new SparseFileWriter(directory.resolve(formatFileName(disk)), disk)) {
                 copyChunks(download, writer);
                 disks.add(writer.finishFile());

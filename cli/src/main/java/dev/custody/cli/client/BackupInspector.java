@@ -41,7 +41,7 @@ public record BackupInspector(ApiClient region, String backupId) {
     public Verification verifyDisk(DiskSpec disk, Consumer<String> warningListener, LongConsumer progressListener)
             throws IOException {
         long dataBytes = 0;
-        try (DiskDownload download = new DiskDownload(region, backupId, disk, warningListener)) {
+        try (DiskDownload download = new DiskDownload(List.of(region), backupId, disk, 0, warningListener)) {
             for (SparseStreamReader.Chunk chunk = download.readChunk(); chunk != null; chunk = download.readChunk()) {
                 dataBytes += chunk.isLost() ? 0 : chunk.data().length;
                 progressListener.accept(dataBytes);

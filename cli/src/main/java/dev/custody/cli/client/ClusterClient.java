@@ -222,14 +222,11 @@ public final class ClusterClient {
         return new GroupListing(groups, source, uncertainNames);
     }
 
-    /** Returns the backup's label by the name of a region that holds it, preferring one without known losses, and then the original. */
-    public Map.Entry<String, BackupView> locateBackup(String backupId) {
-        return findInRegions("backup " + backupId, client -> client.findBackup(backupId))
-                .responses()
-                .entrySet()
-                .stream()
-                .min(Map.Entry.comparingByValue(BackupView.PREFERRED_FIRST))
-                .orElseThrow();
+    /** Lists the copies in the regions that answer, in the order of {@link BackupView#PREFERRED_FIRST}. Throws if there is none. */
+    public List<BackupView> listBackupCopies(String backupId) {
+        return findInRegions("backup " + backupId, client -> client.findBackup(backupId)).responses().values().stream()
+                .sorted(BackupView.PREFERRED_FIRST)
+                .toList();
     }
 
     /** Introduces each region to the other. Repeating it, also after a failure halfway, is harmless. */

@@ -8,16 +8,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The data of one disk of a backup, in order. A broken stream resumes after the last verified chunk. */
+/** The data of one disk of a backup, in order. A broken stream resumes after the last verified chunk, and a block that its region has lost is read from the other. */
 final class DiskDownload implements Closeable {
     private static final int MAX_CONSECUTIVE_FAILURES = 5;
     private static final Duration RESUME_DELAY = Duration.ofMillis(200);
 
     private final ApiClient region;
+    private List<ApiClient> otherRegions;
     private final String backupId;
     private final DiskSpec disk;
     private final Consumer<String> warningListener;
@@ -27,8 +29,16 @@ final class DiskDownload implements Closeable {
     private @Nullable SparseStreamReader reader;
     private long nextOffset;
 
-    DiskDownload(ApiClient region, String backupId, DiskSpec disk, Consumer<String> warningListener) {
-        this.region = region;
+    /** {@code regions} store the backup, and the first is read. */
+    DiskDownload(
+            List<ApiClient> regions,
+            String backupId,
+            DiskSpec disk,
+            long startOffset,
+            Consumer<String> warningListener) {
+        this.region = regions.getFirst();
+        this.otherRegions = regions.subList(1, regions.size());
+        this.nextOffset = startOffset;
         this.backupId = backupId;
         this.disk = disk;
         this.warningListener = warningListener;
@@ -46,6 +56,9 @@ final class DiskDownload implements Closeable {
                 SparseStreamReader.Chunk chunk = getReader().readChunk();
                 nextOffset = chunk == null ? disk.sizeBytes() : chunk.offset() + chunk.data().length;
                 if (chunk != null && chunk.isLost()) {
+                    chunk = recoverBlock(chunk);
+                }
+                if (chunk != null && chunk.isLost()) {
                     new LostRange(disk.name(), chunk.offset(), chunk.data().length).appendTo(lostRanges);
                 }
                 return chunk;
@@ -62,6 +75,25 @@ final class DiskDownload implements Closeable {
             }
         }
         return null;
+    }
+
+    /** Returns {@code lostBlock} unless another region has its content. A region that fails is not asked again. */
+    private SparseStreamReader.Chunk recoverBlock(SparseStreamReader.Chunk lostBlock) {
+        if (otherRegions.isEmpty()) {
+            return lostBlock;
+        }
+        try (var download = new DiskDownload(otherRegions, backupId, disk, lostBlock.offset(), warningListener)) {
+            SparseStreamReader.Chunk chunk = download.readChunk();
+            return chunk == null || chunk.isLost() || chunk.offset() != lostBlock.offset()
+                    ? lostBlock
+                    : new SparseStreamReader.Chunk(
+                            chunk.offset(), Arrays.copyOf(chunk.data(), lostBlock.data().length), false);
+        } catch (IOException | ApiException exception) {
+            warningListener.accept("the copy in %s cannot supply a lost block: %s"
+                    .formatted(otherRegions.getFirst().getRegionName(), exception.getMessage()));
+            otherRegions = List.of();
+            return lostBlock;
+        }
     }
 
     private SparseStreamReader getReader() throws IOException {

@@ -6,13 +6,16 @@ import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.BackupInspector;
 import dev.custody.cli.client.ClusterClient;
+import dev.custody.model.Backup;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "changes", description = "List the ranges of a backup that were written since its fork.")
 final class BackupChangesCommand extends ClusterCommand {
-    /** {@code exact} is false for a copy, whose list also holds the ranges that the survivor wrote. */
+    /** Unless {@code exact}, the list also holds ranges that the backup has not changed. */
     record Document(String id, boolean exact, List<Disk> disks) {}
 
     record Disk(String name, long changedBytes, List<BackupChanges.Range> ranges) {}
@@ -22,16 +25,23 @@ final class BackupChangesCommand extends ClusterCommand {
 
     @Override
     int runCommand(ClusterClient cluster) {
-        BackupView backup = reference.locateBackup(cluster);
+        BackupView backup = Collections.min(
+                reference.restrictClient(cluster).listBackupCopies(reference.id),
+                Comparator.comparing(BackupView::changeList));
         BackupInspector inspector = new BackupInspector(cluster.getRegion(backup.storedIn()), reference.id);
         List<Disk> disks = backup.spec().listDisks().stream()
                 .map(disk -> describeDisk(disk.name(), inspector.listChanges(disk)))
                 .toList();
-        if (!backup.isOriginal()) {
-            output.printWarning("this is the copy in %s, so the list also holds ranges that %1$s wrote"
-                    .formatted(backup.storedIn()));
+        boolean isExact = backup.changeList() == Backup.ChangeList.EXACT;
+        if (!isExact) {
+            output.printWarning("the copy in %s lacks the backup's fork, so the list %s"
+                    .formatted(
+                            backup.storedIn(),
+                            backup.changeList() == Backup.ChangeList.SUPERSET
+                                    ? "also holds ranges that the other side wrote"
+                                    : "covers the whole disks"));
         }
-        output.printResult(new Document(reference.id, backup.isOriginal(), disks), () -> formatRanges(disks));
+        output.printResult(new Document(reference.id, isExact, disks), () -> formatRanges(disks));
         return ExitCode.DONE;
     }
 

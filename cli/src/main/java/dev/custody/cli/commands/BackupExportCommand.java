@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.LongConsumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -50,20 +51,21 @@ final class BackupExportCommand extends BackupReadCommand {
         return ExitCode.ERROR;
     }
 
-    /** A backup that both regions store is exported once, from its original. */
+    /** A backup that both regions store is exported once. */
     private int exportSelection(ClusterClient cluster) throws IOException {
         BackupListing listing = listSelectedBackups(cluster);
         Map<String, BackupView> backups = new LinkedHashMap<>();
         listing.backups()
-                .forEach(backup ->
-                        backups.merge(backup.id(), backup, (first, second) -> first.isOriginal() ? first : second));
+                .forEach(
+                        backup -> backups.merge(backup.id(), backup, BinaryOperator.minBy(BackupView.PREFERRED_FIRST)));
         Directories.createDurably(outputDirectory);
         return readBackups(
                 List.copyOf(backups.values()),
                 listing.isComplete()
                         || backups.keySet()
                                 .equals(selectionOptions.requireSelection().ids()),
-                (backup, progressListener) -> exportToSubdirectory(cluster, backup, progressListener));
+                (backup, progressListener) -> exportToSubdirectory(
+                        cluster.restrictToAnsweredRegions(listing.source()), backup, progressListener));
     }
 
     /** Keeps a finished export, so that repeating the command resumes it. */
@@ -74,8 +76,7 @@ final class BackupExportCommand extends BackupReadCommand {
         if (BackupExporter.hasIntactExport(backup, directory)) {
             return "already in " + directory;
         }
-        ExportManifest manifest = new BackupExporter(
-                        cluster.restrictToRegion(backup.storedIn()), output::printWarning, progressListener)
+        ExportManifest manifest = new BackupExporter(cluster, output::printWarning, progressListener)
                 .exportBackup(backup.id(), directory);
         if (!manifest.label().lostRanges().isEmpty()) {
             throw new IOException(describeLoss(manifest.label()));

@@ -1,6 +1,5 @@
 package dev.custody.cli.commands;
 
-import dev.custody.api.model.BackupView;
 import dev.custody.cli.client.ClusterClient;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -15,9 +14,5 @@ final class BackupReference {
 
     ClusterClient restrictClient(ClusterClient cluster) {
         return regionFilter.restrictClient(cluster);
-    }
-
-    BackupView locateBackup(ClusterClient cluster) {
-        return restrictClient(cluster).locateBackup(id).getValue();
     }
 }

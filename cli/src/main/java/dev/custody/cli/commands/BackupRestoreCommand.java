@@ -164,7 +164,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
     }
 
     private ApiClient findBestHolder(ClusterClient cluster) {
-        return cluster.getRegion(cluster.locateBackup(backupId).getKey());
+        return cluster.getRegion(cluster.listBackupCopies(backupId).getFirst().storedIn());
     }
 
     /** The damaged copy may hold blocks that the other has lost unnoticed, so only the operator deletes it. */
@@ -172,7 +172,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
         if (copy.lostRanges().isEmpty()) {
             return;
         }
-        BackupView best = cluster.locateBackup(backupId).getValue();
+        BackupView best = cluster.listBackupCopies(backupId).getFirst();
         if (best.lostRanges().isEmpty()) {
             throw new CommandException(
                     ExitCode.REFUSED,

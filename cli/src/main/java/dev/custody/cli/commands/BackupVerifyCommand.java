@@ -8,6 +8,7 @@ import dev.custody.cli.Table;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.BackupInspector;
 import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.LostRange;
 import dev.custody.model.Names;
@@ -27,7 +28,8 @@ import picocli.CommandLine.Option;
         name = "verify",
         description = "Read every block of backups and their copies, and check it against its checksum.")
 final class BackupVerifyCommand extends BackupReadCommand {
-    record Document(String id, boolean intact, List<Disk> disks) {}
+    /** {@code complete} is false if a region did not answer, so that {@code intact} may not cover every copy. */
+    record Document(String id, boolean intact, boolean complete, List<Disk> disks) {}
 
     /** {@code error} is null for an intact disk, and {@code dataBytes} for one that could not be read to its end. */
     record Disk(
@@ -56,10 +58,10 @@ final class BackupVerifyCommand extends BackupReadCommand {
         String backupId = selectionOptions.ids.getFirst();
         ProgressPrinter progress = new ProgressPrinter(output);
         List<Disk> disks = new ArrayList<>();
-        reportFailures(regionFilter
-                        .restrictClient(cluster)
-                        .findInRegions("backup " + backupId, region -> region.findBackup(backupId)))
-                .responses()
+        RegionResponses<BackupView> copies = reportFailures(regionFilter
+                .restrictClient(cluster)
+                .findInRegions("backup " + backupId, region -> region.findBackup(backupId)));
+        copies.responses()
                 .forEach((regionName, backup) -> disks.addAll(verifyDisks(
                         cluster,
                         backup,
@@ -72,7 +74,7 @@ final class BackupVerifyCommand extends BackupReadCommand {
                 disk.name(),
                 Formats.formatBytes(disk.dataBytes()),
                 Objects.requireNonNullElse(disk.error(), "intact")));
-        output.printResult(new Document(backupId, intact, disks), table::formatRows);
+        output.printResult(new Document(backupId, intact, copies.failures().isEmpty(), disks), table::formatRows);
         return intact ? ExitCode.DONE : ExitCode.ERROR;
     }
 

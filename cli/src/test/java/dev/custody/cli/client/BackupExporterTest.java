@@ -82,7 +82,8 @@ class BackupExporterTest {
                         null,
                         List.of(),
                         false,
-                        Map.of()));
+                        Map.of(),
+                        Backup.ChangeList.EXACT));
         node.setHandler(formatContentPath("empty"), _ -> {
             ByteArrayOutputStream stream = new ByteArrayOutputStream();
             new SparseStreamWriter(stream, 1L << 30).writeEnd();

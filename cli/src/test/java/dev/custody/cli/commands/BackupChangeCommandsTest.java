@@ -161,6 +161,16 @@ class BackupChangeCommandsTest {
                 .isEqualTo(ExitCode.ERROR);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"hold", "unhold"})
+    void doesNotSucceedForOneIdWhileRegionIsSilent(String command) {
+        cluster.south.crashNode();
+
+        assertThat(cluster.runCommand("backup %s %s".formatted(command, BACKUP_ID))
+                        .exitCode())
+                .isEqualTo(ExitCode.INCOMPLETE);
+    }
+
     private void assertRefusal(String commandLine, int expectedExitCode) {
         FakeCluster.Result result = cluster.runCommand(commandLine);
         assertThat(listSubmissions()).isEmpty();

@@ -11,20 +11,25 @@ import dev.custody.api.model.Json;
 import dev.custody.api.model.SparseStreamWriter;
 import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.FakeNode;
 import dev.custody.model.Blocks;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** North stores an intact backup of "good", and one of "damaged" whose only block is lost. South is down. */
 @Timeout(120)
@@ -57,6 +62,14 @@ class BulkBackupCommandsTest {
             assertThat(result.parseJson().required("complete").asBoolean()).isFalse();
         }
         assertThat(directory.resolve(GOOD_ID, "data.raw")).hasBinaryContent(new byte[Blocks.BLOCK_BYTES]);
+    }
+
+    @Test
+    void doesNotVerifyOneIdSuccessfullyWhileRegionIsSilent() throws IOException {
+        FakeCluster.Result result = cluster.runCommand("backup verify --json " + GOOD_ID);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
+        assertThat(result.parseJson().required("complete").asBoolean()).isFalse();
     }
 
     @Test
@@ -106,6 +119,26 @@ class BulkBackupCommandsTest {
                 .containsExactly(true, false);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {DAMAGED_ID, "--created-by incident"})
+    void exportsLostBlockFromOtherCopy(String selection) throws IOException {
+        byte[] block = "data".repeat(Blocks.BLOCK_BYTES / 4).getBytes(StandardCharsets.US_ASCII);
+        try (var pair = new FakeCluster(Files.createDirectory(directory.resolve("pair")))) {
+            serveCopy(pair.north, ApiSamples.createBackup(DAMAGED_ID, "north"), writer -> writer.writeLostBlock(0));
+            serveCopy(
+                    pair.south,
+                    ApiSamples.createBackup(DAMAGED_ID, "south"),
+                    writer -> writer.writeData(0, block, 0, block.length));
+
+            FakeCluster.Result result =
+                    pair.runCommand("backup export %s --output-directory".formatted(selection), directory);
+
+            assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.DONE);
+            assertThat(directory.resolve(selection.equals(DAMAGED_ID) ? "" : DAMAGED_ID, "data.raw"))
+                    .hasBinaryContent(block);
+        }
+    }
+
     @Test
     void holdsACopyThatArrivedDuringTheJob() throws IOException {
         ObjectNode label = Json.MAPPER.valueToTree(serveBackup(GOOD_ID));
@@ -132,16 +165,23 @@ class BulkBackupCommandsTest {
 
     private BackupView serveBackup(String backupId) {
         BackupView backup = ApiSamples.createBackup(backupId, "north");
-        cluster.north.setHandler("/v1/backups/" + backupId, _ -> backup);
-        cluster.north.setHandler("/v1/backups/" + backupId + "/disks/data/content", _ -> {
-            ByteArrayOutputStream stream = new ByteArrayOutputStream();
-            SparseStreamWriter writer = new SparseStreamWriter(stream, Blocks.BLOCK_BYTES);
+        serveCopy(cluster.north, backup, writer -> {
             if (backupId.equals(DAMAGED_ID)) {
                 writer.writeLostBlock(0);
             }
+        });
+        return backup;
+    }
+
+    private static void serveCopy(FakeNode node, BackupView copy, ThrowingConsumer<SparseStreamWriter> writeBlocks) {
+        node.setHandler("/v1/backups/" + copy.id(), _ -> copy);
+        node.setHandler("/v1/backups/query", _ -> new BackupList(copy.storedIn(), List.of(copy), List.of()));
+        node.setHandler("/v1/backups/" + copy.id() + "/disks/data/content", _ -> {
+            ByteArrayOutputStream stream = new ByteArrayOutputStream();
+            SparseStreamWriter writer = new SparseStreamWriter(stream, Blocks.BLOCK_BYTES);
+            writeBlocks.accept(writer);
             writer.writeEnd();
             return stream.toByteArray();
         });
-        return backup;
     }
 }

@@ -40,7 +40,8 @@ public record BackupView(
         @Nullable Long expiryTimeMillis,
         List<LostRange> lostRanges,
         boolean empty,
-        Map<String, String> groupLabels) {
+        Map<String, String> groupLabels,
+        Backup.ChangeList changeList) {
     /** Orders a backup's copies for reading: by their known losses, and then the original first. */
     public static final Comparator<BackupView> PREFERRED_FIRST = Comparator.comparingLong((BackupView copy) ->
                     copy.lostRanges.stream().mapToLong(LostRange::lengthBytes).sum())
@@ -73,7 +74,8 @@ public record BackupView(
                 expiryTimeMillis,
                 newLostRanges,
                 empty,
-                groupLabels);
+                groupLabels,
+                changeList);
     }
 
     public static BackupView describeBackup(Backup backup, String regionName, Map<String, String> groupLabels) {
@@ -98,6 +100,7 @@ public record BackupView(
                 backup.findExpiryTimeMillis(),
                 backup.lostRanges(),
                 backup.equalsFork(),
-                groupLabels);
+                groupLabels,
+                backup.resolveChangeList(regionName));
     }
 }

@@ -27,6 +27,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -174,12 +175,21 @@ public final class GroupChanges {
             return;
         }
         PeerBranch branch = context.getProposed().getBranch();
-        String backupId = requireNonNull(branch.deriveBackupId());
+        List<PeerBranch.Content> unkeptContents = branch.listContents().stream()
+                .filter(candidate -> context.getProposed().findBackup(candidate.deriveBackupId()) == null)
+                .toList();
+        PeerBranch.Content content = (unkeptContents.isEmpty() ? branch.listContents() : unkeptContents).getFirst();
+        String backupId = content.deriveBackupId();
         String peerRegion = context.getRegions().peerRegion();
-        Instant snapshotTime = Instant.ofEpochMilli(
-                requireNonNull(branch.findSnapshot()).snapshot().timeMillis());
+        Instant snapshotTime = Instant.ofEpochMilli(content.newest().snapshot().timeMillis());
         String message = "backup %s holds the disks of %s as of %s; later writes are missing"
-                .formatted(backupId, peerRegion, snapshotTime);
+                        .formatted(backupId, peerRegion, snapshotTime)
+                + (branch.listFormerBranches().contains(content)
+                        ? ". It is from an earlier split, which was resolved, and has nothing of the present one"
+                        : "")
+                + (unkeptContents.size() > 1
+                        ? ". Repeat the command with a new request ID to keep the branch of an earlier split too"
+                        : "");
         run.finish(
                 new CommandResult(
                         Outcome.DONE,

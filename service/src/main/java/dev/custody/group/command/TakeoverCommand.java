@@ -105,7 +105,7 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
                     ? "the disks, including all that {peer} wrote to them during the split"
                     : "the disks";
             template +=
-                    ". The later writes of {local} are in backup %1$s. Restoring it replaces %2$s, and keeps them as another backup: custody backup restore %1$s --in-place"
+                    ". The later writes of {local} are in backup %1$s. Restoring it replaces %2$s, and keeps them as another backup: custody backup restore %1$s --in-place --region {local}"
                             .formatted(backupId, replacedContent);
         }
         return new CommandResult(Outcome.DONE, null, context.getRules().formatMessage(template), epoch, null, backupId);

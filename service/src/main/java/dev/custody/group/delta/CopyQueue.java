@@ -24,11 +24,14 @@ import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.link.Precedence;
+import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.LostRange;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +77,9 @@ public final class CopyQueue {
         boolean isInProgress = state.getCopies().listOutgoing(backupId).stream()
                 .anyMatch(copy -> !copy.isAutomatic()
                         || (copy.equals(findCurrentCopy()) && !isAutomaticCopyRefused)
+                        || !Collections.disjoint(
+                                copy.history().listSnapshotIds(),
+                                context.getPeerBackupUsage().formerBranchIds())
                         || (peer != null && copy.history().findSnapshot(peer.branchSnapshotId()) != null));
         return isInProgress
                 ? context.getRules()
@@ -125,7 +131,7 @@ public final class CopyQueue {
         return new CopyOffer(
                 copy.copyId(),
                 copy.baseSnapshotId(),
-                backup.label(),
+                backup.label().withChangeList(judgeChangeList(copy, backup)),
                 backup.layout(),
                 copy.history().listSnapshotIds(),
                 copy.history().reseeded(),
@@ -171,6 +177,24 @@ public final class CopyQueue {
 
     public void closeTransfer() {
         slot.closeTransfer();
+    }
+
+    /**
+     * Returns what the receiver can list by comparing its copy with the base. A base that descends from the backup, as
+     * after its restore, shares the backup's own writes. A backup without a fork lists all its data in either region.
+     */
+    private Backup.ChangeList judgeChangeList(BackupCopies.Outgoing copy, StoredBackup backup) {
+        Backup.ChangeList own =
+                backup.label().resolveChangeList(context.getRegions().localRegion());
+        long forkLayerId = backup.withValidComparison().forkLayerId();
+        if (forkLayerId == Layers.EMPTY) {
+            return own == Backup.ChangeList.EXACT ? own : Backup.ChangeList.WHOLE_DISKS;
+        }
+        return backup.label().replacedBy() == null
+                        && copy.baseLayerId() != Layers.EMPTY
+                        && context.getLayers().includesChanges(copy.baseLayerId(), forkLayerId, backup.layerId())
+                ? Backup.ChangeList.SUPERSET
+                : Backup.ChangeList.WHOLE_DISKS;
     }
 
     private void sendBackup(BackupCopies.Outgoing copy, long startAddress, String peerNode) {

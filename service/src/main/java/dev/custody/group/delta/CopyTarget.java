@@ -27,6 +27,7 @@ import dev.custody.model.LostRange;
 import dev.custody.storage.Layers;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +71,10 @@ final class CopyTarget implements ChunkReceiver.Target {
         }
         StoredBackup stored = context.getCommitted().findBackup(offer.label().id());
         if (stored != null) {
-            boolean isSettled = !lacksHoldChange(context.getCommitted(), offer)
-                    && findUnpinnedRestore(context.getCommitted(), offer) == null;
+            boolean isSettled =
+                    listReplacedBranches(context.getCommitted(), offer).isEmpty()
+                            && !lacksHoldChange(context.getCommitted(), offer)
+                            && findUnpinnedRestore(context.getCommitted(), offer) == null;
             return isSettled
                     ? new CopyProgress(
                             offer.copyId(), State.COMPLETE, 0, stored.label().lostRanges(), offerLogIndex)
@@ -181,6 +184,8 @@ final class CopyTarget implements ChunkReceiver.Target {
     /** Logs what a complete copy needs before its sender may end it. */
     private void settleCopy(CopyOffer current) {
         String backupId = current.label().id();
+        listReplacedBranches(context.getProposed(), current)
+                .forEach(snapshotId -> context.propose(new GroupCommand.DiscardFormerBranch(snapshotId)));
         if (lacksHoldChange(context.getProposed(), current)) {
             context.propose(new GroupCommand.InheritHold(
                     backupId, current.label().held(), context.getLoop().getWallClockMillis()));
@@ -196,6 +201,13 @@ final class CopyTarget implements ChunkReceiver.Target {
         BackupCopies.Arrival arrival =
                 state.getCopies().findArrival(current.label().id());
         return arrival != null && (current.automatic() || arrival.copyId().equals(current.copyId()));
+    }
+
+    private static List<UUID> listReplacedBranches(GroupState state, CopyOffer current) {
+        return state.getBranch().listFormerBranches().stream()
+                .map(PeerBranch.Content::getSnapshotId)
+                .filter(current.historyIds()::contains)
+                .toList();
     }
 
     private static boolean lacksHoldChange(GroupState state, CopyOffer current) {
@@ -228,11 +240,12 @@ final class CopyTarget implements ChunkReceiver.Target {
         if (new StateLimits(context).checkIncomingCopy(current.layout().spec()) != null) {
             return State.LIMIT_EXCEEDED;
         }
+        Backup label = hasFork ? current.label().withChangeList(Backup.ChangeList.EXACT) : current.label();
         context.propose(
                 new GroupCommand.BeginIncomingCopy(
                         current.copyId(),
                         base.layerId(),
-                        current.label(),
+                        label,
                         current.layout(),
                         context.getLoop().getWallClockMillis(),
                         hasFork ? oldest.layerId() : null,

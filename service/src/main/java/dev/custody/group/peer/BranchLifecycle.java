@@ -4,9 +4,11 @@ import dev.custody.custody.PeerRecord;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.StateLimits;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.PeerBranch;
+import dev.custody.mirror.CopyOffer;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.PeerReport;
@@ -34,8 +36,11 @@ final class BranchLifecycle {
     }
 
     /** Call it before the report is answered. The survivor then pins the fork before the loser can seal. */
-    void handleReport() {
+    void handleReport(PeerReport report) {
         Retained fork = findSplitFork();
+        if (fork != null && belongsToResolvedSplit(report)) {
+            context.propose(new GroupCommand.RetireBranch());
+        }
         if (fork != null && getBranch().getFork() == null) {
             context.propose(new GroupCommand.OpenBranch(fork.snapshot().id()));
         }
@@ -53,7 +58,9 @@ final class BranchLifecycle {
     /** The last report only prompts a query. The fresh answer decides. */
     void advance(@Nullable PeerReport report) {
         PeerBranch branch = getBranch();
-        if (branch.getFork() == null && branch.getLatestDelta() == null) {
+        if (branch.getFork() == null
+                && branch.getLatestDelta() == null
+                && branch.listFormerBranches().isEmpty()) {
             return;
         }
         if (branch.findStaging() != null && !branch.awaitsAdoption() && isSpaceShort()) {
@@ -63,7 +70,10 @@ final class BranchLifecycle {
             return;
         }
         Position position = getPosition();
-        boolean isWorthJudging = position.equals(positionAtReport) || !isMirroringSplit() || isSpaceShort();
+        boolean isWorthJudging = position.equals(positionAtReport)
+                || !isMirroringSplit()
+                || isSpaceShort()
+                || decideFormerClosure(report) != null;
         if (isWorthJudging && decideChange(report) != null) {
             isQueryPending = true;
             channel.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, answer -> handleAnswer(position, answer));
@@ -89,6 +99,7 @@ final class BranchLifecycle {
         GroupCommand closure = branch.getFork() == null
                 ? null
                 : decideClosure(branch.isListedIn(peer.snapshotIds()), branch.isListedIn(sealedIds));
+        closure = closure != null ? closure : decideFormerClosure(report);
         if (closure != null) {
             return closure;
         }
@@ -103,16 +114,53 @@ final class BranchLifecycle {
 
     /** {@code isLive} and {@code isSealed} say in which history the peer retains the branch's newest snapshot. */
     private @Nullable GroupCommand decideClosure(boolean isLive, boolean isSealed) {
-        String backupId = getBranch().deriveBackupId();
-        if (backupId != null && !isLive && !isSealed) {
-            return new GroupCommand.KeepBranch(
-                    null,
-                    backupId,
-                    context.getRegions().peerRegion(),
-                    context.getLoop().getWallClockMillis());
+        PeerBranch.Content content = getBranch().findContent();
+        if (content != null && !isLive && !isSealed) {
+            return createKeepCommand(content);
         }
-        boolean isNeeded = isSpaceShort() ? isMirroringSplit() && backupId == null : isMirroringSplit() || isSealed;
+        boolean isNeeded = isSpaceShort() ? isMirroringSplit() && content == null : isMirroringSplit() || isSealed;
         return isNeeded ? null : new GroupCommand.DiscardBranch();
+    }
+
+    /** The rules are those of the open branch. */
+    private @Nullable GroupCommand decideFormerClosure(PeerReport report) {
+        for (PeerBranch.Content former : getBranch().listFormerBranches()) {
+            UUID snapshotId = former.getSnapshotId();
+            boolean isSealed = report.branch().sealedSnapshotIds().contains(snapshotId);
+            if (!isSealed && !report.record().snapshotIds().contains(snapshotId)) {
+                return createKeepCommand(former);
+            }
+            if (!isSealed || isSpaceShort()) {
+                return new GroupCommand.DiscardFormerBranch(snapshotId);
+            }
+        }
+        return null;
+    }
+
+    private GroupCommand createKeepCommand(PeerBranch.Content content) {
+        return new GroupCommand.KeepBranch(
+                null,
+                content.deriveBackupId(),
+                context.getRegions().peerRegion(),
+                context.getLoop().getWallClockMillis());
+    }
+
+    /** Returns whether the open branch only awaits the second copy of an earlier stand-down. */
+    private boolean belongsToResolvedSplit(PeerReport report) {
+        PeerBranch branch = getBranch();
+        return context.getProposed().getCustody().demotion() == null
+                && (branch.belongsToBackup()
+                        || (branch.isListedIn(report.branch().sealedSnapshotIds())
+                                && !branch.isListedIn(report.record().snapshotIds())
+                                && !canCopyBegin(report.branch().offer())));
+    }
+
+    /** A copy that begins from the open branch sends only what that lacks. The branch is retired at the next report. */
+    private boolean canCopyBegin(@Nullable CopyOffer offer) {
+        return offer != null
+                && getBranch().isListedIn(offer.historyIds())
+                && getBranch().findStaging() == null
+                && new StateLimits(context).checkIncomingCopy(offer.layout().spec()) == null;
     }
 
     private boolean isMirroringSplit() {

@@ -431,7 +431,7 @@ public final class GroupMirror {
         if (isRolledBack) {
             forkCheck.handleCurrentRecord(record);
         }
-        branch.handleReport();
+        branch.handleReport(report);
         receiver.handleReport(report);
     }
 }

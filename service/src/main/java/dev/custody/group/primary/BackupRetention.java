@@ -5,6 +5,7 @@ import dev.custody.group.state.BackupCopies;
 import dev.custody.group.state.BackupTable;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.PeerBranch;
 import dev.custody.group.state.RequestTable;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.BackupUsage;
@@ -103,7 +104,10 @@ public record BackupRetention(PrimaryContext context) {
                                         .map(BackupTable.Pin::backupId),
                                 backups.listClones().stream().map(BackupTable.Clone::backupId))
                         .toList(),
-                List.copyOf(context.getAllCopiesDeletionIds()));
+                List.copyOf(context.getAllCopiesDeletionIds()),
+                context.getCommitted().getBranch().listFormerBranches().stream()
+                        .map(PeerBranch.Content::getSnapshotId)
+                        .toList());
     }
 
     private boolean isInEffect(BackupTable.Pin pin) {

@@ -149,7 +149,7 @@ public record ChangeRules(PrimaryContext context) {
     }
 
     public @Nullable Refusal checkBranchBackup() {
-        return context.getProposed().getBranch().findSnapshot() != null
+        return !context.getProposed().getBranch().listContents().isEmpty()
                 ? new StateLimits(context).checkStandDown()
                 : refuse(
                         RefusalReason.NO_COMPLETE_SNAPSHOT,

@@ -103,6 +103,8 @@ public record AuditedChange(
                     GroupCommand.StageBranchChunk _,
                     GroupCommand.DiscardBranchStaging _,
                     GroupCommand.DiscardBranch _,
+                    GroupCommand.RetireBranch _,
+                    GroupCommand.DiscardFormerBranch _,
                     GroupCommand.BeginClone _,
                     GroupCommand.EndClone _,
                     GroupCommand.FillGap _,

@@ -210,12 +210,16 @@ public final class BackupCopies {
     }
 
     /**
-     * The base stands in for a fork that this region no longer retains. The base of a replaced or deleted state may
-     * be a snapshot of that state, so the changes of such a copy are all its data.
+     * The base stands in for a fork that this region no longer retains, if the sender found that it hides no change.
+     * Labels of earlier releases lack that finding, and only their replaced or deleted states do without the base.
      */
     private void beginIncoming(long logIndex, GroupCommand.BeginIncomingCopy begin) {
         Backup label = begin.label().withLostRanges(List.of());
-        boolean listsAllData = label.replacedBy() != null || label.cause() == Backup.Cause.DELETE_GROUP;
+        boolean listsAllData = label.replacedBy() != null
+                || label.cause() == Backup.Cause.DELETE_GROUP
+                || (begin.forkLayerId() == null
+                        && label.changeList() != null
+                        && label.changeList() != Backup.ChangeList.SUPERSET);
         long forkLayerId = Objects.requireNonNullElse(begin.forkLayerId(), begin.baseLayerId());
         var backup = new StoredBackup(label, begin.layout(), logIndex, listsAllData ? Layers.EMPTY : forkLayerId);
         incoming = new Incoming(begin.copyId(), backup, 0, begin.timeMillis(), begin.automatic());

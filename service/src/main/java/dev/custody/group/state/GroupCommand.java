@@ -323,6 +323,13 @@ public sealed interface GroupCommand {
     record DiscardBranchStaging(
             @Stored("forgetsLatestDelta") boolean forgetsLatestDelta) implements BranchCommand {}
 
+    /** Closes the branch of a resolved split, and keeps its content as a former branch. */
+    @Stored("RetireBranch")
+    record RetireBranch() implements BranchCommand {}
+
+    @Stored("DiscardFormerBranch")
+    record DiscardFormerBranch(@Stored("snapshotId") UUID snapshotId) implements BranchCommand {}
+
     @Stored("DiscardBranch")
     record DiscardBranch() implements BranchCommand {}
 

@@ -12,9 +12,11 @@ import dev.custody.mirror.SnapshotChain.Staging;
 import dev.custody.model.Names;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,25 @@ import org.jspecify.annotations.Nullable;
  * it to the live history. It is part of {@link GroupState}.
  */
 public final class PeerBranch {
+    /** The newest complete snapshot of a branch, and the fork that it descends from. */
+    public record Content(
+            @Stored("fork") Retained fork, @Stored("newest") Retained newest) {
+        public UUID getSnapshotId() {
+            return newest.snapshot().id();
+        }
+
+        /** Returns the ID of the backup that would keep it, which depends on the snapshot alone. */
+        public String deriveBackupId() {
+            Snapshot snapshot = newest.snapshot();
+            return Names.formatBackupId(requireNonNull(snapshot.layout()).spec().name(), snapshot.epoch(), (int)
+                    snapshot.id().getLeastSignificantBits());
+        }
+    }
+
+    /** The branches of earlier splits, newest first. Each stays until the copy of its source's backup replaces it. */
+    @Stored("formerBranches")
+    private final List<Content> formerBranches = new ArrayList<>();
+
     /** Like {@link #history}, null unless a branch is open. */
     @Stored("fork")
     private @Nullable Retained fork;
@@ -111,18 +132,27 @@ public final class PeerBranch {
         return ChangeSize.estimateChanges(layers, fork.layerId(), layerId).dataBytes();
     }
 
-    /** Returns the ID of the backup that would keep {@link #findSnapshot}. It depends on that snapshot alone. */
-    public @Nullable String deriveBackupId() {
-        Retained retained = findSnapshot();
-        if (retained == null) {
-            return null;
-        }
-        Snapshot snapshot = retained.snapshot();
-        return Names.formatBackupId(requireNonNull(snapshot.layout()).spec().name(), snapshot.epoch(), (int)
-                snapshot.id().getLeastSignificantBits());
+    /** Returns null unless the open branch has a complete snapshot after its fork. */
+    public @Nullable Content findContent() {
+        Retained newest = findSnapshot();
+        return newest == null ? null : new Content(requireNonNull(fork), newest);
+    }
+
+    public List<Content> listFormerBranches() {
+        return List.copyOf(formerBranches);
+    }
+
+    /** Lists the open branch's content, if any, and then that of the former branches. */
+    public List<Content> listContents() {
+        return Stream.concat(Stream.ofNullable(findContent()), formerBranches.stream())
+                .toList();
     }
 
     void collectLayerIds(Set<Long> layerIds) {
+        for (Content former : formerBranches) {
+            layerIds.add(former.fork().layerId());
+            layerIds.add(former.newest().layerId());
+        }
         if (fork != null && history != null) {
             layerIds.add(fork.layerId());
             history.collectLayerIds(layerIds);
@@ -142,6 +172,15 @@ public final class PeerBranch {
                 latestDelta = forgetsLatestDelta ? null : latestDelta;
             }
             case GroupCommand.DiscardBranch _ -> close();
+            case GroupCommand.RetireBranch _ -> {
+                Content content = findContent();
+                if (content != null) {
+                    formerBranches.addFirst(content);
+                }
+                close();
+            }
+            case GroupCommand.DiscardFormerBranch(UUID snapshotId) ->
+                formerBranches.removeIf(former -> former.getSnapshotId().equals(snapshotId));
             case GroupCommand.KeepBranch keep -> keepAsBackup(keep, state);
         }
     }
@@ -183,14 +222,17 @@ public final class PeerBranch {
     }
 
     private void keepAsBackup(GroupCommand.KeepBranch keep, GroupState state) {
+        Content content = listContents().stream()
+                .filter(candidate -> candidate.deriveBackupId().equals(keep.backupId()))
+                .findFirst()
+                .orElseThrow();
         if (state.findBackup(keep.backupId()) == null) {
-            state.getBackups()
-                    .addBackup(StoredBackup.captureBranch(requireNonNull(fork), requireNonNull(findSnapshot()), keep));
+            state.getBackups().addBackup(StoredBackup.captureBranch(content.fork(), content.newest(), keep));
         }
-        if (keep.request() == null) {
-            close();
-        } else {
+        if (keep.request() != null) {
             state.getRequests().putEntry(keep.request());
+        } else if (!formerBranches.remove(content)) {
+            close();
         }
     }
 

@@ -57,7 +57,8 @@ public record StoredBackup(
                 order.replacedBy(),
                 List.of(),
                 hasSpec(fork, layout.spec()),
-                null);
+                null,
+                Backup.ChangeList.EXACT);
         return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId());
     }
 
@@ -108,7 +109,8 @@ public record StoredBackup(
                 null,
                 List.of(),
                 hasSpec(fork, layout.spec()),
-                null);
+                null,
+                Backup.ChangeList.EXACT);
         return new StoredBackup(label, layout, newest.layerId(), fork.layerId());
     }
 

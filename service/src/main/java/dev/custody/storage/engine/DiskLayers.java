@@ -188,6 +188,11 @@ final class DiskLayers implements Layers {
     }
 
     @Override
+    public boolean includesChanges(long baseLayerId, long forkLayerId, long layerId) {
+        return tree.includesChanges(baseLayerId, forkLayerId, layerId);
+    }
+
+    @Override
     public ChangeEstimate estimateChanges(long baseLayerId, long layerId) {
         ChangeEstimate estimate = BlockSource.estimateMerge(tree.listSources(baseLayerId, layerId));
         long dataBlockCount = estimate.dataBlockCount();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.storage.Layers;
 import dev.custody.storage.ReplicaHeader.LayerLink;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
@@ -104,6 +105,16 @@ public final class LayerTree {
         return baseLayerId == Layers.EMPTY
                 ? sources.listContent(getLayer(layerId))
                 : sources.listChanges(getLayer(baseLayerId), getLayer(layerId));
+    }
+
+    /** Returns whether the fork is an ancestor of the layer, and the base descends from no layer between them. */
+    public boolean includesChanges(long baseLayerId, long forkLayerId, long layerId) {
+        List<Layer> path = getLayer(layerId).listPath();
+        int forkIndex = path.indexOf(getLayer(forkLayerId));
+        return forkIndex >= 0
+                && Collections.disjoint(
+                        path.subList(forkIndex + 1, path.size()),
+                        getLayer(baseLayerId).listPath());
     }
 
     /** Returns the runs of each layer, the root first. */

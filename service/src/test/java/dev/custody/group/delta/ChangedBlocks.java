@@ -74,6 +74,11 @@ final class ChangedBlocks implements Layers {
     }
 
     @Override
+    public boolean includesChanges(long baseLayerId, long forkLayerId, long layerId) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public ChangeEstimate estimateChanges(long baseLayerId, long layerId) {
         return new ChangeEstimate(blockCount, blockCount, 1);
     }

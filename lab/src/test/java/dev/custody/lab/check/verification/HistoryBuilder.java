@@ -228,7 +228,8 @@ final class HistoryBuilder {
                 null,
                 List.of(),
                 false,
-                Map.of());
+                Map.of(),
+                Backup.ChangeList.EXACT);
     }
 
     void failConnection(String region, String gateway) {
