@@ -13,6 +13,8 @@ import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Phase phase;
     private boolean inputEnded;
     private boolean closedByClient;
+
+    /** Completes when no more requests or replies can pass. The socket may stay open for a while. */
+    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
     ClientConnection(Channel channel) {
         this.channel = channel;
@@ -44,9 +49,26 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return channel;
     }
 
-    /** Returns whether the client ended the connection before this node did. Otherwise it may be about to reconnect. */
-    boolean isClosedByClient() {
-        return closedByClient;
+    /** {@code listener} learns whether the client ended the connection before this node did. If not, it may reconnect. */
+    void addEndListener(Consumer<Boolean> listener) {
+        ended.thenAccept(listener);
+    }
+
+    /** Returns false if the connection has already ended. */
+    boolean recordEnd() {
+        return ended.complete(closedByClient);
+    }
+
+    /** Call it once the last reply has been written to the socket. */
+    void closeAfterReplies() {
+        if (!recordEnd()) {
+            return;
+        }
+        if (inputEnded) {
+            channel.close();
+        } else {
+            LingeringClose.closeChannel(channel);
+        }
     }
 
     void recordClientClose() {
@@ -90,7 +112,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         if (inputEnded && step == Phase.Step.NEED_INPUT) {
             channel.close();
         }
-        channel.config().setAutoRead(step == Phase.Step.NEED_INPUT);
+        channel.config().setAutoRead(step == Phase.Step.NEED_INPUT || ended.isDone());
     }
 
     @Override

@@ -274,14 +274,9 @@ final class Negotiation implements Phase {
             sendAnswer(answer);
             return;
         }
-        channel.closeFuture()
-                .addListener(_ -> shard.loop().execute(() -> {
-                    if (connection.isClosedByClient()) {
-                        handle.closeHandle();
-                    } else {
-                        handle.abortHandle();
-                    }
-                }));
+        connection.addEndListener(
+                isClosedByClient -> shard.loop().execute(isClosedByClient ? handle::closeHandle : handle::abortHandle));
+        channel.closeFuture().addListener(_ -> shard.loop().execute(connection::recordEnd));
         shard.loop().adoptChannel(channel, () -> {
             channel.writeAndFlush(answer);
             new Transmission(connection, shard, handle, features).startPhase();

@@ -7,6 +7,7 @@ import dev.custody.runtime.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundBuffer;
 import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ final class Transmission implements Phase, MemoryBudget.Client {
     private static final Logger LOG = LoggerFactory.getLogger(Transmission.class);
     private static final Duration CLIENT_CLOSE_TIMEOUT = Duration.ofSeconds(1);
     private static final byte[] NO_PAYLOAD = new byte[0];
+
+    /** Changes whenever the socket takes part of a reply. */
+    private record OutputPosition(long queuedBytes, long sentBytesOfFirstBuffer) {}
 
     private final ClientConnection connection;
     private final Channel channel;
@@ -44,6 +48,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
     private long progressCount;
 
     private long progressCountAtStallCheck;
+    private @Nullable OutputPosition outputPositionAtStallCheck;
 
     /** No more requests are read, and the connection closes once those in progress have been answered. */
     private boolean draining;
@@ -106,11 +111,22 @@ final class Transmission implements Phase, MemoryBudget.Client {
 
     @Override
     public void closeIfStalled() {
-        if (progressCount == progressCountAtStallCheck && (incompleteWrite != null || unsentReplyCount > 0)) {
+        OutputPosition position = readOutputPosition();
+        if (progressCount == progressCountAtStallCheck
+                && position.equals(outputPositionAtStallCheck)
+                && (incompleteWrite != null || unsentReplyCount > 0)) {
             LOG.warn("closing the stalled NBD connection from {}: others need its memory", channel.remoteAddress());
             channel.close();
         }
         progressCountAtStallCheck = progressCount;
+        outputPositionAtStallCheck = position;
+    }
+
+    private OutputPosition readOutputPosition() {
+        ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
+        return output == null
+                ? new OutputPosition(0, 0)
+                : new OutputPosition(output.totalPendingWriteBytes(), output.currentProgress());
     }
 
     private Step parseHeader(ByteBuf input) {
@@ -222,8 +238,8 @@ final class Transmission implements Phase, MemoryBudget.Client {
     }
 
     private void closeIfDrained() {
-        if (activeRequestCount == 0) {
-            channel.close();
+        if (activeRequestCount == 0 && channel.isOpen()) {
+            connection.closeAfterReplies();
         }
     }
 }

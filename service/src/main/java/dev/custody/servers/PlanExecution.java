@@ -44,6 +44,7 @@ final class PlanExecution {
     private final List<Consumer<StopResult>> stopCallbacks = new ArrayList<>();
     private final OwnerLog ownerLog;
     private final DiskAssigner diskAssigner;
+    private final OwnerTable initialOwnerTable;
     private OwnerTable ownerTable;
     private int stageIndex;
 
@@ -60,6 +61,7 @@ final class PlanExecution {
         this.plan = plan;
         this.ownerLog = ownerLog;
         ownerTable = ownerLog.getOwnerTable();
+        initialOwnerTable = ownerTable;
         diskAssigner = new DiskAssigner(plan.servers(), ownerLog, sessions);
         List<Integer> bootOrders = plan.servers().stream()
                 .map(ServerSpec::bootOrder)
@@ -215,9 +217,13 @@ final class PlanExecution {
                 null);
     }
 
+    /** A server that still runs on its former host stops there in the stage of its boot order. */
     private List<ServerSpec> listServersOnHost(String host) {
+        Set<String> loggedNames = plan.goal() == Goal.STOPPED
+                ? initialOwnerTable.getInstanceIds(host).keySet()
+                : Set.of();
         return plan.servers().stream()
-                .filter(server -> getHost(server).equals(host))
+                .filter(server -> getHost(server).equals(host) || loggedNames.contains(server.name()))
                 .toList();
     }
 

@@ -151,6 +151,24 @@ final class MemoryBudgetTest {
         assertThat(budget.tryReserve(clients.get(1), MIB)).isTrue();
     }
 
+    @Test
+    void keepsAClientThatReadsOneReplyForSeveralTimeouts() throws IOException, InterruptedException {
+        try (var server = new TestServer(Duration.ofSeconds(3))) {
+            byte[] request = RawClient.encodeRequest(Protocol.CMD_READ, 0, 0, Blocks.MAX_REQUEST_BYTES);
+            RawClient slow = server.attachClient(EXPORT_NAME, false);
+            slow.sendBytes(request);
+            assertThat(slow.readSimpleReply()).isZero();
+            server.attachClient(EXPORT_NAME, false).sendBytes(request);
+
+            for (int index = 0; index < Blocks.MAX_REQUEST_BYTES / MIB; index++) {
+                assertThat(slow.input.readNBytes((int) MIB).length)
+                        .as("index=%d", index)
+                        .isEqualTo(MIB);
+                Thread.sleep(350);
+            }
+        }
+    }
+
     /** Returns how many requests of 1 MiB the client may start. */
     private int fillQueue(RecordingClient client) {
         int requestCount = 0;

@@ -250,4 +250,21 @@ final class TransmissionTest {
 
         await().during(Duration.ofMillis(200)).until(() -> server.group.countUnguardedWriters() == 1);
     }
+
+    @Test
+    void deliversRepliesAlthoughInputFollowsDisconnect() throws IOException {
+        RawClient client = server.attachClient(EXPORT_NAME, false);
+        server.setStalled(true);
+        client.sendBytes(
+                encodeRequest(Protocol.CMD_READ, 0, 0, Blocks.MAX_REQUEST_BYTES),
+                encodeRequest(Protocol.CMD_DISC, 0, 0, 0));
+        await().until(() -> server.countStalledCalls() == 1);
+
+        client.sendBytes(new byte[Request.HEADER_BYTES]);
+        server.setStalled(false);
+
+        assertThat(client.readSimpleReply()).isZero();
+        client.input.skipNBytes(Blocks.MAX_REQUEST_BYTES);
+        assertThat(client.input.read()).isEqualTo(-1);
+    }
 }

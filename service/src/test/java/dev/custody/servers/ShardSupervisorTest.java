@@ -381,6 +381,22 @@ class ShardSupervisorTest {
         assertThat(stopResults).containsExactly(List.of());
     }
 
+    @Test
+    void stopsMovedServerOnItsFormerHostInBootOrderUnderNewPrimary() {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB, APP));
+        supervisors.get("a").withdrawPlan(GROUP_ID);
+        drivers.get("c").serversIgnoringStop.add("app");
+        drivers.get("b").serversIgnoringStop.add("db");
+
+        submitPlan("c", 2, 1, Goal.STOPPED, List.of(createServer("db", 1, "a", FakeDriver.NAME), APP));
+        scheduler.runUntil("app has stopped", () -> events.contains("kill app"), SETTLE_DURATION);
+        scheduler.runFor(FakeDriver.STOP_GRACE.dividedBy(2));
+        assertThat(events).doesNotContain("kill db");
+        scheduler.runUntil("the stop has ended", () -> !stopResults.isEmpty(), SETTLE_DURATION);
+
+        assertThat(events).endsWith("kill app", "kill db");
+    }
+
     private void startRegion(long seed) {
         scheduler = new Scheduler(seed);
         fabric = new NetworkFabric(scheduler);

@@ -45,6 +45,7 @@ final class BackupFixture {
         ModelDisk loser = new ModelDisk(north, GROUP_NAME, null, new byte[DISK_BYTES]);
         loser.writeDenseRange(0, LOSER_BYTES);
         backupContent = loser.copyContent();
+        loser.close();
         survivor = new ModelDisk(south, GROUP_NAME, null, new byte[DISK_BYTES]);
         survivor.writeDenseRange(LOSER_BYTES, SURVIVOR_BYTES);
         pair.link.healPartitions();

@@ -10,6 +10,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
+import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.servers.DirectiveVersion;
 import dev.custody.servers.ServerInstance;
@@ -103,6 +104,48 @@ class ServerStopTest {
 
         assertThat(droppedCount.get()).isGreaterThan(20);
         assertThat(host.listAllAppenders()).hasSize(appenderCount);
+    }
+
+    @Test
+    void abortedFailoverSignalsNoFurtherServerAndListsTheStoppingOne() {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        Map<String, String> hostsByRegion = Map.of("north", hostNode.getName());
+        List<ServerSpec> servers = List.of(
+                new ServerSpec("db", 1, SimulatedHost.DRIVER_NAME, Map.of(), hostsByRegion, spec.listDisks()),
+                new ServerSpec("app", 2, SimulatedHost.DRIVER_NAME, Map.of(), hostsByRegion, List.of()));
+        north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, servers, null), false));
+        var status = pair.awaitStatus(north, current -> current.runningServers().size() == 2);
+        ServerInstance database = host.listAdoptedInstances().getFirst();
+        host.ignoresStop = true;
+        north.operator().submitJob(JobAction.FAILOVER, false, status);
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        String requestId = north.operator().listJobs().getLast().definition().requestId();
+        north.awaitReply(
+                GROUP_NAME,
+                new GroupRequest.AbortAttempt(
+                        requestId, JobAction.FAILOVER, 1, status.requestRecordCount(), JobTarget.NONE));
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(north.awaitStatus(GROUP_NAME).serversNotRunning())
+                .map(ServerCondition::name)
+                .contains("app");
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(host.listAdoptedInstances()).hasSize(2).contains(database);
+    }
+
+    @Test
+    void releaseOutlastsAStopGraceOfElevenMinutes() {
+        startServer();
+        host.ignoresStop = true;
+        host.stopGrace = Duration.ofMinutes(11);
+        host.listLiveAppenders().forEach(RecordAppender::stopAppending);
+
+        north.operator().submitJob(JobAction.RELEASE, false, north.awaitStatus(GROUP_NAME));
+        pair.scheduler.runFor(host.stopGrace);
+        north.awaitJobs();
+
+        assertThat(north.operator().getLatestResult().outcome()).isEqualTo(Outcome.DONE);
     }
 
     private void startServer() {

@@ -20,6 +20,7 @@ final class SimulatedHost implements ServerDriver {
     private static final Duration STOP_GRACE = Duration.ofSeconds(4);
 
     boolean ignoresStop;
+    Duration stopGrace = STOP_GRACE;
     private final Scheduler scheduler;
     private final SimulatedNode node;
     private final Map<ServerInstance, List<RecordAppender>> instances = new LinkedHashMap<>();
@@ -72,7 +73,7 @@ final class SimulatedHost implements ServerDriver {
 
     @Override
     public Duration getStopGrace(String driverName) {
-        return STOP_GRACE;
+        return stopGrace;
     }
 
     @Override

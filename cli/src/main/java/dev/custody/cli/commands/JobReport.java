@@ -14,6 +14,7 @@ import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.JobWaiter;
 import dev.custody.model.Outcome;
 import dev.custody.model.Reprotection;
+import dev.custody.model.ServerStopText;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -98,7 +99,19 @@ record JobReport(JobView job) {
     }
 
     String formatOutcomes() {
-        return createOutcomeReport().formatProblems() + formatSummary();
+        return formatServerWarnings() + createOutcomeReport().formatProblems() + formatSummary();
+    }
+
+    /** The table of done groups shows only its first rows, and no message of a stand-down. */
+    private String formatServerWarnings() {
+        var text = new StringBuilder();
+        for (JobView.Result result : listDoneResults()) {
+            String clauses = ServerStopText.findClauses(result.message());
+            if (clauses != null) {
+                text.append("Warning: %s: %s%n".formatted(result.group(), clauses));
+            }
+        }
+        return text.toString();
     }
 
     private String formatDowntime() {

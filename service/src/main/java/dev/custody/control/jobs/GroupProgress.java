@@ -52,7 +52,9 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
     GroupProgress applyCompletion(CommandResult answer) {
         checkOutcome(Outcome.RUNNING);
         CommandResult merged = cancelRequested && answer.outcome() == Outcome.INTERRUPTED
-                ? replaceOutcome(Outcome.CANCELLED, "cancelled before its point of no return; nothing was changed")
+                ? replaceOutcome(
+                        Outcome.CANCELLED,
+                        "cancelled before its point of no return; nothing was changed, except that servers which had begun to stop restart")
                 : new CommandResult(
                         answer.outcome(),
                         answer.reason(),

@@ -42,8 +42,13 @@ final class JobRunner {
     /** A dispatched group keeps its slot while it stops its servers, and loses it only if it seems stuck. */
     private static final long RUNNING_SLOT_MILLIS = 60_000;
 
-    /** A command that times out is aborted, so this exceeds the time that a release takes to stop its servers. */
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+
+    /**
+     * No limit bounds the time that servers take to stop. A command is resent to each new primary, which ends an
+     * interrupted one, and an abort would need a primary too.
+     */
+    private static final Duration COMMAND_TIMEOUT = Duration.ofDays(3650);
 
     private static final Duration BATCH_DELAY = Duration.ofMillis(2);
 
@@ -298,7 +303,8 @@ final class JobRunner {
             String groupName, Task task, Phase phase, GroupRequest<R> request, Consumer<R> onReply) {
         task.cancelCall();
         task.phase = phase;
-        CompletableFuture<R> call = groupClient.call(Names.deriveGroupId(groupName), request, CALL_TIMEOUT);
+        CompletableFuture<R> call = groupClient.call(
+                Names.deriveGroupId(groupName), request, phase == Phase.COMMAND_SENT ? COMMAND_TIMEOUT : CALL_TIMEOUT);
         task.call = call;
         call.whenCompleteAsync(
                 (reply, failure) -> {

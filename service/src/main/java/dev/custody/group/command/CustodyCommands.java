@@ -92,7 +92,7 @@ public final class CustodyCommands {
         if (request.attempt().dryRun()) {
             logRelease.accept(StopResult.CLEAN);
         } else {
-            context.publish(() -> servers.stopServers(logRelease));
+            context.publish(() -> servers.stopServers(run, logRelease));
         }
     }
 

@@ -83,7 +83,7 @@ public final class FailoverSource {
 
     private void stopServers(AttemptRun run) {
         long startMillis = context.getLoop().getMonotonicMillis();
-        servers.stopServers(unstoppedServers -> {
+        servers.stopServers(run, unstoppedServers -> {
             // A refusal now restarts the servers, which is better than a release that the peer cannot follow.
             if (isOwner(run) && !run.refuseIfPresent(checkPeer(mirror.isPeerReachable()), null)) {
                 logRelease(run, unstoppedServers, context.getLoop().getMonotonicMillis() - startMillis);

@@ -301,7 +301,7 @@ public final class GroupChanges {
             change.accept(StopResult.CLEAN);
             return;
         }
-        context.publish(() -> servers.stopServers(unstoppedServers -> {
+        context.publish(() -> servers.stopServers(run, unstoppedServers -> {
             if (isAllowed(run, check)) {
                 change.accept(unstoppedServers);
             }

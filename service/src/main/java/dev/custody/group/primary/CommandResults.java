@@ -5,6 +5,7 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.NameLists;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.ServerStopText;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +48,13 @@ public final class CommandResults {
     }
 
     public static String describeUnstopped(StopResult result) {
-        return describeServers("; fenced but not stopped: ", result.unstoppedNames())
-                + describeServers("; killed after stop_grace, without any writes still cached: ", result.killedNames());
+        return describeServers(ServerStopText.UNSTOPPED_PREFIX, result.unstoppedNames())
+                + describeServers(ServerStopText.KILLED_PREFIX, result.killedNames());
     }
 
     private static String describeServers(String prefix, List<String> serverNames) {
-        return serverNames.isEmpty() ? "" : prefix + NameLists.abbreviateNames(serverNames, MAX_NAMED_SERVER_COUNT);
+        return serverNames.isEmpty()
+                ? ""
+                : "; " + prefix + NameLists.abbreviateNames(serverNames, MAX_NAMED_SERVER_COUNT);
     }
 }

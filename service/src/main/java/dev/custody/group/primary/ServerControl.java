@@ -18,11 +18,14 @@ public final class ServerControl {
 
     private record Order(Goal goal, long epoch, List<ServerSpec> servers, String homeNode) {}
 
+    /** {@code run} is null for a stop that cannot be aborted. */
+    private record StopRequest(@Nullable AttemptRun run, Consumer<StopResult> callback) {}
+
     private final PrimaryContext context;
     private final ServerSupervisor supervisor;
     private final long initialEpoch;
     private final long peerWaitEndMillis;
-    private final List<Consumer<StopResult>> stopCallbacks = new ArrayList<>();
+    private final List<StopRequest> stopRequests = new ArrayList<>();
     private @Nullable Order order;
     private long sequence;
 
@@ -40,6 +43,11 @@ public final class ServerControl {
 
     /** Stops the servers, including those that the spec no longer manages. If none can be running, it calls back at once. */
     public void stopServers(Consumer<StopResult> callback) {
+        stopServers(null, callback);
+    }
+
+    /** If {@code run} is closed meanwhile, it is answered in place of the callback, and the servers run again. */
+    public void stopServers(@Nullable AttemptRun run, Consumer<StopResult> callback) {
         List<ServerSpec> servers = listManagedServers();
         if (servers.isEmpty()
                 && context.getCommitted().getOwners().isEmpty()
@@ -47,8 +55,8 @@ public final class ServerControl {
             callback.accept(StopResult.CLEAN);
             return;
         }
-        stopCallbacks.add(callback);
-        if (stopCallbacks.size() == 1) {
+        stopRequests.add(new StopRequest(run, callback));
+        if (stopRequests.size() == 1) {
             issueOrder(new Order(Goal.STOPPED, 0, servers, context.getHomeNode()));
         }
     }
@@ -56,7 +64,8 @@ public final class ServerControl {
     /** A group without managed servers gets a plan too, which stops any server that a host announces. */
     public void advance(long nowMillis, boolean peerReachable) {
         List<ServerSpec> servers = listManagedServers();
-        if (!stopCallbacks.isEmpty()) {
+        stopRequests.removeIf(request -> request.run() != null && request.run().answerIfClosed());
+        if (!stopRequests.isEmpty()) {
             return;
         }
         RegionCustody committed = context.getCommitted().getCustody();
@@ -81,7 +90,7 @@ public final class ServerControl {
     public List<ServerCondition> listServersNotRunning() {
         List<ServerSpec> servers = listManagedServers();
         RegionCustody custody = context.getCommitted().getCustody();
-        if (servers.isEmpty() || !allowsServers(custody) || !stopCallbacks.isEmpty()) {
+        if (servers.isEmpty() || !allowsServers(custody) || !stopRequests.isEmpty()) {
             return List.of();
         }
         if (order == null
@@ -108,7 +117,7 @@ public final class ServerControl {
     }
 
     public void stop() {
-        stopCallbacks.clear();
+        stopRequests.clear();
         if (order != null) {
             supervisor.withdrawPlan(context.getGroupId());
         }
@@ -131,9 +140,9 @@ public final class ServerControl {
                 context.getHomeNode());
         supervisor.applyPlan(plan, new PrimaryOwnerLog(context, plan.epoch()), stopResult -> {
             if (plan.sequence() == sequence) {
-                List<Consumer<StopResult>> callbacks = List.copyOf(stopCallbacks);
-                stopCallbacks.clear();
-                callbacks.forEach(callback -> callback.accept(stopResult));
+                List<StopRequest> requests = List.copyOf(stopRequests);
+                stopRequests.clear();
+                requests.forEach(request -> request.callback().accept(stopResult));
             }
         });
     }

@@ -6,9 +6,11 @@ import dev.custody.servers.ServerDriver;
 import dev.custody.servers.ServerInstance;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +18,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +39,7 @@ public final class ProcessDriver implements ServerDriver {
     private final Map<String, ProcessDefinition> definitions;
     private final Map<UUID, ProcessRecord> records = new ConcurrentHashMap<>();
     private final List<ServerInstance> adoptedInstances = new ArrayList<>();
+    private final Map<String, Duration> adoptedStopGraces = new HashMap<>();
     private final ProcessScanner scanner = new ProcessScanner();
 
     /** Each instance's processes at the last scan. One may have nothing else that ties it to the instance once its parent exits. */
@@ -107,17 +111,27 @@ public final class ProcessDriver implements ServerDriver {
         return List.copyOf(adoptedInstances);
     }
 
-    /** An adopted server can be stopped even if its driver is no longer defined. */
+    /** An adopted server keeps its grace even if its driver is no longer defined. */
     @Override
     public Duration getStopGrace(String driverName) {
         ProcessDefinition definition = definitions.get(driverName);
-        return definition == null ? ProcessDefinition.Type.PROCESS.getDefaultStopGrace() : definition.stopGrace();
+        return definition == null
+                ? adoptedStopGraces.getOrDefault(driverName, ProcessDefinition.Type.QEMU.getDefaultStopGrace())
+                : definition.stopGrace();
     }
 
     @Override
     public void startInstance(ServerInstance instance, ServerSpec server) throws IOException {
         ProcessBuilder builder = createProcessBuilder(instance, server);
-        ProcessRecord record = store.createRecord(instance);
+        QemuMonitor monitor = hasQemuDefinition(instance) ? QemuMonitor.chooseSocket(instance) : null;
+        ProcessRecord record = store.createRecord(
+                instance,
+                new ProcessRecord.Driver(
+                        getStopGrace(instance.driverName()).toMillis(),
+                        monitor == null ? null : monitor.socket().toString()));
+        if (monitor != null) {
+            monitor.createDirectory();
+        }
         long pid = builder.start().pid();
         records.put(instance.instanceId(), record);
         try {
@@ -139,12 +153,13 @@ public final class ProcessDriver implements ServerDriver {
             return State.PAUSED;
         }
         if (leader != null) {
-            return isVirtualMachine(instance) ? inspectMachine(instance, leader) : State.RUNNING;
+            QemuMonitor monitor = findMonitor(record, leader);
+            return monitor == null ? State.RUNNING : inspectMachine(instance, monitor);
         }
         if (!listProcesses(instance).isEmpty()) {
             return State.EXITING;
         }
-        store.deleteRecord(instance);
+        deleteRecord(record);
         records.remove(instance.instanceId());
         knownProcesses.remove(instance.instanceId());
         powerSignalNanos.remove(instance.instanceId());
@@ -154,9 +169,10 @@ public final class ProcessDriver implements ServerDriver {
     @Override
     public void requestStop(ServerInstance instance) throws IOException {
         ProcessStatus leader = getRecord(instance).findLiveLeader();
-        if (leader != null && isVirtualMachine(instance)) {
+        QemuMonitor monitor = leader == null ? null : findMonitor(getRecord(instance), leader);
+        if (monitor != null) {
             // SIGTERM would end the machine as a power cut does, without the writes in the guest's cache.
-            sendPowerSignal(instance, leader);
+            sendPowerSignal(instance, monitor);
         } else {
             signalProcesses(instance, ProcessHandle::destroy);
         }
@@ -167,36 +183,63 @@ public final class ProcessDriver implements ServerDriver {
         return signalProcesses(instance, ProcessHandle::destroyForcibly);
     }
 
-    private boolean isVirtualMachine(ServerInstance instance) {
+    private boolean hasQemuDefinition(ServerInstance instance) {
         ProcessDefinition definition = definitions.get(instance.driverName());
         return definition != null && definition.type() == ProcessDefinition.Type.QEMU;
     }
 
-    private State inspectMachine(ServerInstance instance, ProcessStatus leader) throws IOException {
+    private State inspectMachine(ServerInstance instance, QemuMonitor monitor) throws IOException {
         Long signalNanos = powerSignalNanos.get(instance.instanceId());
         if (signalNanos != null && System.nanoTime() - signalNanos >= POWER_SIGNAL_INTERVAL.toNanos()) {
-            sendPowerSignal(instance, leader);
+            sendPowerSignal(instance, monitor);
         }
-        return createMonitor(instance, leader).inspectAndResume();
+        return monitor.inspectAndResume();
     }
 
-    private void sendPowerSignal(ServerInstance instance, ProcessStatus leader) throws IOException {
-        createMonitor(instance, leader).pressPowerButton();
+    private void sendPowerSignal(ServerInstance instance, QemuMonitor monitor) throws IOException {
+        monitor.pressPowerButton();
         powerSignalNanos.put(instance.instanceId(), System.nanoTime());
     }
 
-    private static QemuMonitor createMonitor(ServerInstance instance, ProcessStatus leader) {
-        return new QemuMonitor(leader.pid(), QemuArguments.formatMonitorName(instance));
+    /** Returns null unless the instance is a virtual machine. */
+    private @Nullable QemuMonitor findMonitor(ProcessRecord record, ProcessStatus leader) {
+        if (record.driver() != null) {
+            return findRecordedMonitor(record);
+        }
+        ServerInstance instance = record.instance();
+        QemuMonitor monitor = QemuMonitor.locateEarlierSocket(instance, leader.pid());
+        boolean isMachine = definitions.containsKey(instance.driverName())
+                ? hasQemuDefinition(instance)
+                : Files.exists(monitor.socket());
+        return isMachine ? monitor : null;
+    }
+
+    private static @Nullable QemuMonitor findRecordedMonitor(ProcessRecord record) {
+        String socket = record.driver() == null ? null : record.driver().monitorSocket();
+        return socket == null ? null : new QemuMonitor(Path.of(socket));
+    }
+
+    private void deleteRecord(ProcessRecord record) throws IOException {
+        QemuMonitor monitor = findRecordedMonitor(record);
+        if (monitor != null) {
+            monitor.deleteDirectory();
+        }
+        store.deleteRecord(record.instance());
     }
 
     private void adoptRecord(ProcessRecord record, List<ProcessStatus> processes) throws IOException {
         if (processes.isEmpty()) {
-            store.deleteRecord(record.instance());
+            deleteRecord(record);
             return;
         }
         ProcessStatus oldest = processes.getFirst();
         if (record.leader() == null && oldest.pid() == oldest.sessionId()) {
             saveRecord(record.withLeader(oldest));
+        }
+        if (record.driver() != null) {
+            adoptedStopGraces.put(
+                    record.instance().driverName(),
+                    Duration.ofMillis(record.driver().stopGraceMillis()));
         }
         knownProcesses.put(record.instance().instanceId(), processes);
         records.putIfAbsent(record.instance().instanceId(), record);
@@ -215,7 +258,8 @@ public final class ProcessDriver implements ServerDriver {
                     instance,
                     server,
                     URI.create(gatewayUrl),
-                    gatewaySocket.formatClientPath(store.getWorkingDirectory(instance))));
+                    gatewaySocket.formatClientPath(store.getWorkingDirectory(instance)),
+                    QemuMonitor.chooseSocket(instance).socket()));
         }
         ProcessBuilder builder = ProcessSessions.createProcessBuilder(
                 store.wrapCommand(instance, command), store.getWorkingDirectory(instance), store.getLogFile(instance));

@@ -11,22 +11,38 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dataDirectory tells this node's records from those of other nodes on the machine
  * @param leader the process that the driver started, which leads its own session
+ * @param driver null in the records of releases up to 0.2.0
  */
 record ProcessRecord(
         @Stored("formatVersion") int formatVersion,
         @Stored("dataDirectory") String dataDirectory,
         @Stored("instance") ServerInstance instance,
         @Stored("machineBootId") String machineBootId,
-        @Stored("leader") @Nullable Leader leader) {
+        @Stored("leader") @Nullable Leader leader,
+        @Stored("driver") @Nullable Driver driver) {
     static final int FORMAT_VERSION = 2;
 
     /** A pid is reused, but not with the same start time within one boot. */
     record Leader(
             @Stored("pid") long pid, @Stored("startTicks") long startTicks) {}
 
+    /**
+     * What a stop needs of the driver, whose definition can change or disappear while the instance runs.
+     *
+     * @param monitorSocket the absolute path of a virtual machine's monitor; null for a process
+     */
+    record Driver(
+            @Stored("stopGraceMillis") long stopGraceMillis,
+            @Stored("monitorSocket") @Nullable String monitorSocket) {}
+
     ProcessRecord withLeader(ProcessStatus process) {
         return new ProcessRecord(
-                formatVersion, dataDirectory, instance, machineBootId, new Leader(process.pid(), process.startTicks()));
+                formatVersion,
+                dataDirectory,
+                instance,
+                machineBootId,
+                new Leader(process.pid(), process.startTicks()),
+                driver);
     }
 
     boolean isLeaderAlive() throws IOException {

@@ -61,13 +61,14 @@ final class ProcessRecordStore {
     }
 
     /** Stores a record without a leader in a new file, because a process may still hold the previous one open. */
-    ProcessRecord createRecord(ServerInstance instance) throws IOException {
+    ProcessRecord createRecord(ServerInstance instance, ProcessRecord.@Nullable Driver driver) throws IOException {
         var record = new ProcessRecord(
                 ProcessRecord.FORMAT_VERSION,
                 dataDirectory.toString(),
                 instance,
                 ProcessStatus.readMachineBootId(),
-                null);
+                null,
+                driver);
         Files.createDirectories(getWorkingDirectory(instance));
         Path temporaryFile = Files.write(getServerFile(instance, ".tmp"), CODEC.encode(record));
         Files.move(temporaryFile, getServerFile(instance, RECORD_SUFFIX), StandardCopyOption.ATOMIC_MOVE);

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** The arguments that give a QEMU virtual machine its disks, size, console and monitor. Paths are relative. */
+/** The arguments that give a QEMU virtual machine its disks, size, console and monitors. */
 final class QemuArguments {
     /** Guests treat an I/O error as permanent, so requests wait through any restart of the gateway. */
     private static final Duration RECONNECT_TIMEOUT = Duration.ofDays(365);
@@ -26,20 +26,16 @@ final class QemuArguments {
 
     private QemuArguments() {}
 
-    /** A monitor serves one client at a time, so the driver has its own, unless an earlier release started the machine. */
-    static String formatMonitorName(ServerInstance instance) {
-        return instance.serverName() + (instance.diskNames() == null ? ".qmp" : ".driver-qmp");
-    }
-
     /** Names hold no comma, so they cannot add a property to an option. Other text is passed as JSON. */
-    static List<String> createArguments(ServerInstance instance, ServerSpec server, URI gateway, Path gatewaySocket) {
+    static List<String> createArguments(
+            ServerInstance instance, ServerSpec server, URI gateway, Path gatewaySocket, Path monitorSocket) {
         List<String> arguments = new ArrayList<>(List.of(
                 "-name",
                 instance.groupName() + "/" + instance.serverName(),
                 "-display",
                 "none",
                 "-qmp",
-                "unix:%s,server=on,wait=off".formatted(formatMonitorName(instance)),
+                "unix:%s,server=on,wait=off".formatted(monitorSocket.toString().replace(",", ",,")),
                 "-qmp",
                 "unix:%s.qmp,server=on,wait=off".formatted(instance.serverName()),
                 "-chardev",

@@ -4,11 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.custody.servers.ServerDriver.State;
+import dev.custody.servers.ServerInstance;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +20,35 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Sends commands over QMP, QEMU's JSON protocol, to {@code socketName} in the working directory of {@code pid}. */
-record QemuMonitor(long pid, String socketName) {
+/** Sends commands over QMP, QEMU's JSON protocol. A monitor serves one client at a time, so the driver has its own. */
+record QemuMonitor(Path socket) {
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     /** A frozen machine must not delay its SIGKILL. */
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    /** The socket is outside the data directory, because the machine outlives a wipe or a restore of that. */
+    static QemuMonitor chooseSocket(ServerInstance instance) {
+        return new QemuMonitor(Path.of(System.getProperty("java.io.tmpdir"), "custody-" + instance.instanceId(), "qmp")
+                .toAbsolutePath());
+    }
+
+    /** Releases up to 0.2.0 put the socket in the working directory, whose own path may exceed a socket's 107 bytes. */
+    static QemuMonitor locateEarlierSocket(ServerInstance instance, long pid) {
+        String name = instance.serverName() + (instance.diskNames() == null ? ".qmp" : ".driver-qmp");
+        return new QemuMonitor(Path.of("/proc/" + pid + "/cwd", name));
+    }
+
+    /** The socket has no authentication, so only the node's user may reach it. Fails if the directory exists. */
+    void createDirectory() throws IOException {
+        Files.createDirectory(
+                socket.getParent(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+
+    void deleteDirectory() throws IOException {
+        Files.deleteIfExists(socket);
+        Files.deleteIfExists(socket.getParent());
+    }
 
     /** Asks the guest to shut down. QEMU exits once it has. */
     void pressPowerButton() throws IOException {
@@ -45,8 +71,6 @@ record QemuMonitor(long pid, String socketName) {
     }
 
     private JsonNode runCommand(String command) throws IOException {
-        // A socket's path is limited to 107 bytes, which a data directory's may exceed.
-        Path socket = Path.of("/proc/" + pid + "/cwd", socketName);
         var exchange = new FutureTask<>(() -> sendCommands(socket, List.of("qmp_capabilities", command)));
         Thread.startVirtualThread(exchange);
         try {

@@ -21,11 +21,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessDriverTest {
     private final ServerInstance instance = new ServerInstance(
@@ -91,7 +93,7 @@ class ProcessDriverTest {
     @Test
     void adoptsProcessWhosePidWasNeverRecorded() throws IOException {
         long pid = startSessionLeader(openDriver("sleep", "60"));
-        new ProcessRecordStore(dataDirectory).createRecord(instance);
+        new ProcessRecordStore(dataDirectory).createRecord(instance, null);
 
         assertThat(openDriver("false").inspectInstance(instance)).isEqualTo(State.RUNNING);
         assertThat(listPids()).containsExactly(pid);
@@ -120,15 +122,16 @@ class ProcessDriverTest {
     void adoptsRunningProcessInsteadOfRecordRestoredFromOldMedia() throws IOException {
         startSessionLeader(openDriver("sleep", "60"));
         new ProcessRecordStore(dataDirectory)
-                .createRecord(new ServerInstance(
-                        UUID.randomUUID(), "orders", "db", "test", 5, instance.version(), List.of()));
+                .createRecord(
+                        new ServerInstance(UUID.randomUUID(), "orders", "db", "test", 5, instance.version(), List.of()),
+                        null);
 
         assertThat(openDriver("false").listAdoptedInstances()).containsExactly(instance);
     }
 
     @Test
     void forgetsRecordOfProcessThatNeverStarted() throws IOException {
-        new ProcessRecordStore(dataDirectory).createRecord(instance);
+        new ProcessRecordStore(dataDirectory).createRecord(instance, null);
 
         assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
     }
@@ -141,7 +144,7 @@ class ProcessDriverTest {
             var earlierProcess =
                     new ProcessStatus(status.pid(), 1, status.pid(), status.startTicks() - 1, false, false);
             var store = new ProcessRecordStore(dataDirectory);
-            store.updateRecord(store.createRecord(instance).withLeader(earlierProcess));
+            store.updateRecord(store.createRecord(instance, null).withLeader(earlierProcess));
 
             assertThat(listPids()).isEmpty();
             assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
@@ -230,6 +233,38 @@ class ProcessDriverTest {
         Files.createDirectories(dataDirectory.resolve("servers/orders/cache.process"));
 
         assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
+    }
+
+    /** The machine has no guest, so it runs on after the power signal, and would exit at SIGTERM. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsPowerSignalToMachineAfterItsDriverWasRemoved(boolean wipesDataDirectory) throws IOException {
+        var definition = new ProcessDefinition(
+                ProcessDefinition.Type.QEMU,
+                List.of("qemu-system-x86_64", "-nodefaults", "-trace", "qemu_system_powerdown_request"),
+                Duration.ofMinutes(7));
+        ProcessDriver startingDriver =
+                ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", Map.of("test", definition));
+        startingDriver.startInstance(instance, new ServerSpec("db", 1, "test", Map.of(), Map.of(), List.of()));
+        await().ignoreExceptions().until(() -> startingDriver.inspectInstance(instance) == State.RUNNING);
+        Path workingDirectory = dataDirectory.resolve("servers/orders");
+        Path logFile = Files.move(workingDirectory.resolve("db.log"), dataDirectory.resolve("db.log"));
+        if (wipesDataDirectory) {
+            try (Stream<Path> files = Files.list(workingDirectory)) {
+                for (Path file : files.toList()) {
+                    Files.delete(file);
+                }
+            }
+        }
+
+        ProcessDriver driver = ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", Map.of());
+        driver.requestStop(instance);
+
+        await().until(() -> Files.readString(logFile).contains("qemu_system_powerdown_request"));
+        assertThat(driver.getStopGrace("test")).isEqualTo(Duration.ofMinutes(7));
+        driver.killInstance(instance);
+        await().ignoreExceptions().until(() -> driver.inspectInstance(instance) == State.EXITED);
+        assertThat(QemuMonitor.chooseSocket(instance).socket().getParent()).doesNotExist();
     }
 
     private long startSessionLeader(ProcessDriver driver) throws IOException {

@@ -1,0 +1,28 @@
+package dev.custody.cli.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.api.model.JobView;
+import dev.custody.cli.ApiSamples;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class JobReportTest {
+    @Test
+    void namesTheServersThatAStandDownCouldNotStop() {
+        JobView job = ApiSamples.createJob(
+                "north",
+                JobAction.RESYNC,
+                null,
+                Map.of(),
+                ApiSamples.createResult("clean", Outcome.DONE),
+                new JobView.Result(
+                        "orders", Outcome.DONE, null, "orders.e1-0000002a", 2L, "yields; fenced but not stopped: db"));
+
+        assertThat(new JobReport(job).formatOutcomes())
+                .contains("Warning: orders: fenced but not stopped: db")
+                .doesNotContain("clean");
+    }
+}
