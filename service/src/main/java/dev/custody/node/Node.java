@@ -25,6 +25,8 @@ import dev.custody.security.FileReloader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.security.Security;
+import java.time.Duration;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
@@ -36,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final int FATAL_EXIT_CODE = 1;
+    private static final Duration MAX_STALE_ADDRESS_AGE = Duration.ofDays(3650);
 
     private Node() {}
 
@@ -44,6 +47,12 @@ public final class Node {
      * process.
      */
     public static void run(Path configurationFile) throws IOException, InterruptedException {
+        // The JDK reads this before its first lookup. A name whose lookup fails then keeps its last addresses.
+        Security.setProperty("networkaddress.cache.stale.ttl", Long.toString(MAX_STALE_ADDRESS_AGE.toSeconds()));
+        NodeLog.startQueue();
+        Thread startupHook = Thread.ofPlatform().name("shutdown").unstarted(NodeLog::stopQueue);
+        Runtime.getRuntime().addShutdownHook(startupHook);
+
         NodeConfiguration configuration = NodeConfiguration.load(configurationFile);
         HostChecks.checkHost();
         var reloader = new FileReloader();
@@ -128,7 +137,9 @@ public final class Node {
                 .addShutdownHook(Thread.ofPlatform().name("shutdown").unstarted(() -> {
                     monitor.markStopping();
                     dataPlane.handOverGroups();
+                    NodeLog.stopQueue();
                 }));
+        Runtime.getRuntime().removeShutdownHook(startupHook);
         monitor.markStarted();
         LOG.info(
                 "node={} is ready with {} groups",
@@ -177,6 +188,7 @@ public final class Node {
     private static void haltProcess(Throwable failure) {
         try {
             LOG.error("halting the node", failure);
+            NodeLog.stopQueue();
         } finally {
             Runtime.getRuntime().halt(FATAL_EXIT_CODE);
         }

@@ -37,7 +37,7 @@ record Routes(ZooKeeperRegion region, NodeSecurity security, Transport regionTra
         }
     }
 
-    /** A node whose host does not resolve is left out until it does. */
+    /** A node whose host has never resolved is left out until it does. The JDK keeps all others' last addresses. */
     private static Map<String, InetSocketAddress> resolveAddresses(Map<String, String> addressesByName) {
         Map<String, InetSocketAddress> resolved = new HashMap<>();
         addressesByName.forEach((name, text) -> {
