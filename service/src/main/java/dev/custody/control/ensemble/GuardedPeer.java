@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -37,6 +38,7 @@ final class GuardedPeer extends QuorumPeer {
     private static final int FAST_LEADER_ELECTION = 3;
     private static final int UNLIMITED_CONNECTIONS_PER_HOST = 0;
     private static final int DEFAULT_BACKLOG = -1;
+    private static final Duration ELECTION_REDIAL_INTERVAL = Duration.ofSeconds(5);
 
     private final History requiredHistory;
     private final ZKDatabase database;
@@ -150,12 +152,19 @@ final class GuardedPeer extends QuorumPeer {
     }
 
     private final class GuardedElection extends FastLeaderElection {
+        private final QuorumCnxManager connections;
+
         GuardedElection(QuorumCnxManager connections) {
             super(GuardedPeer.this, connections);
+            this.connections = connections;
         }
 
         @Override
         public Vote lookForLeader() throws InterruptedException {
+            Thread redialer = Thread.ofPlatform()
+                    .name("zookeeper-election-redial")
+                    .daemon()
+                    .start(this::redialUntilInterrupted);
             try {
                 electingHistory = new History(getCurrentEpoch(), getLastLoggedZxid());
                 return super.lookForLeader();
@@ -163,6 +172,22 @@ final class GuardedPeer extends QuorumPeer {
                 throw new UncheckedIOException(exception);
             } finally {
                 electingHistory = null;
+                redialer.interrupt();
+            }
+        }
+
+        /**
+         * Election connections have no timeout, so after an outage their votes would wait up to two minutes for TCP's next
+         * retransmission. The election dials again, and resends its vote, when they are closed.
+         */
+        private void redialUntilInterrupted() {
+            try {
+                while (true) {
+                    Thread.sleep(ELECTION_REDIAL_INTERVAL);
+                    connections.softHalt();
+                }
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
             }
         }
 
