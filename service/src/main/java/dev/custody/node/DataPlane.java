@@ -190,7 +190,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
     private StartedShard startShard(
             int shardIndex, ShardStore store, Catalog catalog, ZooKeeperRegion region, AuditSink audit) {
         EventLoop loop = loops.getLoop(shardIndex);
-        Network regionNetwork = regionTransport.getNetwork(shardIndex);
+        Network regionNetwork = NodeMessages.createRelayingNetwork(loop, regionTransport.getNetwork(shardIndex));
         Network linkNetwork = linkTransport.getNetwork(shardIndex);
         var supervisor = new ShardSupervisor(loop, regionNetwork, configuration.region(), shardIndex, serverDriver);
         supervisor.start();

@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The protocol between a group's primary and the hosts of its servers. Both messages state a complete state. */
 public sealed interface ServerMessage extends Message {
+    @Override
+    default boolean isRelayable() {
+        return true;
+    }
+
     /** What a host does with one server. */
     enum Action {
         /** Start it unless it runs at the directive's epoch or a later one, and restart it when it exits. */

@@ -93,6 +93,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         return channel.isActive();
     }
 
+    /** Returns whether no byte of the frames that were sent seems to have arrived for {@link Ticks#BULK_STALL_TIMEOUT}. */
+    boolean isStalled() {
+        return unansweredTicks > Ticks.BULK_STALL_TIMEOUT;
+    }
+
     void closeChannel() {
         channel.close();
     }

@@ -71,6 +71,11 @@ final class Dialer {
         return findRemoteNode() != null;
     }
 
+    boolean isStalled() {
+        Connection current = findConnection();
+        return current != null && current.isStalled();
+    }
+
     void sendFrame(ByteBuf frame) {
         if (connection != null && connection.isOpen()) {
             connection.sendFrame(frame);

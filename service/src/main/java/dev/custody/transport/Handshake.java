@@ -23,11 +23,15 @@ record Handshake(
         @Wire(3) String receiverName,
         @Wire(4) int shardIndex,
         @Wire(5) boolean bulk,
-        @Wire(6) boolean usesBulkLoop) {
+        @Wire(6) boolean usesBulkLoop,
+        @Wire(7) byte @Nullable [] padding) {
     /** The {@code shardIndex} of a {@link HeartbeatPeer}'s connection. */
     static final int ALL_SHARDS = -1;
 
-    static final int MAX_BYTES = 1024;
+    /** Fills a jumbo frame, so that a padded handshake fails on a path that loses large packets. */
+    static final int PADDING_BYTES = 9216;
+
+    static final int MAX_BYTES = 1024 + PADDING_BYTES;
     static final int TIMEOUT_MILLIS = 3000;
 
     /** "CUSTODY\0" in ASCII. */
@@ -42,6 +46,10 @@ record Handshake(
         if (shardIndex < ALL_SHARDS || shardIndex >= Shards.COUNT) {
             throw new IllegalArgumentException("shardIndex=%d must be below %d".formatted(shardIndex, Shards.COUNT));
         }
+    }
+
+    Handshake(String regionId, NodeId sender, String receiverName, int shardIndex, boolean bulk, boolean usesBulkLoop) {
+        this(regionId, sender, receiverName, shardIndex, bulk, usesBulkLoop, null);
     }
 
     static Handshake decodeBody(byte[] body) throws IOException {

@@ -13,6 +13,11 @@ public interface Message {
         return false;
     }
 
+    /** Whether a {@link RelayingNetwork} may send the message through a third node. */
+    default boolean isRelayable() {
+        return false;
+    }
+
     /** Checked as the message is decoded, while its bytes are in the processor's cache. A mismatch counts as a loss. */
     default boolean hasValidChecksums() {
         return true;

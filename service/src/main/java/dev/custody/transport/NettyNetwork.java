@@ -132,6 +132,12 @@ final class NettyNetwork implements Network {
     }
 
     @Override
+    public boolean isConnected(String nodeName) {
+        RemoteNode node = remoteNodes.get(nodeName);
+        return isLocal(nodeName) || (node != null && node.isConnected());
+    }
+
+    @Override
     public long getConnectionGeneration(String nodeName) {
         RemoteNode node = remoteNodes.get(nodeName);
         return node == null ? 0 : node.getGeneration();

@@ -48,6 +48,14 @@ public interface Network {
     /** Returns whether anything, transport heartbeats included, arrived from the node in the last 3 seconds. */
     boolean isReachable(String nodeName);
 
+    /** Returns whether the node is reachable, and the connection that carries messages to it is established. */
+    boolean isConnected(String nodeName);
+
+    /** Returns whether a {@link Message#isRelayable} message can reach the node, directly or through a relay. */
+    default boolean hasRoute(String nodeName) {
+        return isConnected(nodeName);
+    }
+
     /**
      * Returns a counter that rises whenever a connection to or from the node is established. After a change, earlier
      * messages may have been lost, so a protocol can resend at once instead of waiting for its timeout.

@@ -11,9 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One shard's connections with one other node: the control and bulk ones that it dials, and those that it accepts. */
 final class RemoteNode {
+    private static final Logger LOG = LoggerFactory.getLogger(RemoteNode.class);
+
     private final ShardLoops loops;
     private final NettyEventLoop loop;
     private final NodeId localNode;
@@ -31,6 +35,9 @@ final class RemoteNode {
     private long ticksSinceStripeUse;
     private long ticksSinceReceive = Ticks.TIMEOUT;
     private boolean hasNodeHeartbeats;
+
+    /** Set from a bulk connection's stall until the next control connection, so that a path that loses large packets stays cut. */
+    private boolean padsHandshakes;
 
     RemoteNode(
             ShardLoops loops,
@@ -55,6 +62,10 @@ final class RemoteNode {
 
     boolean isReachable() {
         return ticksSinceReceive < Ticks.TIMEOUT;
+    }
+
+    boolean isConnected() {
+        return isReachable() && controlDialer.isConnected();
     }
 
     long getGeneration() {
@@ -140,7 +151,12 @@ final class RemoteNode {
         if (++ticksSinceStripeUse > Ticks.STRIPE_IDLE_TIMEOUT && bulkDialers.size() > 1) {
             bulkDialers.removeLast().closeChannels();
         }
-        if (controlDialer.isDialDue()) {
+        if (scope == Transport.Scope.REGION && bulkDialers.stream().anyMatch(Dialer::isStalled)) {
+            LOG.warn("disconnecting from node {}: it answers heartbeats but receives no data; check the MTU", name);
+            padsHandshakes = true;
+            controlDialer.closeChannels();
+            dialControl();
+        } else if (controlDialer.isDialDue()) {
             dialControl();
         } else if (controlDialer.isConnected()) {
             bulkDialers.stream().filter(Dialer::isDialDue).forEach(this::startDial);
@@ -173,6 +189,7 @@ final class RemoteNode {
     }
 
     private void handleControlEstablished() {
+        padsHandshakes = false;
         recordEstablished();
         bulkDialers.forEach(this::startDial);
     }
@@ -185,7 +202,8 @@ final class RemoteNode {
                     name,
                     shardIndex,
                     !dialer.equals(controlDialer),
-                    dialer.usesBulkLoop());
+                    dialer.usesBulkLoop(),
+                    padsHandshakes ? new byte[Handshake.PADDING_BYTES] : null);
             dialer.dialTarget(new Dialer.Target(address, regionIds, handshake));
         }
     }

@@ -252,6 +252,11 @@ public final class NetworkFabric {
         }
 
         @Override
+        public boolean isConnected(String nodeName) {
+            return isReachable(nodeName) && !getRoute(node.name(), nodeName).blocked;
+        }
+
+        @Override
         public long getConnectionGeneration(String nodeName) {
             return connectionGenerations.getOrDefault(nodeName, 0L);
         }

@@ -10,6 +10,7 @@ import dev.custody.model.AuditEvent;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.RegionPair;
+import dev.custody.node.NodeMessages;
 import dev.custody.simulation.CatalogStore;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
@@ -103,7 +104,7 @@ final class SimulatedRegion {
     }
 
     ShardContext connectNode(NodeId id, SimulatedEventLoop loop) {
-        Network regionNetwork = network.attachNode(id, loop, listNodeNames());
+        Network regionNetwork = NodeMessages.createRelayingNetwork(loop, network.attachNode(id, loop, listNodeNames()));
         return new ShardContext(
                 loop,
                 regionNetwork,

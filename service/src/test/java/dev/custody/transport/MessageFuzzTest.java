@@ -124,6 +124,8 @@ final class MessageFuzzTest {
                                         JobAction.HOLD_BACKUP,
                                         JobTarget.selectBackup("b"),
                                         false)),
+                        new RelayMessage.Envelope(RawPeer.ID, "a", true, new byte[] {1, 2, 3}),
+                        new RelayMessage.RouteProbe(RawPeer.ID, "a", true),
                         new GroupMessage.ClientsQuery(1, "g"),
                         new GroupMessage.Call(id, 1, new GroupRequest.DetachWriter(1)),
                         new GroupMessage.ClientsAnswer(

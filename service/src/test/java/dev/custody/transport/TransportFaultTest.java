@@ -15,7 +15,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -26,6 +29,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Runs a node against a peer that is misconfigured, corrupt, silent or stalled. */
 final class TransportFaultTest {
     private static final Duration SILENCE_TIMEOUT = Ticks.DURATION.multipliedBy(Ticks.TIMEOUT + 2);
+
+    private static final int JUMBO_FRAME_BYTES = 9000;
 
     @AutoClose
     private final TestNode node = new TestNode(new NodeId("a", 1), Transport.Scope.LINK, 0);
@@ -220,6 +225,37 @@ final class TransportFaultTest {
         assertThat(peer.exchangeHandshake(RawPeer.encodeHandshake("south", "a")))
                 .isTrue();
         return peer;
+    }
+
+    @Test
+    void redialsWithLargeHandshakeWhenOnlyDataIsLostInsideARegion() throws Exception {
+        var regionNode = new TestNode(new NodeId("a", 1), Transport.Scope.REGION, 0);
+        sockets.add(regionNode);
+        ServerSocket listener = openListener(regionNode);
+        RawPeer control = establishDial(listener, false);
+        var heartbeats = Executors.newSingleThreadScheduledExecutor();
+        sockets.addFirst(heartbeats);
+        Callable<?> sendHeartbeat = () -> {
+            control.sendBytes(RawPeer.encodeFrame(new byte[0]));
+            return null;
+        };
+        var _ = heartbeats.scheduleAtFixedRate(
+                () -> new FutureTask<>(sendHeartbeat).run(), 0, 100, TimeUnit.MILLISECONDS);
+        establishDial(listener, true);
+
+        regionNode.sendMessage("raw", new Payload(1, true, new byte[16 << 10]));
+
+        await().atMost(Ticks.DURATION.multipliedBy(Ticks.BULK_TIMEOUT))
+                .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(1))
+                .until(() -> {
+                    try (var peer = new RawPeer(listener.accept())) {
+                        byte[] handshake = peer.readFrame();
+                        return handshake != null && handshake.length > JUMBO_FRAME_BYTES;
+                    }
+                });
+        assertThat(regionNode.<Boolean>queryNetwork(network -> network.isConnected("raw")))
+                .isFalse();
     }
 
     private ServerSocket openListener() throws IOException {

@@ -77,7 +77,7 @@ public final class AttachmentQueries implements AttachmentLister {
     private void sendQuery(RunningQuery query, int sendCount) {
         query.unansweredNodes().forEach(node -> network.send(node, query.message()));
         loop.schedule(RESEND_INTERVAL, () -> {
-            if (sendCount < MAX_SEND_COUNT && query.unansweredNodes().stream().anyMatch(network::isReachable)) {
+            if (sendCount < MAX_SEND_COUNT && query.unansweredNodes().stream().anyMatch(network::hasRoute)) {
                 sendQuery(query, sendCount + 1);
             } else {
                 finishQuery(query);

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Messages to and from a group's primary within its region. */
 public sealed interface GroupMessage extends Message {
+    @Override
+    default boolean isRelayable() {
+        return !(this instanceof RelayedChunk);
+    }
+
     @Wire(2)
     record Call(
             @Wire(1) UUID groupId,

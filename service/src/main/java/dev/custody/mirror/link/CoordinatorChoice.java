@@ -6,7 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the node to which a shard reports: the first by name that is reachable and answers, and the shard's own node
+ * Chooses the node to which a shard reports: the first by name that has a route and answers, and the shard's own node
  * at the latest. An election would idle the link for seconds. None is needed, because shards that disagree for a while
  * only exceed the configured rate, and each coordinator's window still bounds its queue.
  */
@@ -35,7 +35,7 @@ final class CoordinatorChoice {
         String localName = regionNetwork.getLocalNode().name();
         String chosenName = regionNetwork.listNodes().stream()
                 .filter(name -> name.equals(localName)
-                        || (regionNetwork.isReachable(name) && !excludedUntilMillis.containsKey(name)))
+                        || (regionNetwork.hasRoute(name) && !excludedUntilMillis.containsKey(name)))
                 .findFirst()
                 .orElse(localName);
         if (unansweredSinceMillis == null || !chosenName.equals(coordinatorName)) {

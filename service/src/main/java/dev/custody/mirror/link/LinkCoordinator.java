@@ -51,8 +51,7 @@ public final class LinkCoordinator {
     /** The nodes beyond a partition have their own coordinator, so a minority takes only its proportion of the rate. */
     private long computeShare(Network regionNetwork) {
         List<String> nodeNames = regionNetwork.listNodes();
-        long reachableCount =
-                nodeNames.stream().filter(regionNetwork::isReachable).count();
+        long reachableCount = nodeNames.stream().filter(regionNetwork::hasRoute).count();
         long bytesPerSecond = ceilingBytesPerSecond.getAsLong();
         return 2 * reachableCount > nodeNames.size()
                 ? bytesPerSecond

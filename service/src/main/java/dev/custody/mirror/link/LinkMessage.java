@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * counters, so the next one repairs a loss, and a new coordinator needs nothing from the previous one.
  */
 public sealed interface LinkMessage extends Message {
+    @Override
+    default boolean isRelayable() {
+        return true;
+    }
+
     /**
      * A shard's state, with one {@link Demand} for each {@link TrafficClass}. A grant answers it.
      *

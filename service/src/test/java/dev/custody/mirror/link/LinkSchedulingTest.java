@@ -228,6 +228,20 @@ class LinkSchedulingTest {
     }
 
     @Test
+    void keepsRateWhenOneNodeCannotReachTheCoordinator() {
+        var region = new ModelRegion(3, RATE, 4 * RATE);
+        ModelFlow first = region.startFlow(1, ENDLESS_BYTES, RESYNC);
+        ModelFlow second = region.startFlow(5, ENDLESS_BYTES, RESYNC);
+        region.fabrics.forEach(
+                fabric -> fabric.blockRoute(ModelRegion.formatNodeName(1), ModelRegion.formatNodeName(0)));
+        region.scheduler.runFor(Duration.ofSeconds(10));
+
+        List<Long> rates = region.measureRates(20, first, second);
+
+        assertThat(rates.getFirst() + rates.getLast()).isCloseTo(RATE, withinPercentage(3));
+    }
+
+    @Test
     void keepsRateUnderLostDuplicatedAndReorderedMessages() {
         var region = new ModelRegion(3, RATE, 2 * RATE);
         region.fabrics.forEach(fabric -> fabric.setFaultProbabilities(0.05, 0.05, 0.02));

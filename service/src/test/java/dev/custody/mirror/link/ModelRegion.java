@@ -2,6 +2,7 @@ package dev.custody.mirror.link;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Shards;
+import dev.custody.node.NodeMessages;
 import dev.custody.runtime.flow.RateEstimator;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
@@ -38,7 +39,8 @@ final class ModelRegion {
                 shards.add(coordinator.attachShard(
                         shardIndex,
                         loop,
-                        fabrics.get(shardIndex).attachNode(new NodeId(nodeName, 1), loop, nodeNames)));
+                        NodeMessages.createRelayingNetwork(
+                                loop, fabrics.get(shardIndex).attachNode(new NodeId(nodeName, 1), loop, nodeNames))));
             }
         }
         scheduler.runFor(Duration.ofSeconds(1));
