@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.curator.framework.recipes.leader.LeaderLatchListener;
+import org.apache.curator.utils.CloseableUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,25 +17,38 @@ import org.slf4j.LoggerFactory;
 final class ControllerElection implements LeaderLatchListener {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerElection.class);
 
-    private final LeaderLatch latch;
+    private final CuratorFramework curator;
+    private final String nodeName;
     private final ZnodeCache<String> candidates;
     private final Executor executor;
     private final List<ControllerListener> listeners = new ArrayList<>();
     private boolean controlling;
+    private @Nullable LeaderLatch latch;
 
     /** {@code executor} has one thread, which owns this object's state and calls the listeners. */
     ControllerElection(CuratorFramework curator, ZnodeCache<String> candidates, String nodeName, Executor executor) {
         this.candidates = candidates;
         this.executor = executor;
-        latch = new LeaderLatch(curator, Znodes.CONTROLLER, nodeName);
+        this.curator = curator;
+        this.nodeName = nodeName;
     }
 
-    void start() {
-        latch.addListener(this);
-        StoreClient.callStore(() -> {
-            latch.start();
-            return latch;
-        });
+    /** Enters or leaves the election. A node that enters again is the last in line. */
+    synchronized void setCandidacy(boolean isCandidate) {
+        LeaderLatch currentLatch = latch;
+        if (isCandidate && currentLatch == null) {
+            var newLatch = new LeaderLatch(curator, Znodes.CONTROLLER, nodeName, LeaderLatch.CloseMode.NOTIFY_LEADER);
+            newLatch.addListener(this);
+            StoreClient.callStore(() -> {
+                newLatch.start();
+                return newLatch;
+            });
+            latch = newLatch;
+        } else if (!isCandidate && currentLatch != null) {
+            LOG.warn("leaving the controller's election: no other node exchanges messages with this one");
+            latch = null;
+            CloseableUtils.closeQuietly(currentLatch);
+        }
     }
 
     void addListener(ControllerListener listener) {

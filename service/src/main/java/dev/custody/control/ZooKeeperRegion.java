@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.curator.framework.CuratorFramework;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 /** The {@link Region} on ZooKeeper. Start it in three steps: {@link #connect}, {@link #join}, {@link #startElection}. */
 public final class ZooKeeperRegion implements Region, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperRegion.class);
+    private static final Duration CANDIDACY_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration PUBLISH_INTERVAL = Duration.ofSeconds(5);
     private static final Duration SYNCHRONIZATION_INTERVAL = Duration.ofSeconds(1);
 
@@ -106,7 +108,13 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         Rebalancer rebalancer = new Rebalancer(curator, caches, repairDelay);
         election.addListener(rebalancer);
         placementWorker.scheduleRepeatedly(Rebalancer.ROUND_INTERVAL, rebalancer::runRound);
-        election.start();
+        election.setCandidacy(true);
+    }
+
+    /** A controller that cannot exchange messages with the other nodes would stop every job of the region. */
+    public void withdrawCandidacyWhile(BooleanSupplier isIsolated) {
+        electionWorker.scheduleRepeatedly(
+                CANDIDACY_CHECK_INTERVAL, () -> election.setCandidacy(!isIsolated.getAsBoolean()));
     }
 
     public Maintenance createMaintenance(EnsembleAccess ensembleAccess, CopySurveyor surveyor) {

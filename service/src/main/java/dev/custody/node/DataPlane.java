@@ -37,6 +37,7 @@ import dev.custody.storage.ShardStore;
 import dev.custody.storage.engine.ShardDirectory;
 import dev.custody.storage.log.WriteActivity;
 import dev.custody.transport.Network;
+import dev.custody.transport.RelayingNetwork;
 import dev.custody.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -190,7 +191,8 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
     private StartedShard startShard(
             int shardIndex, ShardStore store, Catalog catalog, ZooKeeperRegion region, AuditSink audit) {
         EventLoop loop = loops.getLoop(shardIndex);
-        Network regionNetwork = NodeMessages.createRelayingNetwork(loop, regionTransport.getNetwork(shardIndex));
+        RelayingNetwork regionNetwork =
+                NodeMessages.createRelayingNetwork(loop, regionTransport.getNetwork(shardIndex));
         Network linkNetwork = linkTransport.getNetwork(shardIndex);
         var supervisor = new ShardSupervisor(loop, regionNetwork, configuration.region(), shardIndex, serverDriver);
         supervisor.start();
@@ -204,6 +206,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
         Shard shard = new Shard(context, store, transfers, branchLoad);
         shard.start();
         instruments.probeLoop(loop);
+        instruments.addIsolationDetector(regionNetwork.startIsolationDetector());
         instruments.addWaitTimes(shard.getWriteWaitTimes(), transfers.getWaitTimes());
         shutdown.addShard(loop, shard.getReplicaManager());
         if (shardIndex == 0) {

@@ -133,6 +133,7 @@ public final class Node {
         jobWorker.scheduleRepeatedly(JobPruner.ROUND_INTERVAL, jobPruner::runRound);
         jobWorker.execute(() -> JobWarmUp.runWarmUp(jobStore));
         region.startElection(Units.parseDuration(configuration.repairDelay()));
+        region.withdrawCandidacyWhile(dataPlane.getInstruments()::hasIsolatedShard);
         Runtime.getRuntime()
                 .addShutdownHook(Thread.ofPlatform().name("shutdown").unstarted(() -> {
                     monitor.markStopping();

@@ -25,7 +25,7 @@ public final class NodeMessages {
     private NodeMessages() {}
 
     /** Returns a shard's network within its region, with relays around the connections that {@code direct} lacks. */
-    public static Network createRelayingNetwork(EventLoop loop, Network direct) {
+    public static RelayingNetwork createRelayingNetwork(EventLoop loop, Network direct) {
         return new RelayingNetwork(loop, direct, RELAY_CODEC);
     }
 }

@@ -48,12 +48,25 @@ public final class RelayingNetwork implements Network {
     private final ProtobufCodec<Message> codec;
     private final Map<Class<?>, BiConsumer<NodeId, Message>> handlers = new LinkedHashMap<>();
     private final Map<String, Route> routesByNode = new HashMap<>();
+    private @Nullable IsolationDetector isolationDetector;
 
     public RelayingNetwork(EventLoop loop, Network direct, ProtobufCodec<Message> codec) {
         this.loop = loop;
         this.direct = direct;
         this.codec = codec;
         direct.registerHandler(RelayMessage.class, this::handleRelayMessage);
+    }
+
+    /** Call it once, on the shard's loop. */
+    public IsolationDetector startIsolationDetector() {
+        isolationDetector = new IsolationDetector(loop, direct);
+        return isolationDetector;
+    }
+
+    static List<String> listRelayCandidates(Network direct) {
+        return direct.listNodes().stream()
+                .filter(name -> !name.equals(direct.getLocalNode().name()) && direct.isConnected(name))
+                .toList();
     }
 
     @Override
@@ -136,11 +149,7 @@ public final class RelayingNetwork implements Network {
             return;
         }
         String currentRelay = findRelay(route, RELAY_SUSPICION_MILLIS);
-        List<String> candidates = currentRelay != null
-                ? List.of(currentRelay)
-                : listNodes().stream()
-                        .filter(name -> !name.equals(getLocalNode().name()) && direct.isConnected(name))
-                        .toList();
+        List<String> candidates = currentRelay != null ? List.of(currentRelay) : listRelayCandidates(direct);
         if (!candidates.isEmpty()) {
             direct.send(
                     candidates.get(Math.floorMod(route.probeCount++, candidates.size())),
@@ -162,6 +171,9 @@ public final class RelayingNetwork implements Network {
         }
         switch (message) {
             case Envelope envelope -> deliverEnvelope(envelope);
+            case RouteProbe probe
+            when isolationDetector != null && probe.origin().name().equals(probe.destination()) ->
+                isolationDetector.recordReturnedProbe();
             case RouteProbe probe -> handleProbe(sender.name(), probe);
         }
     }

@@ -21,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -183,6 +184,23 @@ class ZooKeeperRegionTest {
             assertThat(controller.findPlacement("orders")).isNotNull();
             assertThat(findLivenessOwner(other, controllerName)).isEqualTo(getSessionId(controller));
         });
+    }
+
+    @Test
+    void givesUpControllerRoleWhileIsolated() throws InterruptedException {
+        ZooKeeperRegion first = region.startNode("n1");
+        List<String> events = recordControllerEvents(first);
+        await().atMost(TIMEOUT).until(() -> events.equals(List.of("start")));
+        ZooKeeperRegion second = region.startNode("n2");
+        var isFirstIsolated = new AtomicBoolean(true);
+
+        first.withdrawCandidacyWhile(isFirstIsolated::get);
+        await().atMost(TIMEOUT)
+                .until(() -> "n2".equals(second.findControllerName()) && events.equals(List.of("start", "stop")));
+
+        isFirstIsolated.set(false);
+        second.withdrawCandidacyWhile(() -> true);
+        await().atMost(TIMEOUT).until(() -> events.equals(List.of("start", "stop", "start")));
     }
 
     @Test

@@ -56,7 +56,10 @@ public final class LocalNodeMonitor implements NodeMonitor {
 
     @Override
     public boolean isReady() {
-        return started && !stopping && node.region().isConnected();
+        return started
+                && !stopping
+                && node.region().isConnected()
+                && !node.instruments().hasIsolatedShard();
     }
 
     @Override

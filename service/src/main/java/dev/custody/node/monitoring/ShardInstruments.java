@@ -4,6 +4,7 @@ import dev.custody.group.rpc.GroupClient;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.runtime.flow.WaitTimes;
+import dev.custody.transport.IsolationDetector;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -16,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /** The measurements that are taken on the shards' event loops. Thread-safe. */
 public final class ShardInstruments {
     private final List<LoopProbe> probes = new CopyOnWriteArrayList<>();
+    private final List<IsolationDetector> isolationDetectors = new CopyOnWriteArrayList<>();
     private final List<WaitTimes> writeWaitTimes = new CopyOnWriteArrayList<>();
     private final List<WaitTimes> chunkWaitTimes = new CopyOnWriteArrayList<>();
     private final RequestCounters reads = new RequestCounters();
@@ -24,6 +26,14 @@ public final class ShardInstruments {
     /** Call it on {@code loop} after the shard's recovery, which blocks the loop for as long as it takes. */
     public void probeLoop(EventLoop loop) {
         probes.add(new LoopProbe(loop));
+    }
+
+    public void addIsolationDetector(IsolationDetector detector) {
+        isolationDetectors.add(detector);
+    }
+
+    public boolean hasIsolatedShard() {
+        return isolationDetectors.stream().anyMatch(IsolationDetector::isIsolated);
     }
 
     public void addWaitTimes(WaitTimes writeTimes, WaitTimes chunkTimes) {
