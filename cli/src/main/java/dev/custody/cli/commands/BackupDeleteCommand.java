@@ -87,7 +87,8 @@ final class BackupDeleteCommand extends BulkBackupCommand {
         BackupListing copies = BackupListing.queryBackups(regions, matches.selectGroups(), matches, output);
         checkRegionsAnswered(copies.source());
         checkHolds(copies.backups());
-        var preview = new BackupDeletionPreview(jobs, copies);
+        var preview = new BackupDeletionPreview(
+                jobs, copies, selectionOptions.reportDisputedGroups(regions, this::reportIncomplete));
         if (preview.listDeletableIds().isEmpty()) {
             throw new CommandException(
                     ExitCode.INCOMPLETE,

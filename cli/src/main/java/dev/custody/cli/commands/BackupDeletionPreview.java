@@ -21,17 +21,18 @@ import java.util.TreeSet;
  *
  * @param jobs its dry run in each region
  * @param copies every stored copy of the backups that those have selected
+ * @param disputedGroups those whose labels match the selector in only one region
  */
-record BackupDeletionPreview(RegionResponses<JobView> jobs, BackupListing copies) {
+record BackupDeletionPreview(RegionResponses<JobView> jobs, BackupListing copies, Set<String> disputedGroups) {
     /** Returns the selected backups without a copy that the deletion would miss, because it is silent or not selected. */
     Set<String> listDeletableIds() {
-        Set<String> silentGroups = new HashSet<>();
-        copies.listUnavailableGroups().values().forEach(silentGroups::addAll);
+        Set<String> skippedGroups = new HashSet<>(disputedGroups);
+        copies.listUnavailableGroups().values().forEach(skippedGroups::addAll);
         mergeJobs().results().stream()
                 .filter(row -> row.backupId() == null)
-                .forEach(row -> silentGroups.add(row.group()));
+                .forEach(row -> skippedGroups.add(row.group()));
         Set<String> backupIds = BulkBackupCommand.listBackupIds(jobs).stream()
-                .filter(backupId -> !silentGroups.contains(Names.findGroupOfBackup(backupId)))
+                .filter(backupId -> !skippedGroups.contains(Names.findGroupOfBackup(backupId)))
                 .collect(toCollection(TreeSet::new));
         jobs.responses().forEach((regionName, job) -> {
             Set<String> selectedIds =

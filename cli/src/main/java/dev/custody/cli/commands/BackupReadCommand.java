@@ -49,6 +49,8 @@ abstract class BackupReadCommand extends ClusterCommand {
         BackupSelection selection = selectionOptions.requireSelection();
         BackupListing listing = BackupListing.queryBackups(
                 regionFilter.restrictClient(cluster), selection.selectGroups(), selection, output);
+        selectionOptions.reportDisputedGroups(
+                cluster.restrictToAnsweredRegions(listing.source()), this::reportIncomplete);
         selectionOptions.checkMatches(
                 listing.backups().stream().map(BackupView::id).toList(), listing.source());
         return listing;

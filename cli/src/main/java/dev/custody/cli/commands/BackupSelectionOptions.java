@@ -2,15 +2,23 @@ package dev.custody.cli.commands;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupSelection;
+import dev.custody.api.model.GroupList;
+import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.GroupView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.NameLists;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -55,6 +63,42 @@ final class BackupSelectionOptions {
         if (foundIds.isEmpty()) {
             throw source.createNotFoundError(ApiError.Code.EMPTY_SELECTION, "a backup that matches the selection was");
         }
+    }
+
+    /**
+     * Returns the groups whose labels match the selector in one region and not in the other, as in a split or until a
+     * change is mirrored. Each region selects its own copies, so one of them selects wrongly.
+     */
+    private Set<String> listDisputedGroups(ClusterClient regions) {
+        GroupSelection groups = requireSelection().selectGroups();
+        if (groups.selector().isEmpty() || regions.listRegions().size() < 2) {
+            return Set.of();
+        }
+        Map<String, Set<Boolean>> matchesByGroup = new TreeMap<>();
+        for (GroupList list : regions.queryGroups(groups).source().responses().values()) {
+            for (GroupView group : list.groups()) {
+                GroupView.Status status = group.status();
+                // Only a region without a spec has no priority.
+                if (status != null && status.priority() != null) {
+                    matchesByGroup
+                            .computeIfAbsent(group.name(), _ -> new HashSet<>())
+                            .add(groups.matchesGroup(false, status.labels()));
+                }
+            }
+        }
+        matchesByGroup.values().removeIf(matches -> matches.size() == 1);
+        return matchesByGroup.keySet();
+    }
+
+    /** Passes a warning to {@code listener} if there are {@link #listDisputedGroups disputed groups}, and returns them. */
+    Set<String> reportDisputedGroups(ClusterClient regions, Consumer<String> listener) {
+        Set<String> groupNames = listDisputedGroups(regions);
+        if (!groupNames.isEmpty()) {
+            listener.accept(
+                    "the labels of %s match the selector in only one region; repeat the command once they are mirrored, or select those backups by ID"
+                            .formatted(NameLists.abbreviateNames(List.copyOf(groupNames))));
+        }
+        return groupNames;
     }
 
     private BackupSelection createSelection() {

@@ -2,7 +2,6 @@ package dev.custody.cli.commands;
 
 import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.JobView;
-import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.JobRunner;
@@ -31,10 +30,10 @@ abstract class BulkBackupCommand extends BackupJobCommand {
         return reportErrors(regions.listRegions(), order, () -> {
             RegionResponses<JobView> previews = previewJobs(regions, order);
             reportGaps(previews);
-            selectionOptions.checkMatches(listBackupIds(previews), previews);
             ClusterClient answeredRegions = regions.restrictToAnsweredRegions(previews);
-            int exitCode = runAndReport(answeredRegions.listRegions(), order, getDeadline(), followUp);
-            return exitCode == ExitCode.DONE && !previews.failures().isEmpty() ? ExitCode.INCOMPLETE : exitCode;
+            selectionOptions.reportDisputedGroups(answeredRegions, this::reportIncomplete);
+            selectionOptions.checkMatches(listBackupIds(previews), previews);
+            return runAndReport(answeredRegions.listRegions(), order, getDeadline(), followUp);
         });
     }
 

@@ -112,6 +112,21 @@ class BackupChangeCommandsTest {
     }
 
     @Test
+    void doesNotTrustLabelsThatStandbyHasNotReceived() {
+        cluster.setGroups(
+                List.of(ApiSamples.replaceStatusField(
+                        createGroup(CustodyState.STANDBY, 2), "labels", Map.of("env", "test"))),
+                List.of(ApiSamples.replaceStatusField(
+                        createGroup(CustodyState.ACTIVE, 2), "labels", Map.of("env", "prod"))));
+        cluster.south.setHandler("/v1/backups/query", _ -> new BackupList("south", List.of(), List.of()));
+        answerJobs(cluster.south);
+
+        assertRefusal("backup delete --yes --selector env=test", ExitCode.INCOMPLETE);
+        assertThat(cluster.runCommand("backup hold --selector env=test").exitCode())
+                .isEqualTo(ExitCode.INCOMPLETE);
+    }
+
+    @Test
     void namesRestoreInItsCopy() {
         cluster.south.setHandler("/v1/backups/" + BACKUP_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_BACKUP, "absent"));
 
