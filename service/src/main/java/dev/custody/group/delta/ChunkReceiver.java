@@ -27,6 +27,11 @@ final class ChunkReceiver {
     interface Target {
         boolean isAcceptable(Delta delta);
 
+        /** Returns whether the data blocks of an acceptable delta fit. */
+        default boolean requestSpace() {
+            return true;
+        }
+
         long getStagedAddress(Delta delta);
 
         /** Returns the layer of the delta's base in the committed state, or {@link Layers#EMPTY}. */
@@ -52,6 +57,9 @@ final class ChunkReceiver {
 
     /** The last chunk given to the sequencer, without its blocks. The sequencer holds chunks of that delta only. */
     private @Nullable Arrival lastOffer;
+
+    /** The last delta of which a chunk with data blocks has arrived. Other deltas need no space. */
+    private @Nullable Delta deltaWithData;
 
     private long lastStagingMillis;
 
@@ -106,7 +114,10 @@ final class ChunkReceiver {
         Failpoint.BEFORE_STAGING.notifyHandler(context.getGroupId());
         DeltaChunk chunk = arrival.chunk();
         Delta delta = chunk.delta();
-        if (!target.isAcceptable(delta)) {
+        if (chunk.payload().isCompressed() || chunk.payload().blocks().getDataBlockCount() > 0) {
+            deltaWithData = delta;
+        }
+        if (!isAcceptable(delta)) {
             context.publish(() -> target.sendState(arrival.peerNode(), delta));
             return;
         }
@@ -126,7 +137,7 @@ final class ChunkReceiver {
     private boolean stageNextChunk(Arrival offer) {
         Delta delta = offer.chunk().delta();
         // Custody can change while a chunk is held.
-        DeltaChunk chunk = target.isAcceptable(delta) ? sequencer.pollChunk(target.getStagedAddress(delta)) : null;
+        DeltaChunk chunk = isAcceptable(delta) ? sequencer.pollChunk(target.getStagedAddress(delta)) : null;
         if (chunk == null) {
             return false;
         }
@@ -144,6 +155,10 @@ final class ChunkReceiver {
         }
         chargeUntilCommit(blocks.getByteCount());
         return true;
+    }
+
+    private boolean isAcceptable(Delta delta) {
+        return target.isAcceptable(delta) && (!delta.equals(deltaWithData) || target.requestSpace());
     }
 
     private void chargeUntilCommit(int byteCount) {

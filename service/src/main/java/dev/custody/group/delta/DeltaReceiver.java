@@ -149,8 +149,12 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
         return destination != null
                 && allowsSender(state, delta)
                 && destination.canStage(delta)
-                && !state.getBranch().supersedes(delta)
-                && context.getLog().requestSpace(1);
+                && !state.getBranch().supersedes(delta);
+    }
+
+    @Override
+    public boolean requestSpace() {
+        return context.getLog().requestSpace(1);
     }
 
     private boolean allowsSender(GroupState state, Delta delta) {

@@ -14,17 +14,24 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from the two regions' records whether the live history is sent, from which snapshot, and how urgently. */
-record DeltaRules(PrimaryContext context, LongSupplier ageMillis) {
+record DeltaRules(PrimaryContext context, LongSupplier ageMillis, ZeroDeltas zeroDeltas) {
 
-    /** Returns whether the peer is a standby at a retained snapshot, with room for a delta. */
+    /** Returns whether the peer is a standby at a retained snapshot, with room for all unmirrored changes. */
     boolean canMirror(PeerReport report) {
         GroupState state = context.getCommitted();
         PeerRecord peer = state.getCustody().peer();
-        return report.hasSpace()
-                && peer != null
+        return peer != null
                 && peer.custody().isStandby()
                 && peer.custody().epoch() <= state.getCustody().current().epoch()
-                && canSend();
+                && canSend()
+                && hasRoomFor(report, state.getChain().getHeadLayerId());
+    }
+
+    /** Returns whether the peer has room for the changes up to {@code layerId}. {@link #canMirrorBranch} judges a branch's. */
+    boolean hasRoomFor(PeerReport report, long layerId) {
+        return report.hasSpace()
+                || targetsBranch()
+                || zeroDeltas.hasOnlyZeroes(requireNonNull(findBase()).layerId(), layerId);
     }
 
     /** A seal that has been reported but not yet committed here does not interrupt the branch's transfer. */

@@ -73,7 +73,7 @@ public final class DeltaSender {
             BranchBudget budget) {
         this.context = context;
         this.slot = new TransferSlot(transfers, channel);
-        this.rules = new DeltaRules(context, ageMillis);
+        this.rules = new DeltaRules(context, ageMillis, new ZeroDeltas(context.getLayers()));
         this.budget = budget;
         this.channel = channel;
         this.damage = new SourceDamage(context);
@@ -226,6 +226,7 @@ public final class DeltaSender {
                     staged != null && staged.layerId() > transfer.getPlan().targetLayerId();
             if (isOvertaken
                     || damage.isAbandoned(transfer.getPlan().targetLayerId())
+                    || !rules.hasRoomFor(report, transfer.getPlan().targetLayerId())
                     || !transfer.getPlan().peerNode().equals(peerNode)) {
                 closeTransfer();
             }
@@ -311,14 +312,22 @@ public final class DeltaSender {
         if (rules.targetsBranch() && (proposedPeer.custody().isStandby() || channel.hasPendingQueries())) {
             return;
         }
-        if (staged != null && !staged.equals(base) && !damage.isAbandoned(staged.layerId())) {
+        // The head may have zeroed the data of an earlier snapshot, which then gives way to a new one.
+        boolean hasRoomForNewest = rules.hasRoomFor(report, chain.getNewest().layerId());
+        if (!hasRoomForNewest) {
+            preparedSnapshotId = null;
+        }
+        if (staged != null
+                && !staged.equals(base)
+                && !damage.isAbandoned(staged.layerId())
+                && rules.hasRoomFor(report, staged.layerId())) {
             startTransfer(staged, report.stagedAddress(), report, peerNode);
         } else if (!chain.getNewest().snapshot().id().equals(preparedSnapshotId)
                 && new SnapshotSchedule(context, rules, damage).isSnapshotDue(base, previousTransferMillis)) {
             preparedSnapshotId = context.generateId();
             context.propose(new GroupCommand.TakeSnapshot(
                     preparedSnapshotId, context.getLoop().getWallClockMillis()));
-        } else if (!chain.getNewest().equals(base)) {
+        } else if (!chain.getNewest().equals(base) && hasRoomForNewest) {
             if (isSmall(base, chain.getNewest()) || channel.confirmContact(MAX_CONTACT_AGE_MILLIS)) {
                 startTransfer(chain.getNewest(), 0, report, peerNode);
             }
