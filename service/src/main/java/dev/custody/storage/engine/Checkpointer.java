@@ -28,6 +28,12 @@ final class Checkpointer {
     /** An idle shard does not wait for the interval if it can reclaim this fraction of the checkpoint threshold. */
     private static final int IDLE_THRESHOLD_DIVISOR = 16;
 
+    /** An extent or an entry counts as at least 1 KiB of log, and takes less than 64 bytes in an index or the manifest. */
+    private static final int LOG_TO_INDEX_RATIO = 16;
+
+    /** The last, partly filled pages of the index and the manifest, and the first one of the next segment. */
+    private static final int MIN_OUTPUT_BYTES = 12 << 10;
+
     private static final int PREPARED_GROUPS_PER_TASK = 8;
 
     private final StorageContext context;
@@ -108,8 +114,18 @@ final class Checkpointer {
                 || (isVolumeFull && countReclaimableBytes() > 0)
                 || (isIdle && countReclaimableBytes() >= minReclaimedBytes)
                 || (isSpaceLow && countReclaimableBytes() - countLogBytes() >= minReclaimedBytes)) {
-            startCheckpoint();
+            startCheckpoint(space.canFitCheckpoint(countLogBytes()) || space.canFitCheckpoint(estimateOutputBytes()));
         }
+    }
+
+    /** Returns what a checkpoint writes on a full volume, where it retains no applied entry. Only a checkpoint frees space. */
+    private long estimateOutputBytes() {
+        return MIN_OUTPUT_BYTES
+                + countLogBytes() / LOG_TO_INDEX_RATIO
+                + groups.stream()
+                        .mapToLong(group ->
+                                group.getEncodedImage().length + group.getLog().countStalledBytes())
+                        .sum();
     }
 
     private long countLogBytes() {
@@ -125,12 +141,12 @@ final class Checkpointer {
 
     private void startIfLogIsLong() {
         if (countLogBytes() >= context.options().checkpointBytes()) {
-            startCheckpoint();
+            startCheckpoint(space.canFitCheckpoint(countLogBytes()));
         }
     }
 
-    private void startCheckpoint() {
-        if (!inProgress && space.canFitCheckpoint(countLogBytes())) {
+    private void startCheckpoint(boolean hasSpace) {
+        if (!inProgress && hasSpace) {
             inProgress = true;
             // In a task of its own, no entry is half applied.
             context.loop().execute(() -> prepareGroups(new ArrayDeque<>(dirtyGroups)));

@@ -285,6 +285,13 @@ final class DiskGroupLog implements GroupLog {
         }
     }
 
+    /** Returns the size of the unapplied entries that the next checkpoint archives. */
+    long countStalledBytes() {
+        return locations.listTailLocations(group.getAppliedIndex(), lastCapturedIndex).stream()
+                .mapToLong(EntryLocation::length)
+                .sum();
+    }
+
     boolean hasArchivedAppliedEntries() {
         return getFirstIndex() < locations.getFirstTailIndex()
                 && requireNonNull(locations.findArchive(getFirstIndex())).lastIndex() <= group.getAppliedIndex();

@@ -44,6 +44,29 @@ class FullVolumeTest {
     }
 
     @Test
+    void endsBacklogOfWriteThatLeavesNoSpaceForCopyOfLog() {
+        leaveFreeBlocks(2 * BLOCK_COUNT);
+        fixture.write(ROOT, TestBlocks.createData(0, BLOCK_COUNT, 1));
+
+        fixture.finishBackgroundWork();
+
+        assertThat(fixture.getStore().isBacklogged()).isFalse();
+    }
+
+    @Test
+    void freesDroppedLayerWithoutSpaceForCopyOfLog() {
+        storeRunInChild();
+        leaveFreeBlocks(50);
+        fixture.createLayer(2, ROOT);
+        fixture.write(2, TestBlocks.createData(0, 20, 3));
+
+        fixture.retainLayers(ROOT);
+        fixture.finishBackgroundWork();
+
+        assertThat(fixture.listFiles(FileKind.RUN)).isEmpty();
+    }
+
+    @Test
     void postponesFoldOfNewBlocksUntilItFits() {
         storeRunInChild();
         leaveFreeBlocks(SLICE_BLOCK_COUNT);
