@@ -142,7 +142,9 @@ final class GroupReplica implements StateMachine {
     private void recordBranchSize() {
         PeerBranch branch = state.getBranch();
         shard.branchBudget()
-                .recordDiscardableBytes(groupId, branch.awaitsAdoption() ? 0 : branch.estimateDataBytes(layers));
+                .recordDiscardableBytes(
+                        groupId,
+                        branch.awaitsAdoption() || branch.belongsToBackup() ? 0 : branch.estimateDataBytes(layers));
     }
 
     private void recordSize(byte[] encodedState) {

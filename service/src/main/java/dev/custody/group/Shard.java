@@ -53,7 +53,7 @@ public final class Shard {
         Map<UUID, GroupPrimary> primaries = new LinkedHashMap<>();
         DeferredTasks deferredTasks = new DeferredTasks(context.loop());
         this.client = new RoutingGroupClient(context.loop(), deferredTasks, context.regionNetwork(), context.catalog());
-        var reservations = new SpaceReservations();
+        var reservations = new SpaceReservations(branchLoad.getResyncReservedBytes());
         var ticker = new PrimaryTicker(context.loop(), deferredTasks, context.linkNetwork(), primaries.values());
         this.services = new ShardServices(
                 context,
@@ -65,7 +65,7 @@ public final class Shard {
                 deferredTasks,
                 new ScanQueue(context.loop(), store),
                 reservations,
-                new BranchBudget(context.loop(), store, branchLoad, reservations::getTotalBytes),
+                new BranchBudget(context.loop(), store, context.catalog(), branchLoad, reservations::getTotalBytes),
                 ticker,
                 new LinkViews(context.loop(), context.regionNetwork(), context.linkNetwork(), ticker),
                 primaries);

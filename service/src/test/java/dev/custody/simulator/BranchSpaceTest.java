@@ -11,7 +11,10 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -57,6 +60,41 @@ final class BranchSpaceTest {
     }
 
     @Test
+    void refusesResyncThatFitsOnlyOnNodeWithAnotherBranch() {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        north.region()
+                .getCatalog()
+                .createPlacement(OTHER_NAME, List.of(pair.findPrimary(north).getName()));
+        var otherSpec = new GroupSpec(OTHER_NAME, 5, spec.rpoMillis(), spec.rpoPolicy(), Map.of(), spec.servers());
+        north.awaitReply(OTHER_NAME, new GroupRequest.ApplySpec(otherSpec, false));
+        pair.awaitMirrored(north, OTHER_NAME);
+        south.forceTakeover(OTHER_NAME);
+        fillDisk(south, OTHER_NAME);
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(north.awaitStatus(OTHER_NAME).peerBranch().heldBytes()).isEqualTo(BRANCH_BYTES);
+        splitDuringCut();
+        setFreeBytes(BRANCH_BYTES / 2);
+        pair.link.healPartitions();
+        pair.awaitStatus(north, status -> status.splitBrainRisk());
+
+        CommandResult result = north.runJob(GROUP_NAME, JobAction.RESYNC, false, JobTarget.NONE);
+
+        assertThat(result.reason()).as("%s", result).isEqualTo(RefusalReason.INSUFFICIENT_SPACE);
+    }
+
+    @Test
+    void namesFullStandbyDuringResync() {
+        splitDuringCut();
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.link.healPartitions();
+        completeJob(north, JobAction.RESYNC, JobTarget.NONE);
+
+        north.region().listNodes().forEach(SimulatedNode::fillVolume);
+
+        pair.awaitStatus(south, status -> status.protection() == Protection.STANDBY_FULL);
+    }
+
+    @Test
     void keepsBranchOnFullVolumeUntilSourceAnswers() {
         mirrorBranch();
         pair.cutLink();
@@ -72,6 +110,21 @@ final class BranchSpaceTest {
 
     @Test
     void resyncsOnVolumeTooSmallForBranch() {
+        pair.cutLink();
+        pair.runJob(south, JobAction.TAKEOVER);
+        pair.writeBytes(south, BRANCH_BYTES / 2);
+        setFreeBytes(BRANCH_BYTES * 3 / 4);
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(north.awaitStatus(GROUP_NAME).peerBranch().heldBytes()).isZero();
+
+        completeJob(north, JobAction.RESYNC, JobTarget.NONE);
+
+        pair.awaitMirrored(south, GROUP_NAME);
+    }
+
+    @Test
+    void resyncsBesideLargeBackupOnVolumeTooSmallForBranch() {
         pair.cutLink();
         pair.runJob(south, JobAction.TAKEOVER);
         pair.writeBytes(south, BRANCH_BYTES / 8);

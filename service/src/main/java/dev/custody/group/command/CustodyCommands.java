@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out takeovers, releases and stand-downs. {@link CustodyRules} decides whether they are allowed. */
 public final class CustodyCommands {
+    private static final int INDEX_SPACE_DIVISOR = 128;
+
     private record WaitingCaller(String requestId, Consumer<GroupReply> respond) {}
 
     private final PrimaryContext context;
@@ -322,10 +324,14 @@ public final class CustodyCommands {
         return request.planned() == null ? null : new PlanRules(context.getRules(), request.planned());
     }
 
-    /** Branches count as free, except the resync's own {@code adoptedBytes}, because its chunks displace them. */
+    /**
+     * Branches count as free, except the resync's own {@code adoptedBytes}, because its chunks displace them. The indexes of
+     * scattered blocks take up to 1/{@link #INDEX_SPACE_DIVISOR} of their size.
+     */
     private long countUnreservedBytes(long adoptedBytes) {
-        long discardableBytes = Math.max(0, branchBudget.getDiscardableBytes() - adoptedBytes);
-        return Math.max(0, context.getLog().getAvailableBytes() + discardableBytes - reservations.getTotalBytes());
+        long discardableBytes = Math.max(0, branchBudget.getDiscardableBytes(context.getGroupId()) - adoptedBytes);
+        long availableBytes = context.getLog().getAvailableBytes() + discardableBytes - reservations.getTotalBytes();
+        return Math.max(0, availableBytes - availableBytes / INDEX_SPACE_DIVISOR);
     }
 
     public AttemptRun createRun(Attempt attempt, JobAction action, Consumer<GroupReply> respond) {

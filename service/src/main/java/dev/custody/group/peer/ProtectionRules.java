@@ -37,7 +37,8 @@ record ProtectionRules(PrimaryContext context, GroupMirror mirror) {
             return peer == null && mirror.isLinkUp() ? Protection.SEEDING : Protection.PEER_UNREACHABLE;
         }
         if (custody.atFork() || peer.atFork()) {
-            return Protection.RESYNCING;
+            boolean isPeerFull = peer.atFork() && peerReport != null && !peerReport.hasSpace();
+            return isPeerFull ? Protection.STANDBY_FULL : Protection.RESYNCING;
         }
         if (custody.current().isStandby() || layout == null) {
             return Protection.UNKNOWN;

@@ -1,11 +1,15 @@
 package dev.custody.group.primary;
 
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import dev.custody.replication.Catalog;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.ShardStore;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -20,21 +24,26 @@ public final class BranchBudget {
     /** Branches are discarded below one reserve of available space, so those that grow back are not discarded again. */
     private static final int GROWTH_MARGIN_RESERVE_COUNT = 2;
 
+    private record Branch(long byteCount, List<String> nodeNames) {}
+
     private final EventLoop loop;
     private final ShardStore store;
+    private final Catalog catalog;
     private final NodeBranchLoad node;
     private final LongSupplier resyncReservedBytes;
-    private final Map<UUID, Long> discardableBytesByGroupId = new HashMap<>();
+    private final Map<UUID, Branch> discardableBranches = new HashMap<>();
 
-    public BranchBudget(EventLoop loop, ShardStore store, NodeBranchLoad node, LongSupplier resyncReservedBytes) {
+    public BranchBudget(
+            EventLoop loop, ShardStore store, Catalog catalog, NodeBranchLoad node, LongSupplier resyncReservedBytes) {
         this.loop = loop;
         this.store = store;
+        this.catalog = catalog;
         this.node = node;
         this.resyncReservedBytes = resyncReservedBytes;
     }
 
     public void start() {
-        loop.scheduleRepeatedly(CLEANUP_INTERVAL, this::removeDeletedReplicas);
+        loop.scheduleRepeatedly(CLEANUP_INTERVAL, this::refreshBranches);
     }
 
     /** Returns whether {@code byteCount} fit in the spare space of every replica of the group of {@code log}. */
@@ -48,18 +57,23 @@ public final class BranchBudget {
         return countUnreservedBytes(log) <= store.getReservedBytes();
     }
 
-    /** Returns the data in the branches of all this node's replicas that a shortage would discard. */
-    public long getDiscardableBytes() {
-        return node.discardableBytes.get();
+    /** Returns a lower bound on the branches that a shortage would discard on each in-sync replica of the group. */
+    public long getDiscardableBytes(UUID groupId) {
+        return listInSyncNames(groupId).stream()
+                .mapToLong(name -> node.discardableBytesByNodeName.getOrDefault(name, 0L))
+                .min()
+                .orElse(0);
     }
 
     public void recordDiscardableBytes(UUID groupId, long byteCount) {
-        Long previousBytes = byteCount == 0
-                ? discardableBytesByGroupId.remove(groupId)
-                : discardableBytesByGroupId.put(groupId, byteCount);
-        long addedBytes = byteCount - (previousBytes == null ? 0 : previousBytes);
-        if (addedBytes != 0) {
-            node.discardableBytes.addAndGet(addedBytes);
+        Branch previous = discardableBranches.remove(groupId);
+        if (previous != null) {
+            addDiscardableBytes(previous.nodeNames(), -previous.byteCount());
+        }
+        if (byteCount > 0) {
+            List<String> nodeNames = listInSyncNames(groupId);
+            discardableBranches.put(groupId, new Branch(byteCount, nodeNames));
+            addDiscardableBytes(nodeNames, byteCount);
         }
     }
 
@@ -92,11 +106,24 @@ public final class BranchBudget {
         return log.getMinAvailableBytes() - resyncReservedBytes.getAsLong();
     }
 
-    private void removeDeletedReplicas() {
-        if (!discardableBytesByGroupId.isEmpty()) {
-            Set<UUID> deletedIds = new HashSet<>(discardableBytesByGroupId.keySet());
-            store.listGroups().forEach(deletedIds::remove);
-            deletedIds.forEach(groupId -> recordDiscardableBytes(groupId, 0));
+    private void addDiscardableBytes(List<String> nodeNames, long byteCount) {
+        nodeNames.forEach(name -> node.discardableBytesByNodeName.merge(name, byteCount, Long::sum));
+    }
+
+    private List<String> listInSyncNames(UUID groupId) {
+        Placement placement = catalog.findPlacement(groupId);
+        return placement == null
+                ? List.of()
+                : placement.inSync().stream().map(NodeId::name).toList();
+    }
+
+    /** Follows the changes of in-sync sets, and forgets deleted replicas. */
+    private void refreshBranches() {
+        if (!discardableBranches.isEmpty()) {
+            Set<UUID> storedIds = new HashSet<>(store.listGroups());
+            new HashMap<>(discardableBranches)
+                    .forEach((groupId, branch) ->
+                            recordDiscardableBytes(groupId, storedIds.contains(groupId) ? branch.byteCount() : 0));
         }
     }
 }

@@ -26,6 +26,8 @@ final class BulkIndexMerger {
     /** A run's files are freed only together, so the fold of a larger one could exceed the volume's reserve. */
     private static final int MERGED_CHECKPOINT_COUNT = 8;
 
+    private static final int MERGED_RESERVE_DIVISOR = 4;
+
     private final StorageContext context;
     private boolean isRunning;
 
@@ -55,7 +57,9 @@ final class BulkIndexMerger {
 
     /** Selects consecutive unmerged bulk runs with ascending addresses, if they have the size of a merged run together. */
     private List<Run> selectInputs(RewriteTarget group, List<Run> runs) {
-        long mergedBytes = MERGED_CHECKPOINT_COUNT * context.options().checkpointBytes();
+        long mergedBytes = Math.min(
+                MERGED_CHECKPOINT_COUNT * context.options().checkpointBytes(),
+                context.getReservedBytes() / MERGED_RESERVE_DIVISOR);
         int firstIndex = 0;
         long byteCount = 0;
         for (int index = 0; index < runs.size(); index++) {

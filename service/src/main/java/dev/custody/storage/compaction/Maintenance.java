@@ -48,6 +48,9 @@ public final class Maintenance {
     /** Once such groups have this much bulk data, their rewrites no longer wait for the transfers to pause. */
     private static final int MAX_BULK_CHECKPOINT_COUNT = 512;
 
+    /** A run of this fraction of the reserve can be copied on a full volume. */
+    private static final int PACKED_RESERVE_DIVISOR = 2;
+
     private static final int BUSY_MIN_COMPACTED_RUN_COUNT = 12;
 
     /** More groups are planned while the small rewrites have less than this fraction of a checkpoint left. */
@@ -141,6 +144,11 @@ public final class Maintenance {
                 prefersBandwidthToSpace() ? BUSY_MIN_COMPACTED_RUN_COUNT : RewritePlanner.MIN_COMPACTED_RUN_COUNT,
                 requiresFold ? foldDebt.computeMaxCompactionBytes() : Long.MAX_VALUE)) {
             addRewrite(group, task);
+        }
+        if (load.isVolumeFull()) {
+            // A resync was accepted for the size of its blocks alone. A slice would take space and free none.
+            planner.planBulkPacking(group.getStagingLayerId(), context.getReservedBytes() / PACKED_RESERVE_DIVISOR)
+                    .forEach(task -> smallRewrites.addRewrite(new Rewrite(context, group, task, false)));
         }
         if (defersBulkRuns) {
             groupsWithDeferredBulkRuns.add(group);

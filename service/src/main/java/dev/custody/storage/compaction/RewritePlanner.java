@@ -129,6 +129,19 @@ public final class RewritePlanner {
         return tasks;
     }
 
+    /**
+     * Plans to pack the layer's runs that are in bulk files, which frees the page that precedes each record's blocks. A run's
+     * files are freed only at its end, so one above {@code maxRunBytes} stays.
+     */
+    List<RewriteTask> planBulkPacking(long layerId, long maxRunBytes) {
+        return tree.listImages().stream()
+                .filter(layer -> layer.link().layerId() == layerId)
+                .flatMap(layer -> layer.runs().stream())
+                .filter(run -> run.isInBulkFiles() && run.countBytes() <= maxRunBytes && !isClaimed(run))
+                .map(run -> claimCompaction(List.of(run)))
+                .toList();
+    }
+
     /** Plans the next slice of a fold or compaction, whose {@code remainders} are still in the tree unless dropped. */
     @Nullable
     RewriteTask planNextSlice(RewriteTask task, List<Run> remainders) {
