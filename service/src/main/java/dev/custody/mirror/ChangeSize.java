@@ -10,6 +10,7 @@ import dev.custody.storage.Layers.ChangeEstimate;
 import dev.custody.storage.Layers.ExtentSlice;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The size of the changes between two layers.
@@ -27,16 +28,20 @@ public record ChangeSize(long changedBytes, long dataBytes) {
 
     /** Counts exactly up to {@link #MAX_COUNTED_EXTENTS} ranges. Beyond that, or after damage, returns upper bounds. */
     public static ChangeSize countChanges(
-            Layers layers, long baseLayerId, long layerId, Consumer<CorruptDataException> onDamage) {
+            Layers layers,
+            long baseLayerId,
+            long layerId,
+            @Nullable Layout layout,
+            Consumer<CorruptDataException> onDamage) {
         ChangeEstimate estimate = layers.estimateChanges(baseLayerId, layerId);
         if (estimate.extentCount() == 0 || exceedsCountLimit(estimate)) {
-            return convertEstimate(estimate);
+            return convertEstimate(estimate).limitToDisks(layout);
         }
         try {
-            return sumExtents(layers, baseLayerId, layerId);
+            return sumExtents(layers, baseLayerId, layerId, layout);
         } catch (CorruptDataException exception) {
             onDamage.accept(exception);
-            return convertEstimate(estimate);
+            return convertEstimate(estimate).limitToDisks(layout);
         }
     }
 
@@ -46,7 +51,7 @@ public record ChangeSize(long changedBytes, long dataBytes) {
         // The store reports damage to its listener, which starts the repair.
         return estimate.dataBytes() == 0 || estimate.dataBytes() == estimate.changedBytes()
                 ? estimate.dataBytes()
-                : countChanges(layers, baseLayerId, layerId, _ -> {}).dataBytes();
+                : countChanges(layers, baseLayerId, layerId, null, _ -> {}).dataBytes();
     }
 
     /** Returns whether {@link #countChanges} would return upper bounds. */
@@ -54,22 +59,40 @@ public record ChangeSize(long changedBytes, long dataBytes) {
         return estimate.extentCount() > MAX_COUNTED_EXTENTS;
     }
 
-    public ChangeSize addExtents(List<Extent> extents) {
+    /** Lowers upper bounds to the size of the disks. Without a {@code layout}, only data counts as changed. */
+    public ChangeSize limitToDisks(@Nullable Layout layout) {
+        long maxBytes = layout == null ? dataBytes : layout.countBlockBytes();
+        return new ChangeSize(Math.min(changedBytes, maxBytes), Math.min(dataBytes, maxBytes));
+    }
+
+    /** Counts a zero extent only within the disks of {@code layout}. */
+    public ChangeSize addExtents(List<Extent> extents, @Nullable Layout layout) {
+        long[] endAddresses = layout == null ? new long[0] : layout.listEndAddresses();
         long blockCount = 0;
         long dataBlockCount = 0;
         for (Extent extent : extents) {
-            blockCount += extent.countBlocks();
+            blockCount += extent.zero() ? countBlocksWithinDisks(extent, endAddresses) : extent.countBlocks();
             dataBlockCount += extent.zero() ? 0 : extent.countBlocks();
         }
         return new ChangeSize(changedBytes + blockCount * BLOCK_BYTES, dataBytes + dataBlockCount * BLOCK_BYTES);
     }
 
-    private static ChangeSize sumExtents(Layers layers, long baseLayerId, long layerId) {
+    private static long countBlocksWithinDisks(Extent extent, long[] endAddresses) {
+        long blockCount = 0;
+        int lastDiskNumber = Math.min(endAddresses.length - 1, Blocks.toDiskNumber(extent.endAddress() - 1));
+        for (int number = Blocks.toDiskNumber(extent.startAddress()); number <= lastDiskNumber; number++) {
+            long startAddress = Math.max(extent.startAddress(), Blocks.toAddress(number, 0));
+            blockCount += Math.max(0, Math.min(extent.endAddress(), endAddresses[number]) - startAddress);
+        }
+        return blockCount;
+    }
+
+    private static ChangeSize sumExtents(Layers layers, long baseLayerId, long layerId, @Nullable Layout layout) {
         ChangeSize size = new ChangeSize(0, 0);
         for (long address = 0; address < Blocks.END_ADDRESS; ) {
             ExtentSlice slice =
                     layers.listChanges(baseLayerId, layerId, address, Blocks.END_ADDRESS, MAX_COUNTED_EXTENTS);
-            size = size.addExtents(slice.extents());
+            size = size.addExtents(slice.extents(), layout);
             address = slice.endAddress();
         }
         return size;

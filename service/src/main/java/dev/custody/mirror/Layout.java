@@ -1,10 +1,14 @@
 package dev.custody.mirror;
 
+import dev.custody.model.Blocks;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Stored;
 import dev.custody.model.Wire;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,5 +34,28 @@ public record Layout(
                 .filter(disk -> disk.name().equals(diskName))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns 0 for a number that no disk has. */
+    public long getDiskBytes(int diskNumber) {
+        DiskSpec disk = diskNumber < diskNames.size() ? findDisk(diskNames.get(diskNumber)) : null;
+        return disk == null ? 0 : disk.sizeBytes();
+    }
+
+    /** Returns, by disk number, the address after each disk's last block. An erasure reaches beyond it. */
+    public long[] listEndAddresses() {
+        Map<String, Long> sizes =
+                spec.listDisks().stream().collect(Collectors.toMap(DiskSpec::name, DiskSpec::sizeBytes));
+        return IntStream.range(0, diskNames.size())
+                .mapToLong(number -> Blocks.toEndAddress(number, sizes.getOrDefault(diskNames.get(number), 0L)))
+                .toArray();
+    }
+
+    /** Returns the size of all disks, each rounded up to whole blocks. */
+    public long countBlockBytes() {
+        return spec.listDisks().stream()
+                        .mapToLong(disk -> Math.ceilDiv(disk.sizeBytes(), Blocks.BLOCK_BYTES))
+                        .sum()
+                * Blocks.BLOCK_BYTES;
     }
 }

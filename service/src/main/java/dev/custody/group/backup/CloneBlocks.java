@@ -96,6 +96,11 @@ public final class CloneBlocks {
      * onCopied} gets the address where it ended. If the group has ceased to be this clone, nothing is copied.
      */
     void copyBlocks(CloneOrigin origin, int diskNumber, long startAddress, LongConsumer onCopied) {
+        copyBlocks(origin, diskNumber, startAddress, Blocks.END_ADDRESS, onCopied);
+    }
+
+    /** Also stops at {@code maxEndAddress}. */
+    void copyBlocks(CloneOrigin origin, int diskNumber, long startAddress, long maxEndAddress, LongConsumer onCopied) {
         var request = new GroupRequest.ReadAllocated(
                 origin.attachDisk(diskNumber), Blocks.toOffset(diskNumber, startAddress), /* isForStoredCopy= */ true);
         otherGroups.callUntilAnswered(
@@ -106,9 +111,9 @@ public final class CloneBlocks {
                         onCopied.accept(startAddress);
                     } else if (reply.error() != null
                             || !context.getLog().requestSpace(reply.blocks().getBytes().length)) {
-                        retryLater(() -> copyBlocks(origin, diskNumber, startAddress, onCopied));
+                        retryLater(() -> copyBlocks(origin, diskNumber, startAddress, maxEndAddress, onCopied));
                     } else {
-                        long endAddress = Blocks.toEndAddress(diskNumber, reply.endOffset());
+                        long endAddress = Math.min(maxEndAddress, Blocks.toEndAddress(diskNumber, reply.endOffset()));
                         runUntilReadable(new Copy(
                                 origin, diskNumber, reply.blocks(), startAddress, endAddress, onCopied)::proposeGaps);
                     }

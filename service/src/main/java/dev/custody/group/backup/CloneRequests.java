@@ -12,13 +12,17 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.CloneOrigin;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
+import dev.custody.model.Names;
 import dev.custody.runtime.flow.WaitReason;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stands between disk requests and the disks of a clone that has gaps. A request inside a gap is answered by the origin.
- * For any other, the gaps that it depends on are filled first, so the ordinary code never sees one.
+ * A drill completes any other read from the origin too, so that it stores only what was written. Otherwise the gaps that a
+ * request depends on are filled first.
  */
 public final class CloneRequests implements GapGuard {
     /** The ordinary handling of a request, which calls one of the two callbacks. */
@@ -65,13 +69,70 @@ public final class CloneRequests implements GapGuard {
         Attachment originDisk = origin.attachDisk(diskNumber);
         if (gap.equals(toRange(diskNumber, request.offset(), endOffset)) && endOffset <= originDisk.sizeBytes()) {
             askOrigin(new GroupRequest.Read(originDisk, request.offset(), request.length()), respond, retryLater);
+        } else if (Names.isDrillName(context.getGroupName())) {
+            readAcrossGaps(request, respond, retryLater);
         } else {
-            blocks.copyBlocks(
-                    origin,
-                    diskNumber,
-                    gap.startAddress(),
-                    _ -> runUnderLease(() -> read(request, respond, retryLater)));
+            fillGapAndRead(request, gap, respond, retryLater);
         }
+    }
+
+    private void fillGapAndRead(
+            GroupRequest.Read request, Extent gap, Consumer<GroupReply> respond, Runnable retryLater) {
+        blocks.copyBlocks(
+                getOrigin(),
+                request.attachment().diskNumber(),
+                gap.startAddress(),
+                computeCopyLimit(gap),
+                _ -> runUnderLease(() -> read(request, respond, retryLater)));
+    }
+
+    /** The origin never changes, so it is read first, and the gaps are those at the moment of the local read. */
+    private void readAcrossGaps(GroupRequest.Read request, Consumer<GroupReply> respond, Runnable retryLater) {
+        CloneOrigin origin = getOrigin();
+        Attachment originDisk = origin.attachDisk(request.attachment().diskNumber());
+        int length = (int) Math.clamp(originDisk.sizeBytes() - request.offset(), 0, request.length());
+        var originRead = new GroupRequest.Read(originDisk, request.offset(), length);
+        otherGroups.callUntilAnswered(
+                origin.groupName(),
+                originRead,
+                original -> runUnderLease(() -> {
+                    List<Extent> gaps = listGaps(request);
+                    if (!blocks.isCurrent(origin)) {
+                        retryLater.run();
+                    } else if (original.error() != null && !gaps.isEmpty()) {
+                        // The origin may have lost a block that is no gap.
+                        fillGapAndRead(request, gaps.getFirst(), respond, retryLater);
+                    } else {
+                        handler.handleRequest(
+                                request, reply -> respond.accept(copyGaps(request, gaps, original, reply)), retryLater);
+                    }
+                }));
+    }
+
+    private List<Extent> listGaps(GroupRequest.Read request) {
+        int diskNumber = request.attachment().diskNumber();
+        long endAddress = Blocks.toEndAddress(diskNumber, request.offset() + request.length());
+        List<Extent> gaps = new ArrayList<>();
+        for (Extent gap = findGap(request.attachment(), request.offset(), request.length());
+                gap != null;
+                gap = blocks.findGap(diskNumber, gap.endAddress(), endAddress)) {
+            gaps.add(gap);
+        }
+        return gaps;
+    }
+
+    private static GroupReply copyGaps(
+            GroupRequest.Read request, List<Extent> gaps, GroupReply.Data original, GroupReply reply) {
+        if (reply instanceof GroupReply.Data local && local.error() == null) {
+            int diskNumber = request.attachment().diskNumber();
+            int length = original.data().length;
+            for (Extent gap : gaps) {
+                int start = Math.clamp(Blocks.toOffset(diskNumber, gap.startAddress()) - request.offset(), 0, length);
+                int end = Math.clamp(Blocks.toOffset(diskNumber, gap.endAddress()) - request.offset(), 0, length);
+                System.arraycopy(original.data(), start, local.data(), start, end - start);
+            }
+        }
+        return reply;
     }
 
     /** Answers for the prefix that is all gap, or has none. */
@@ -136,10 +197,16 @@ public final class CloneRequests implements GapGuard {
             isPreparingWrite = false;
             return;
         }
-        blocks.copyBlocks(getOrigin(), request.attachment().diskNumber(), gap.startAddress(), _ -> {
-            isPreparingWrite = false;
-            context.getWriteQueue().scheduleRetry(WaitReason.CLONE_GAP);
-        });
+        blocks.copyBlocks(
+                getOrigin(), request.attachment().diskNumber(), gap.startAddress(), computeCopyLimit(gap), _ -> {
+                    isPreparingWrite = false;
+                    context.getWriteQueue().scheduleRetry(WaitReason.CLONE_GAP);
+                });
+    }
+
+    /** A restored group needs all its blocks in the end, so it copies ahead. */
+    private long computeCopyLimit(Extent gap) {
+        return Names.isDrillName(context.getGroupName()) ? gap.endAddress() : Blocks.END_ADDRESS;
     }
 
     /** An unaligned write keeps the rest of its first and last block. */

@@ -56,7 +56,7 @@ public final class Divergence {
         LayerPair layers = getDivergedLayers();
         if (!layers.equals(countedLayers)) {
             countedLayers = layers;
-            countedSize = countChanges(layers.forkLayerId(), layers.headLayerId());
+            countedSize = countChanges(layers.forkLayerId(), layers.headLayerId(), findLayout());
         }
         return countedSize;
     }
@@ -86,18 +86,19 @@ public final class Divergence {
     /** Returns upper bounds, in time independent of the divergence. */
     public ChangeSize estimateDivergence() {
         LayerPair layers = getDivergedLayers();
-        return ChangeSize.estimateChanges(context.getLayers(), layers.forkLayerId(), layers.headLayerId());
+        return ChangeSize.estimateChanges(context.getLayers(), layers.forkLayerId(), layers.headLayerId())
+                .limitToDisks(findLayout());
     }
 
     public Backup describeBackup(StoredBackup storedBackup) {
         StoredBackup backup = storedBackup.withValidComparison();
-        return backup.label().differingBytes() != null
-                ? backup.label()
-                : backup.withSizes(
-                                countChanges(backup.forkLayerId(), backup.layerId())
-                                        .changedBytes(),
-                                null)
-                        .label();
+        Long differingBytes = backup.label().differingBytes();
+        // Earlier releases logged the whole length of an erasure.
+        long divergedBytes = differingBytes != null
+                ? Math.min(backup.label().divergedBytes(), backup.layout().countBlockBytes())
+                : countChanges(backup.forkLayerId(), backup.layerId(), backup.layout())
+                        .changedBytes();
+        return backup.withSizes(divergedBytes, differingBytes).label();
     }
 
     /** Starts comparing a backup whose {@code differingBytes} is not known yet, and logs the result. */
@@ -205,7 +206,11 @@ public final class Divergence {
         return false;
     }
 
-    private ChangeSize countChanges(long baseLayerId, long layerId) {
-        return ChangeSize.countChanges(context.getLayers(), baseLayerId, layerId, context::reportCorruption);
+    private @Nullable Layout findLayout() {
+        return context.getCommitted().getChain().getLayout();
+    }
+
+    private ChangeSize countChanges(long baseLayerId, long layerId, @Nullable Layout layout) {
+        return ChangeSize.countChanges(context.getLayers(), baseLayerId, layerId, layout, context::reportCorruption);
     }
 }

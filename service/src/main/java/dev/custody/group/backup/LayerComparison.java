@@ -27,6 +27,7 @@ final class LayerComparison {
 
     private final Layers layers;
     private final List<String> diskNames;
+    private final long[] diskEndAddresses;
     private final long forkLayerId;
     private final List<DiskDiff> results = new ArrayList<>();
     private long address;
@@ -40,6 +41,7 @@ final class LayerComparison {
     LayerComparison(Layers layers, Layout layout, long forkLayerId) {
         this.layers = layers;
         this.diskNames = layout.diskNames();
+        this.diskEndAddresses = layout.listEndAddresses();
         this.forkLayerId = forkLayerId;
     }
 
@@ -52,7 +54,7 @@ final class LayerComparison {
         if (results.size() == diskNames.size()) {
             return false;
         }
-        long diskEndAddress = Blocks.toAddress(results.size() + 1, 0);
+        long diskEndAddress = diskEndAddresses[results.size()];
         ExtentSlice changes = layers.listChanges(forkLayerId, layerId, address, diskEndAddress, STEP_EXTENT_COUNT);
         int readCount = 0;
         long readBlockCount = 0;
@@ -84,6 +86,7 @@ final class LayerComparison {
                     diskNames.get(results.size()),
                     divergedBlockCount * BLOCK_BYTES,
                     differingBlockCount * BLOCK_BYTES));
+            address = Blocks.toAddress(results.size(), 0);
             divergedBlockCount = 0;
             differingBlockCount = 0;
         }

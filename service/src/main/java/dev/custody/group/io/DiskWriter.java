@@ -1,6 +1,7 @@
 package dev.custody.group.io;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.peer.LagControl;
 import dev.custody.group.primary.PrimaryContext;
@@ -14,6 +15,7 @@ import dev.custody.group.rpc.UnguardedWriter;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.WriterState;
+import dev.custody.mirror.Layout;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.runtime.flow.WaitMeter;
@@ -202,7 +204,9 @@ public final class DiskWriter {
                     request.offset(),
                     request.length(),
                     request.data(),
-                    offset -> readLatestBlock(diskNumber, offset));
+                    offset -> isBlockReplaced(request, offset)
+                            ? new byte[BLOCK_BYTES]
+                            : readLatestBlock(diskNumber, offset));
         } catch (CorruptDataException exception) {
             context.reportCorruption(exception);
             return DiskError.CORRUPT_DATA;
@@ -223,6 +227,15 @@ public final class DiskWriter {
                 blocks);
         gaps.claimUntilCommit(request);
         return null;
+    }
+
+    /** Returns whether the write covers all that the disk has of its partial last block, which may be lost. */
+    private boolean isBlockReplaced(GroupRequest.Write request, long blockOffset) {
+        // The attachment's size is outdated once the disk has grown.
+        Layout layout = requireNonNull(context.getProposed().getChain().getLayout(), "a writable group has a spec");
+        return request.offset() <= blockOffset
+                && request.offset() + request.length()
+                        == layout.getDiskBytes(request.attachment().diskNumber());
     }
 
     /**

@@ -70,7 +70,8 @@ public final class ChangeCounter {
                 long headLayerId = context.getCommitted().getChain().getHeadLayerId();
                 Layers.ExtentSlice slice = context.getLayers()
                         .listChanges(scannedBaseLayerId, headLayerId, address, Blocks.END_ADDRESS, EXTENTS_PER_STEP);
-                size = size.addExtents(slice.extents());
+                size = size.addExtents(
+                        slice.extents(), context.getCommitted().getChain().getLayout());
                 address = slice.endAddress();
             } catch (CorruptDataException exception) {
                 context.reportCorruption(exception);
