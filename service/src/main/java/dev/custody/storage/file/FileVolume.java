@@ -7,7 +7,6 @@ import dev.custody.model.BlockBuffer;
 import dev.custody.model.Shards;
 import dev.custody.runtime.BlockBufferPool;
 import dev.custody.runtime.DescriptorBudget;
-import dev.custody.runtime.KernelVersion;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.OpenFileCache.OpenFile;
 import java.io.IOException;
@@ -29,18 +28,12 @@ public final class FileVolume implements Volume, AutoCloseable {
     private static final int MAX_OPEN_FILE_COUNT =
             Math.min(1024, DescriptorBudget.MAX_STORAGE_DESCRIPTOR_COUNT / Shards.COUNT / 2);
 
-    /** Above this count, one sync of the whole file system is cheaper than one sync per file. */
-    private static final int MAX_INDIVIDUAL_SYNC_COUNT = 128;
-
     /** The JDK copies a heap buffer through a per-thread native buffer as large as the largest transfer. */
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
     private final Path directory;
     private final FileStore fileStore;
     private final OpenFileCache openFiles;
-
-    /** Before Linux 5.8, {@code syncfs} reports success after a failed writeback. */
-    private final boolean syncfsReportsErrors = KernelVersion.isAtLeast(5, 8);
 
     /** Creates {@code directory} durably if it is missing. */
     public FileVolume(Path directory) {
@@ -204,14 +197,7 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     @Override
     public void syncFiles(Collection<String> names) {
-        if (names.size() <= MAX_INDIVIDUAL_SYNC_COUNT || !syncfsReportsErrors) {
-            names.forEach(name -> useFile("sync", name, file -> file.channel().force(false)));
-            return;
-        }
-        useFile(
-                "sync the file system of",
-                names.iterator().next(),
-                file -> LinuxFileCalls.syncFileSystem(file.descriptor()));
+        names.forEach(name -> useFile("sync", name, file -> file.channel().force(false)));
     }
 
     @Override

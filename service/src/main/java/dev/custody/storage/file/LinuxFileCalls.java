@@ -47,7 +47,6 @@ final class LinuxFileCalls {
     private static final MethodHandle LSEEK = link("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
     private static final MethodHandle PWRITEV = link("pwritev", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG);
     private static final MethodHandle FDATASYNC = link("fdatasync", JAVA_INT, JAVA_INT);
-    private static final MethodHandle SYNCFS = link("syncfs", JAVA_INT, JAVA_INT);
     private static final MethodHandle FADVISE =
             link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
     private static final MethodHandle PREADV2 =
@@ -206,10 +205,6 @@ final class LinuxFileCalls {
     static long findData(int descriptor, long position) throws IOException {
         long result = invokeCall(state -> (long) LSEEK.invokeExact(state, descriptor, position, SEEK_DATA));
         return result == -ENXIO ? Volume.NO_DATA : checkResult("lseek", result);
-    }
-
-    static void syncFileSystem(int descriptor) throws IOException {
-        checkResult("syncfs", invokeCall(state -> (int) SYNCFS.invokeExact(state, descriptor)));
     }
 
     private static long callOpen(Path path, int flags) throws NoSuchFileException {

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,25 @@ class FileVolumeTest {
     @AfterEach
     void closeVolume() {
         volume.close();
+    }
+
+    /** A sync of the whole file system would report other programs' errors, and miss those that they have seen. */
+    @Test
+    void syncsEachOfManyFiles() throws IOException {
+        List<String> names =
+                IntStream.range(0, 200).mapToObj(index -> "file-" + index).toList();
+        names.forEach(volume::createFile);
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            volume.syncFiles(names);
+            recording.dump(directory.resolve("syncs.jfr"));
+        }
+
+        assertThat(RecordingFile.readAllEvents(directory.resolve("syncs.jfr")))
+                .extracting(
+                        event -> Path.of(event.getString("path")).getFileName().toString())
+                .containsAll(names);
     }
 
     @Test

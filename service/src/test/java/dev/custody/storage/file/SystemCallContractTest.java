@@ -2,7 +2,6 @@ package dev.custody.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
@@ -14,13 +13,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** The use of {@code syncfs}, {@code close} and {@code posix_fadvise} against their manual pages. */
+/** The use of {@code close} and {@code posix_fadvise} against their manual pages. */
 class SystemCallContractTest {
     private static final int EINTR = 4;
     private static final int EIO = 5;
@@ -28,22 +24,6 @@ class SystemCallContractTest {
 
     @TempDir
     Path directory;
-
-    /** Only a sync of each file notices that the last one is missing. */
-    @ParameterizedTest
-    @CsvSource({"4.18.0-553.el8.x86_64, true", "5.7.19, true", "5.8.0, false", "5.10.0-9-amd64, false", "6.1+, false"})
-    void syncsEachFileWhereSyncfsHidesErrors(String kernelRelease, boolean expectsFailure) {
-        String actualRelease = System.setProperty("os.version", kernelRelease);
-        try (var volume = new FileVolume(directory)) {
-            List<String> names =
-                    IntStream.range(0, 200).mapToObj(Integer::toString).toList();
-            names.subList(0, 199).forEach(volume::createFile);
-
-            assertThat(catchThrowable(() -> volume.syncFiles(names)) != null).isEqualTo(expectsFailure);
-        } finally {
-            System.setProperty("os.version", actualRelease);
-        }
-    }
 
     @Test
     void neverRetriesClose() throws IOException {

@@ -1,0 +1,11 @@
+# Two suspicions about failures that halt a node
+
+**Found by** reading the code and the journal (rows S12 and S14).
+
+**`syncfs`.** More than 128 files were synced with one `syncfs`, which reports the write errors of every program on the file system. It can also miss
+an error of the node's own that another program's call has already seen. Each file is now synced by itself. That lengthens a checkpoint that archives
+the logs of hundreds of groups. `FileVolumeTest.syncsEachOfManyFiles` shows it.
+
+**A bad bulk block** cannot come from another node. The transport verifies the blocks of each chunk and bulk payload as it decodes them, and a mismatch
+counts as a lost message. Decompression verifies its result, and an entry is verified when it is read from a file. So the halt in `BulkJob` is reached only
+through a fault in the node's own memory, where it is the right answer.
