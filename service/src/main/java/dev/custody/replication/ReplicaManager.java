@@ -45,7 +45,7 @@ public final class ReplicaManager {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
     private static final int MAX_CONCURRENT_COPY_COUNT = 2;
 
-    /** A node whose sync takes longer stops answering, so that its groups go on without it. */
+    /** A node whose sync or read takes longer stops answering, so that its groups go on without it. */
     static final int SYNC_TIMEOUT_TICKS = 80;
 
     private final Network network;
@@ -56,6 +56,7 @@ public final class ReplicaManager {
     /** Stored groups whose placement has not been seen. They are left alone, because the catalog may be loading. */
     private final Set<UUID> unplacedGroups = new HashSet<>();
 
+    private volatile boolean isDiskHung;
     private int pendingSyncTicks;
 
     public ReplicaManager(
@@ -119,6 +120,11 @@ public final class ReplicaManager {
             context.payloadCache().addPayload(groupId, payloadId, blocks);
             replica.joinSharedPayloads();
         });
+    }
+
+    /** Returns whether this shard has stopped answering because its disk has. Thread-safe. */
+    public boolean isDiskHung() {
+        return isDiskHung;
     }
 
     public long getHeldPayloadBytes() {
@@ -191,11 +197,12 @@ public final class ReplicaManager {
     }
 
     private void monitorSync() {
+        isDiskHung = pendingSyncTicks >= SYNC_TIMEOUT_TICKS;
         if (pendingSyncTicks++ == 0) {
-            context.store().sync(() -> pendingSyncTicks = 0);
+            context.store().probeDisk(() -> pendingSyncTicks = 0);
         } else if (pendingSyncTicks == SYNC_TIMEOUT_TICKS) {
             LOG.error(
-                    "a log sync has been pending for {}; leaving the in-sync sets until it completes",
+                    "a log sync or a read of the disk has been pending for {}; leaving the in-sync sets until it completes",
                     FailureDetector.TICK_INTERVAL.multipliedBy(SYNC_TIMEOUT_TICKS));
         }
     }

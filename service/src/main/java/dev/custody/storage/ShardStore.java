@@ -23,6 +23,11 @@ public interface ShardStore {
      */
     void sync(UUID groupId, Runnable callback);
 
+    /** Like {@link #sync(Runnable)}, but while reads are pending, it also waits for a small one from the device. */
+    default void probeDisk(Runnable callback) {
+        sync(callback);
+    }
+
     /** Returns how far checkpoints or the freeing of log and space have fallen behind: from 0 to 1, the maximum. */
     double measureBacklog();
 

@@ -97,6 +97,19 @@ public final class DiskShardStore implements ShardStore {
     }
 
     @Override
+    public void probeDisk(Runnable callback) {
+        sync(() -> {
+            if (context.reads().hasRunningRead()) {
+                // The age of those reads proves nothing: a large, scattered one is slow on a healthy disk too.
+                context.loop()
+                        .runInBackground(() -> ScrubPosition.readFromDevice(context.volume()), _ -> callback.run());
+            } else {
+                callback.run();
+            }
+        });
+    }
+
+    @Override
     public double measureBacklog() {
         return Math.max(services.checkpointer().measureBacklog(), maintenance.measureBacklog());
     }

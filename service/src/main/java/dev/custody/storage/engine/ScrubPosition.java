@@ -1,5 +1,6 @@
 package dev.custody.storage.engine;
 
+import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.Checksums;
 import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
@@ -33,6 +34,16 @@ record ScrubPosition(long passEndMillis, UUID groupId, long address) {
                 ? new ScrubPosition(
                         content.getLong(), new UUID(content.getLong(), content.getLong()), content.getLong())
                 : createBetweenPasses(0).writeDurably(volume);
+    }
+
+    /** Reads the file, which always exists, past the page cache. Returns false if the device answers with an error. */
+    static boolean readFromDevice(Volume volume) {
+        try {
+            volume.readUncached(FILE_NAME, 0, ByteBuffer.allocate(BYTES));
+            return true;
+        } catch (CorruptDataException _) {
+            return false;
+        }
     }
 
     ScrubPosition writeDurably(Volume volume) {

@@ -44,6 +44,10 @@ public final class BackgroundReads {
         startWaitingRead();
     }
 
+    public boolean hasRunningRead() {
+        return runningCount > 0;
+    }
+
     /** Runs {@code action}, possibly inside this call, once every read submitted so far has finished. */
     public void runAfterPendingReads(Runnable action) {
         openEpoch.action = action;
