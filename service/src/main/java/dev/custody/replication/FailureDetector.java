@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
  * overloaded, so a node does not suspect others because of its own delays.
  *
  * <p>The heartbeats of an idle pair are batched with those of the other shards. While a pair exchanges other messages,
- * or a reply is late, they take the shard's own connection, and so test that too.
+ * or a reply is late, they take the shard's own connection, and so test that too. They can queue there behind a window of
+ * entries, so the batched ones continue for as long as those entries advance.
  */
 final class FailureDetector {
     static final Duration TICK_INTERVAL = Duration.ofMillis(250);
@@ -30,6 +31,9 @@ final class FailureDetector {
 
     /** After a longer silence, heartbeats take the shard's connection, which leaves them five ticks for a reply. */
     private static final int MAX_BATCHED_SILENCE_TICKS = 3;
+
+    /** A batch of entries that takes longer to arrive counts as a failed connection. */
+    private static final int MAX_BATCH_TRANSFER_TICKS = 32;
 
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
 
@@ -53,6 +57,7 @@ final class FailureDetector {
         NodeId lastResponder;
 
         long busyUntilTick;
+        long advancingUntilTick;
     }
 
     private final EventLoop loop;
@@ -134,6 +139,11 @@ final class FailureDetector {
         }
     }
 
+    /** Records that new entries from {@code nodeName} have arrived, or that it has synced more of this node's. */
+    void recordProgress(String nodeName) {
+        getPeer(nodeName).advancingUntilTick = tickCount + MAX_BATCH_TRANSFER_TICKS;
+    }
+
     boolean isIdle(String nodeName) {
         return tickCount > getPeer(nodeName).busyUntilTick;
     }
@@ -161,7 +171,9 @@ final class FailureDetector {
             }
             boolean isIdle = tickCount > peer.busyUntilTick;
             // These continue beside the direct ones, because each gap would make a later reply late too.
-            if (isIdle && silentTicks <= SUSPICION_TICKS && tickCount % BATCHED_INTERVAL_TICKS == 0) {
+            if ((isIdle || tickCount <= peer.advancingUntilTick)
+                    && silentTicks <= SUSPICION_TICKS
+                    && tickCount % BATCHED_INTERVAL_TICKS == 0) {
                 sendHeartbeat(entry.getKey(), true);
             }
             if (!isIdle || silentTicks > MAX_BATCHED_SILENCE_TICKS) {

@@ -96,6 +96,10 @@ final class Outbox {
     void recordBatch(NodeId sender, ReplicationBatch batch) {
         detector.recordTraffic(sender.name());
         Channel channel = getChannel(sender);
+        if (batch.creditedByteCount() > channel.creditedByteCount
+                || batch.sentByteCount() > channel.requestedByteCount) {
+            detector.recordProgress(sender.name());
+        }
         channel.availableBytes = batch.availableBytes();
         channel.creditWithheldByDestination = batch.creditWithheld();
         channel.creditedByteCount = Math.max(channel.creditedByteCount, batch.creditedByteCount());

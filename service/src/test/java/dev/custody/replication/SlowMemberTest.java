@@ -2,6 +2,8 @@ package dev.custody.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.replication.ReplicationMessage.LeaseRequest;
+import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,28 @@ class SlowMemberTest extends GroupFixture {
         firstNodeDelay = Duration.ofMillis(400);
 
         checkPlacementIsStable();
+    }
+
+    @Test
+    void keepsMembersWhoseHeartbeatsQueueBehindEntries() {
+        runTransfer(3);
+        region.getFabric().setDropFilter(message -> message instanceof LeaseRequest request && !request.batched());
+
+        checkPlacementIsStable();
+    }
+
+    @Test
+    void removesFollowerThatAnswersOnlyOnHeartbeatConnection() {
+        runTransfer(3);
+        long bootId = region.getNode("n2").getNodeId().bootId();
+        region.getFabric()
+                .setDropFilter(
+                        message -> (message instanceof ReplicationBatch batch && batch.receiverBootId() == bootId)
+                                || (message instanceof LeaseRequest request && !request.batched()));
+
+        runTransfer(12);
+
+        assertThat(listInSyncNames()).containsExactly("n1", "n3");
     }
 
     private void checkPlacementIsStable() {
