@@ -282,7 +282,7 @@ final class FollowerSet {
                 ? !follower.needsCopy()
                 : admitJoiners && follower.isAdmissible(placement.version())));
         members.add(context.localNode());
-        if (members.size() < Placements.getMinInSyncCount(placement)) {
+        if (countDependableMembers(members) < Placements.getMinInSyncCount(placement)) {
             // Dead members stay, because their disks may be needed in a comparison. Writes wait for a joiner.
             List<NodeId> awaitingCopy = listFollowers(FollowerProgress::needsCopy);
             return placement.inSync().stream()
@@ -301,6 +301,14 @@ final class FollowerSet {
                     !member.equals(context.localNode()) && !placement.replicas().contains(member.name()));
         }
         return members;
+    }
+
+    /** Two members that fail together are suspected in different ticks. The second must not outlast the first in the set. */
+    private long countDependableMembers(List<NodeId> members) {
+        boolean hasFailedMember = !requiredMembers.stream().allMatch(context.detector()::isAlive);
+        return members.stream()
+                .filter(member -> !hasFailedMember || context.detector().hasRepliedRecently(member.name()))
+                .count();
     }
 
     private void removeIfEnoughRemain(List<NodeId> members, Predicate<NodeId> isLeaving) {

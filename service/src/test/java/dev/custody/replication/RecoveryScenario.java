@@ -2,6 +2,7 @@ package dev.custody.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.GroupRecovery.Plan;
 import dev.custody.simulation.InMemoryVolume;
@@ -29,6 +30,7 @@ final class RecoveryScenario {
     private final UUID groupId;
     private final History history;
     private final Map<String, InMemoryVolume> backups = new TreeMap<>();
+    private final Map<Long, NodeId> primariesByTerm = new TreeMap<>();
     private final Set<String> lateNodes = new TreeSet<>();
     private final Set<String> rolledBackNodes = new TreeSet<>();
 
@@ -47,7 +49,7 @@ final class RecoveryScenario {
 
     void runScenario() {
         for (int index = 0; index < DISASTER_COUNT; index++) {
-            region.commitWrites(groupId, 2);
+            commitWrites(2);
             region.waitForConvergence();
             runForMillis(3000);
             region.listNodes()
@@ -69,16 +71,16 @@ final class RecoveryScenario {
             if (random.nextBoolean() && listRunningNodes().size() >= 3) {
                 replaceStoppedReplicas();
             } else {
-                region.commitWrites(groupId, 1);
+                commitWrites(1);
                 node.start();
             }
             region.waitForConvergence();
-            region.commitWrites(groupId, random.nextInt(3));
+            commitWrites(random.nextInt(3));
         }
         if (random.nextBoolean()) {
             region.getNode(drawElement(getPlacement().replicas())).cutPower();
         }
-        region.commitWrites(groupId, 1 + random.nextInt(3));
+        commitWrites(1 + random.nextInt(3));
         runForMillis(random.nextInt(3000));
     }
 
@@ -181,7 +183,7 @@ final class RecoveryScenario {
     }
 
     private void returnLateNodes(boolean hasLoss) {
-        region.commitWrites(groupId, 1 + random.nextInt(8));
+        commitWrites(1 + random.nextInt(8));
         lateNodes.forEach(name -> region.getNode(name).start());
         runForMillis(10_000);
         Set<String> keptNames = getPlacement().recovery().keptTerms().keySet();
@@ -207,8 +209,20 @@ final class RecoveryScenario {
         region.waitUntil(
                 "the preferred replica leads",
                 () -> region.getNode(replicas.getFirst()).isPrimaryOf(groupId));
-        region.commitWrites(groupId, 1);
+        commitWrites(1);
         region.waitForConvergence();
+    }
+
+    private void commitWrites(int writeCount) {
+        for (int index = 0; index < writeCount; index++) {
+            region.commitWrites(groupId, 1);
+            for (ReplicaNode primary : region.listPrimaries(groupId)) {
+                long term = primary.findStateMachine(groupId).getLog().getTerm();
+                assertThat(primariesByTerm.computeIfAbsent(term, _ -> primary.getNodeId()))
+                        .as("the primary of term=%d", term)
+                        .isEqualTo(primary.getNodeId());
+            }
+        }
     }
 
     private List<String> listEmptyMembers() {

@@ -10,12 +10,14 @@ import dev.custody.replication.GroupRecovery.Plan;
 import dev.custody.simulation.EqualChecksums;
 import dev.custody.simulation.InMemoryVolume;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts of every member, after which no disk can be trusted by itself. */
 class RestartTest extends GroupFixture {
@@ -34,6 +36,19 @@ class RestartTest extends GroupFixture {
 
         assertGroupConvergesWith(8);
         assertEquals("n3", getPlacement().primary().name());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 150, 300})
+    void followersThatFailTogetherBothStayInSync(int intervalMillis) {
+        region.commitWrites(groupId, 1);
+        cutPower("n2");
+        region.getScheduler().runFor(Duration.ofMillis(intervalMillis));
+        cutPower("n3");
+
+        runForSeconds(5);
+
+        assertEquals(List.of("n1", "n2", "n3"), listInSyncNames());
     }
 
     @Test
