@@ -6,6 +6,8 @@ import dev.custody.control.Znodes.RegionState;
 import dev.custody.model.Addresses;
 import dev.custody.model.Names;
 import dev.custody.model.RegionPair;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.data.Stat;
@@ -16,7 +18,8 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
 
     /** Gives a new configuration store its random ID, and refuses a store that this node cannot use. */
     RegionState initializeRegion(String regionName) {
-        RegionState initial = new RegionState(Znodes.FORMAT_VERSION, regionName, UUID.randomUUID(), null, false);
+        RegionState initial =
+                new RegionState(Znodes.FORMAT_VERSION, regionName, UUID.randomUUID(), null, false, List.of());
         StoreClient.tryWrite(() -> curator.create().creatingParentsIfNeeded().forPath(PATH, CBOR.encode(initial)));
         RegionState state = readState(new Stat());
         if (state.formatVersion() != Znodes.FORMAT_VERSION || !state.name().equals(regionName)) {
@@ -33,8 +36,12 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
             Stat stat = new Stat();
             RegionState state = readState(stat);
             checkPairable(state, peer, issuesOddEpochs, replace);
-            RegionState paired =
-                    new RegionState(state.formatVersion(), state.name(), state.id(), peer, issuesOddEpochs);
+            List<UUID> replacedIds = new ArrayList<>(state.replacedPeerIds());
+            if (state.peer() != null && !state.peer().id().equals(peer.id())) {
+                replacedIds.add(state.peer().id());
+            }
+            RegionState paired = new RegionState(
+                    state.formatVersion(), state.name(), state.id(), peer, issuesOddEpochs, replacedIds);
             if (StoreClient.tryWrite(
                     () -> curator.setData().withVersion(stat.getVersion()).forPath(PATH, CBOR.encode(paired)))) {
                 StoreClient.awaitResult(caches.region().synchronizeValues());
@@ -80,6 +87,10 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
             throw RegionException.createRefusal(
                     "region %s is already paired with %s (id=%s), not with %s (id=%s); an empty region of the same name can be adopted with custody region pair --replace"
                             .formatted(state.name(), storedPeer.name(), storedPeer.id(), peer.name(), peer.id()));
+        }
+        if (state.replacedPeerIds().contains(peer.id())) {
+            throw RegionException.createRefusal("region %s has replaced %s (id=%s), and never accepts it again"
+                    .formatted(state.name(), peer.name(), peer.id()));
         }
         if (state.issuesOddEpochs() != issuesOddEpochs) {
             throw RegionException.createRefusal("region %s is already paired with issues_odd_epochs=%s, which is final"

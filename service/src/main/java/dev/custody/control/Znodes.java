@@ -41,7 +41,12 @@ final class Znodes {
             @Stored("name") String name,
             @Stored("id") UUID id,
             @Stored("peer") @Nullable RegionIdentity peer,
-            @Stored("issuesOddEpochs") boolean issuesOddEpochs) {
+            @Stored("issuesOddEpochs") boolean issuesOddEpochs,
+            @Stored("replacedPeerIds") List<UUID> replacedPeerIds) {
+        RegionState {
+            replacedPeerIds = Objects.requireNonNullElse(replacedPeerIds, List.of());
+        }
+
         @Nullable
         RegionPair findPair() {
             return peer == null ? null : new RegionPair(name, peer.name(), issuesOddEpochs);

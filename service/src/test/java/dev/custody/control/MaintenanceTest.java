@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -144,6 +145,15 @@ class MaintenanceTest {
         assertThat(maintenance.recoverGroups(List.of(GROUP_NAME), lostNodes, false, false))
                 .extracting(GroupRecoveryResult::outcome)
                 .containsExactly(Outcome.DONE);
+    }
+
+    @Test
+    void neverAdoptsReplacedPeerAgain() throws InterruptedException {
+        Region node = region.startPairedNodes(1).getFirst();
+        node.replacePeer(new RegionIdentity("south", new UUID(3, 4), TestRegion.PEER.linkAddresses(), List.of()), true);
+
+        assertThatThrownBy(() -> node.replacePeer(TestRegion.PEER, true))
+                .hasMessageContaining("never accepts it again");
     }
 
     private Maintenance createMaintenance(ZooKeeperRegion node) {

@@ -55,6 +55,7 @@ public final class ApiClient {
     private final EndpointPool endpoints;
     private final RegionAccess access;
     private final Deadline commandDeadline;
+    private final PairingCheck pairingCheck;
 
     public ApiClient(String regionName, List<URI> endpointUrls, String token) {
         this(regionName, endpointUrls, new RegionAccess(token, null, null, null));
@@ -72,6 +73,7 @@ public final class ApiClient {
             Deadline commandDeadline,
             PairingCheck pairingCheck) {
         this.commandDeadline = commandDeadline;
+        this.pairingCheck = pairingCheck;
         this.regionName = regionName;
         this.access = access;
         this.endpoints = new EndpointPool(
@@ -87,6 +89,11 @@ public final class ApiClient {
     /** Returns null unless the latest answer came from a node without a ZooKeeper quorum. */
     public @Nullable String findStaleCacheWarning() {
         return endpoints.findStaleCacheWarning();
+    }
+
+    /** Accepts a peer that is not paired with this region, for the command that repairs the pairing. */
+    public void skipPairingCheck() {
+        pairingCheck.disableCheck();
     }
 
     /** Returns a client that asks only the node at {@code endpointUrl}. */

@@ -22,16 +22,24 @@ final class PairingCheck {
     private record Member(NodeEndpoint endpoint, RegionView view) {}
 
     private final Map<String, Member> membersByRegion = new ConcurrentHashMap<>();
+    private volatile boolean disabled;
+
+    void disableCheck() {
+        disabled = true;
+    }
 
     /** Compares the node that a region's client has selected with the one that the other client selected last. */
     void checkNode(NodeEndpoint endpoint, RegionView view) {
+        if (disabled) {
+            return;
+        }
         membersByRegion.put(view.name(), new Member(endpoint, view));
         for (Member other : membersByRegion.values()) {
             if (!other.view().name().equals(view.name())
                     && isMismatch(view, other.view())
                     && isMismatch(view, rereadView(other))) {
                 throw new MismatchException(
-                        "regions %s at %s and %s at %s are not paired with each other, so one of them has been replaced; list the present nodes of both regions in the client configuration"
+                        "regions %s at %s and %s at %s are not paired with each other, so one of them has been replaced; list the present nodes of both regions in the client configuration or, if a region recovery has undone the replacement, run `custody region pair --replace`"
                                 .formatted(view.name(), endpoint, other.view().name(), other.endpoint()));
             }
         }

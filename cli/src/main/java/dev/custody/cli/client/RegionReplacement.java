@@ -16,14 +16,17 @@ import org.jspecify.annotations.Nullable;
  * @param inactiveGroups those for which the survivor does not hold custody, or did not answer
  */
 public record RegionReplacement(RegionView survivor, RegionView replacement, List<String> inactiveGroups) {
-    /** Returns null unless exactly one region is paired. A region that was never paired cannot hold a group. */
+    /**
+     * Returns null unless exactly one region has a peer other than the configured one. The replacement is unpaired, and so
+     * holds no group, or is already paired with the survivor, whose region recovery has restored an earlier pairing.
+     */
     public static @Nullable RegionReplacement planReplacement(ClusterClient cluster) {
         List<RegionView> views = cluster.describeRegions();
-        boolean firstIsPaired = views.getFirst().peerRegion() != null;
-        if (firstIsPaired == (views.getLast().peerRegion() != null)) {
+        boolean firstSurvives = hasOtherPeer(views.getFirst(), views.getLast());
+        if (firstSurvives == hasOtherPeer(views.getLast(), views.getFirst())) {
             return null;
         }
-        RegionView survivor = firstIsPaired ? views.getFirst() : views.getLast();
+        RegionView survivor = firstSurvives ? views.getFirst() : views.getLast();
         List<GroupView> groups = cluster.getRegion(survivor.name())
                 .queryGroups(GroupSelection.ALL)
                 .groups();
@@ -37,7 +40,7 @@ public record RegionReplacement(RegionView survivor, RegionView replacement, Lis
                 .filter(group -> group.status() == null || group.status().state() == CustodyState.STANDBY)
                 .map(GroupView::name)
                 .toList();
-        return new RegionReplacement(survivor, firstIsPaired ? views.getLast() : views.getFirst(), inactiveGroups);
+        return new RegionReplacement(survivor, firstSurvives ? views.getLast() : views.getFirst(), inactiveGroups);
     }
 
     /** Says what could be lost. */
@@ -62,6 +65,13 @@ public record RegionReplacement(RegionView survivor, RegionView replacement, Lis
                         replacement.linkAddresses(),
                         replacement.apiAddresses(),
                         true));
+    }
+
+    /** A repeat after a failure halfway finds the survivor paired with a region that is still unpaired. */
+    private static boolean hasOtherPeer(RegionView region, RegionView configuredPeer) {
+        return region.peerRegion() != null
+                && (configuredPeer.peerRegion() == null
+                        || !configuredPeer.regionId().equals(region.peerRegionId()));
     }
 
     private static boolean reachesPeer(GroupView group) {

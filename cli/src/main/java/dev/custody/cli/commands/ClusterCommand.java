@@ -5,6 +5,7 @@ import dev.custody.cli.ErrorReporter;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Interruptible;
 import dev.custody.cli.Output;
+import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.RegionResponses;
@@ -46,6 +47,10 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
     /** Returns an {@link ExitCode}. */
     abstract int runCommand(ClusterClient cluster) throws IOException;
 
+    boolean repairsPairing() {
+        return false;
+    }
+
     @Override
     public final Integer call() throws IOException {
         checkParentHasNoArguments();
@@ -59,7 +64,9 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
         ClusterClient cluster = ClusterClient.createFromFile(configurationFile, requestId, deadline);
         client = cluster;
         try {
-            if (findChangeOptions().isPresent()) {
+            if (repairsPairing()) {
+                cluster.listRegions().forEach(ApiClient::skipPairingCheck);
+            } else if (findChangeOptions().isPresent()) {
                 cluster.checkPairing();
             }
             recordExitCode(runCommand(cluster));

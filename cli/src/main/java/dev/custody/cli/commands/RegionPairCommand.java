@@ -21,6 +21,11 @@ final class RegionPairCommand extends ClusterCommand {
     private boolean replace;
 
     @Override
+    boolean repairsPairing() {
+        return replace;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         RegionReplacement replacement = replace ? RegionReplacement.planReplacement(cluster) : null;
         if (replacement != null) {

@@ -4,6 +4,7 @@ import static dev.custody.cli.ApiSamples.createJob;
 import static dev.custody.cli.ApiSamples.createResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.RegionView;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +63,20 @@ class RegionIdentityTest {
         setIdentity(cluster.south, "south", OTHER_ID, null, "0.3.0");
 
         assertThat(cluster.runCommand(commandLine).exitCode()).isEqualTo(expectedExitCode);
+    }
+
+    @Test
+    void repeatsReplacementThatRegionRecoveryHasUndone() {
+        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0");
+        var view = new RegionView("north", NORTH_ID, Map.of(), List.of(), "south", true, List.of(), OTHER_ID, "0.3.0");
+        List.of(cluster.north, cluster.south).forEach(node -> node.setHandler("/v1/region/pair", _ -> view));
+
+        assertThat(cluster.runCommand("region pair --replace --yes").exitCode()).isEqualTo(ExitCode.DONE);
+
+        JsonNode request =
+                cluster.north.listRequests("/v1/region/pair").getFirst().body();
+        assertThat(request.required("replace").asBoolean()).isTrue();
+        assertThat(request.required("region_id").asText()).isEqualTo(OTHER_ID.toString());
     }
 
     @ParameterizedTest
