@@ -28,7 +28,7 @@ public interface Maintenance {
     /**
      * Forgets a stopped node, whose replicas are then replaced at once. Its data directory is not touched.
      *
-     * @param force removes a ZooKeeper member even if one more failure would then end the quorum
+     * @param force removes a ZooKeeper member even if one more failure would then end the quorum, and a node with kept copies
      */
     NodeChange removeNode(String nodeName, boolean force, boolean dryRun);
 

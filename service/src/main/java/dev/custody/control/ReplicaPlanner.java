@@ -89,8 +89,12 @@ final class ReplicaPlanner {
         });
     }
 
+    /** A kept copy does not count as a replica, and its node cannot take another copy of that group. */
     private Placement replaceLostReplica(Placement placement) {
-        return replaceReplica(placement, this::isLost, (_, _) -> true);
+        return replaceReplica(
+                placement,
+                name -> isLost(name) || placement.recovery().keptTerms().containsKey(name),
+                (_, _) -> true);
     }
 
     /** Replication removes a full node from the in-sync set, which leaves the group one copy short. */
@@ -175,10 +179,11 @@ final class ReplicaPlanner {
 
     /** A move waits while the best rack has no eligible node, because a copy to another rack would have to be redone. */
     private @Nullable String findTarget(Placement placement, String source, Predicate<NodeStatus> isEligible) {
-        List<NodeStatus> targets =
-                loads.listBestTargets(placement.replicas(), listKeptReplicas(placement, source)).stream()
-                        .filter(node -> node.live() && isEligible.test(node))
-                        .toList();
+        List<String> excludedNames = new ArrayList<>(placement.replicas());
+        excludedNames.addAll(placement.recovery().keptTerms().keySet());
+        List<NodeStatus> targets = loads.listBestTargets(excludedNames, listKeptReplicas(placement, source)).stream()
+                .filter(node -> node.live() && isEligible.test(node))
+                .toList();
         return targets.isEmpty()
                 ? null
                 : loads.chooseLeastLoaded(placement.groupName(), targets).name();

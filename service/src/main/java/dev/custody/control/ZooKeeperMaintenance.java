@@ -7,7 +7,9 @@ import dev.custody.control.ensemble.Ensemble;
 import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.MemberReport.Phase;
 import dev.custody.control.ensemble.RecoveryPlan;
+import dev.custody.model.NameLists;
 import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -71,6 +73,12 @@ record ZooKeeperMaintenance(
             if (replicaCount > 0 || isCandidate(nodeName)) {
                 checkEnoughNodesRemain(nodeName, false);
             }
+            List<String> keptGroups = listKeptGroups(nodeName);
+            if (!keptGroups.isEmpty() && !force) {
+                throw createRefusal(
+                        "node %s keeps copies that may hold acknowledged writes which groups %s lack; resolve them as `custody status` says, or pass --force"
+                                .formatted(nodeName, NameLists.abbreviateNames(keptGroups)));
+            }
             if (isMember && !force) {
                 checkQuorumSurvivesFailure(nodeName);
             }
@@ -88,7 +96,9 @@ record ZooKeeperMaintenance(
             List<String> groupNames, Set<String> lostNodes, boolean acceptDataLoss, boolean dryRun) {
         caches.synchronizeAll();
         for (String nodeName : lostNodes) {
-            if (!caches.nodes().getValues().containsKey(nodeName) && countReplicas(nodeName) == 0) {
+            if (!caches.nodes().getValues().containsKey(nodeName)
+                    && countReplicas(nodeName) == 0
+                    && listKeptGroups(nodeName).isEmpty()) {
                 throw createRefusal("node %s is not known in this region; see `custody node list`".formatted(nodeName));
             }
         }
@@ -158,6 +168,13 @@ record ZooKeeperMaintenance(
     private boolean isCandidate(String nodeName) {
         return caches.listNodes().stream()
                 .anyMatch(node -> node.name().equals(nodeName) && LoadTable.isCandidate(node));
+    }
+
+    private List<String> listKeptGroups(String nodeName) {
+        return caches.listPlacements().stream()
+                .filter(placement -> placement.recovery().keptTerms().containsKey(nodeName))
+                .map(Placement::groupName)
+                .toList();
     }
 
     private int countReplicas(String nodeName) {

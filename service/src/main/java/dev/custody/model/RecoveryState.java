@@ -44,7 +44,7 @@ public record RecoveryState(
      * A log comparison continued from {@code lastPosition} in {@code resumedTerm}, so the history has no entry in between.
      *
      * @param followsRecovery false if every in-sync member took part, in which case such an entry was never committed
-     *     unless the placement was restored from old media
+     *     unless all their disks, or the placement, were rolled back
      */
     public record Gap(
             @Stored("lastPosition") LogPosition lastPosition,
@@ -78,6 +78,12 @@ public record RecoveryState(
         return new RecoveryState(generation, phase, acceptedPosition, gaps, kept, abandonedTerms);
     }
 
+    public RecoveryState forgetCopy(String nodeName) {
+        Map<String, Long> kept = new TreeMap<>(keptTerms);
+        kept.remove(nodeName);
+        return new RecoveryState(generation, phase, acceptedPosition, gaps, kept, abandonedTerms);
+    }
+
     public RecoveryState abandonCopies(Collection<String> nodeNames, long term) {
         Map<String, Long> kept = new TreeMap<>(keptTerms);
         Map<String, Long> abandoned = new TreeMap<>(abandonedTerms);
@@ -98,8 +104,7 @@ public record RecoveryState(
         if (ordinaryGaps.size() > MAX_ORDINARY_GAP_COUNT) {
             newGaps.remove(ordinaryGaps.getFirst());
         }
-        Map<String, Long> kept = new TreeMap<>(keptTerms);
-        kept.remove(winnerName);
-        return new RecoveryState(generation, Phase.NORMAL, acceptedPosition, newGaps, kept, abandonedTerms);
+        return new RecoveryState(generation, Phase.NORMAL, acceptedPosition, newGaps, keptTerms, abandonedTerms)
+                .forgetCopy(winnerName);
     }
 }

@@ -42,6 +42,12 @@ final class CopyGuard {
         Placement placement = replica.getPlacement();
         if (isRegistered()) {
             unknownTerm = 0;
+            if (replica.getPendingProposal() == null
+                    && replica.getCopy().getLastPosition().index() == 0) {
+                // The node's disk has been replaced.
+                replica.proposePlacement(
+                        placement.withRecovery(placement.recovery().forgetCopy(getNodeName())));
+            }
         } else if (replica.getPendingProposal() == null && isCopyKept()) {
             LOG.error(
                     "group={}: keeping the copy that ends at {}, which may hold acknowledged writes that the group lacks; see `custody status`",
@@ -65,13 +71,12 @@ final class CopyGuard {
         if (lastPosition.index() == 0 || Math.max(lastPosition.term(), unknownTerm) < abandonedTerm) {
             return false;
         }
-        // A replica's tail is often uncommitted, so an ordinary comparison keeps it only for an entry that it has
-        // applied.
-        boolean isInvolved = Placements.listInvolvedNodes(placement).contains(getNodeName());
+        // An ordinary comparison passes over a damaged member's longer log if two intact members lack its tail.
         return unknownTerm > 0
                 || recovery.gaps().stream()
                         .anyMatch(gap -> gap.containsPosition(copy.getAppliedPosition())
-                                || (gap.containsPosition(lastPosition) && (gap.followsRecovery() || !isInvolved)));
+                                || (gap.containsPosition(lastPosition)
+                                        && (gap.followsRecovery() || !copy.isDamaged())));
     }
 
     private String getNodeName() {

@@ -33,7 +33,7 @@ final class FailureDetector {
     private static final int MAX_BATCHED_SILENCE_TICKS = 3;
 
     /** A batch of entries that takes longer to arrive counts as a failed connection. */
-    private static final int MAX_BATCH_TRANSFER_TICKS = 32;
+    private static final int MAX_BATCH_TRANSFER_TICKS = 120;
 
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
 

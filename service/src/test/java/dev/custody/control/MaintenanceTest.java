@@ -156,6 +156,42 @@ class MaintenanceTest {
                 .hasMessageContaining("never accepts it again");
     }
 
+    @Test
+    void replacesKeptCopyAndRemovesItsNodeOnlyByForce() throws InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
+        ZooKeeperRegion node = nodes.getFirst();
+        Placement placement = createLedGroup(node);
+        storePlacement(
+                node,
+                new Placement(
+                                placement.groupId(),
+                                GROUP_NAME,
+                                0,
+                                "n1",
+                                placement.replicas(),
+                                2,
+                                2,
+                                new NodeId("n1", 1),
+                                List.of(new NodeId("n1", 1), new NodeId("n2", 1)))
+                        .withRecovery(placement.recovery().keepCopy("n3", 1).keepCopy("n4", 1)));
+        region.startNode("n4");
+        region.startNode("n5");
+        await().atMost(TestEnsemble.TIMEOUT)
+                .untilAsserted(() -> assertThat(node.findPlacement(GROUP_NAME).replicas())
+                        .containsExactlyInAnyOrder("n1", "n2", "n5"));
+        stopNode(nodes, 2);
+        Maintenance maintenance = createMaintenance(node);
+
+        assertThatThrownBy(() -> maintenance.removeNode("n3", false, false)).hasMessageContaining("keeps copies");
+        maintenance.removeNode("n3", true, false);
+        maintenance.recoverGroups(List.of(GROUP_NAME), Set.of("n3"), true, false);
+
+        await().atMost(TestEnsemble.TIMEOUT)
+                .untilAsserted(() -> assertThat(
+                                node.findPlacement(GROUP_NAME).recovery().keptTerms())
+                        .containsOnlyKeys("n4"));
+    }
+
     private Maintenance createMaintenance(ZooKeeperRegion node) {
         return region.createMaintenance(
                 node, (placement, nodeNames) -> CompletableFuture.completedFuture(createReports(placement, nodeNames)));

@@ -132,6 +132,35 @@ class RecoveryTest extends GroupFixture {
     }
 
     @Test
+    void keepsLoggedWritesOfReplicaThatLeftInSyncSet() {
+        Map<String, InMemoryVolume> backups = copyVolumes("n1", "n2");
+        region.commitWrites(groupId, 2);
+        cutPower("n3");
+        region.commitWrites(groupId, 1);
+        backups.forEach((name, volume) -> region.getNode(name).replaceVolume(volume));
+
+        startNodes("n1", "n2", "n3");
+        runForSeconds(10);
+
+        assertThat(getPlacement().recovery().keptTerms()).containsOnlyKeys("n3");
+    }
+
+    @Test
+    void rebuildsNodeWhoseKeptCopyWasWiped() {
+        resumeFromTwoRolledBackDisks();
+        history.discardFrom(3);
+        startNodes("n3");
+        region.waitUntil(
+                "n3 keeps its copy",
+                () -> !getPlacement().recovery().keptTerms().isEmpty());
+
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+        startNodes("n3");
+
+        assertGroupConvergesWith(3);
+    }
+
+    @Test
     void secondRecoveryDoesNotCountOutdatedCopies() {
         cutPower("n3");
         region.commitWrites(groupId, 5);

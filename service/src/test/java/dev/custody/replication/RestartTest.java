@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -140,6 +141,19 @@ class RestartTest extends GroupFixture {
         region.commitWrites(groupId, 1);
 
         assertEquals(List.of("n2", "n3"), listInSyncNames());
+    }
+
+    @Test
+    void newGroupStartsWhenWinnerFailsAfterItsReport() {
+        cutPower("n5");
+        UUID newGroupId = region.createGroup(List.of("n4", "n1", "n5"));
+        runForSeconds(1);
+        cutPower("n4");
+
+        startNodes("n5");
+
+        region.commitWrites(newGroupId, 1);
+        assertEquals(List.of(region.getNode("n1")), region.listPrimaries(newGroupId));
     }
 
     @Test

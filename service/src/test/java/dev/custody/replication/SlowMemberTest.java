@@ -48,7 +48,8 @@ class SlowMemberTest extends GroupFixture {
                         message -> (message instanceof ReplicationBatch batch && batch.receiverBootId() == bootId)
                                 || (message instanceof LeaseRequest request && !request.batched()));
 
-        runTransfer(12);
+        runTransfer(1);
+        runForSeconds(35);
 
         assertThat(listInSyncNames()).containsExactly("n1", "n3");
     }
