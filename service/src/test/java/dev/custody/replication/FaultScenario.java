@@ -295,10 +295,25 @@ final class FaultScenario {
         }
         region.waitUntil("all groups are fully replicated", () -> {
             region.listGroupIds().forEach(this::recoverIfSingleCopy);
+            region.listGroupIds().forEach(this::giveUpKeptCopies);
             return region.listGroupIds().stream()
                     .allMatch(groupId -> region.isFullyReplicated(groupId) && region.areAllReplicasReadable(groupId));
         });
         failedDiskNode = null;
+    }
+
+    /**
+     * A deposed primary keeps its uncommitted tail if all members lose power before the next term has a durable entry,
+     * because rolled-back disks would look the same. Nothing may be lost with that copy.
+     */
+    private void giveUpKeptCopies(UUID groupId) {
+        Placement placement = region.getCatalog().getPlacement(groupId);
+        Set<String> keptNames = placement.recovery().keptTerms().keySet();
+        if (!keptNames.isEmpty()
+                && Collections.disjoint(keptNames, Placements.listNames(placement.inSync()))
+                && region.planRecovery(groupId, keptNames, true) instanceof GroupRecovery.Plan.Accepted plan) {
+            region.getCatalog().compareAndSet(plan.proposal());
+        }
     }
 
     /** The one stall that needs an operator. The remaining copy is intact here, so still nothing may be lost. */

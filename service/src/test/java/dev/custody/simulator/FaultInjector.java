@@ -35,6 +35,31 @@ final class FaultInjector {
     void stop() {
         stopped = true;
         region.getNetwork().setFaultProbabilities(0, 0, 0);
+        scheduler.schedule(RECOVERY_DELAY, this::giveUpKeptCopies);
+    }
+
+    /** Acts as the operator for a deposed primary's uncommitted tail. Every check for lost writes still applies. */
+    private void giveUpKeptCopies() {
+        for (Placement placement : region.getCatalog().listPlacements()) {
+            Set<String> keptNames = placement.recovery().keptTerms().keySet();
+            if (!keptNames.isEmpty()
+                    && placement.inSync().stream().noneMatch(member -> keptNames.contains(member.name()))) {
+                recoverGroup(placement, keptNames);
+            }
+        }
+        if (!region.isFullyReplicated()) {
+            scheduler.schedule(RECOVERY_DELAY, this::giveUpKeptCopies);
+        }
+    }
+
+    private void recoverGroup(Placement placement, Set<String> lostNodes) {
+        trace.accept("recover %s without %s".formatted(placement.groupName(), lostNodes));
+        region.listNodes().stream()
+                .filter(node -> node.getProcess().loop().isRunning())
+                .findFirst()
+                .ifPresent(node -> {
+                    var _ = node.recoverGroup(placement, lostNodes);
+                });
     }
 
     /** Crashes one node or, now and then, the whole region. */
@@ -105,13 +130,7 @@ final class FaultInjector {
                                 .noneMatch(node -> placement
                                         .inSync()
                                         .contains(node.getProcess().id()))) {
-                    trace.accept("recover %s without %s".formatted(placement.groupName(), nodeName));
-                    region.listNodes().stream()
-                            .filter(node -> node.getProcess().loop().isRunning())
-                            .findFirst()
-                            .ifPresent(node -> {
-                                var _ = node.recoverGroup(placement, Set.of(nodeName));
-                            });
+                    recoverGroup(placement, Set.of(nodeName));
                 }
             }
             if (region.getCatalog().listPlacements().stream()

@@ -14,7 +14,10 @@ final class NodeRemoveCommand extends MaintenanceCommand {
     @Mixin
     private NodeReference node;
 
-    @Option(names = "--force", description = "Remove a ZooKeeper member even if one more failure then ends the quorum.")
+    @Option(
+            names = "--force",
+            description =
+                    "Remove a ZooKeeper member even if one more failure then ends the quorum, or a node with kept copies.")
     private boolean force;
 
     @Override
