@@ -67,6 +67,8 @@ final class GroupReplica implements StateMachine {
         state.apply(entry.index(), command, new EntryEditor(layers, entry));
         if (command instanceof GroupCommand.WriteBlocks) {
             writeTimes.recordWrite();
+        } else if (command instanceof GroupCommand.RecordWriteAges ages) {
+            writeTimes.recordAges(ages.ageMillisByLayerId());
         } else {
             writeTimes.recordChain();
             layers.retainLayers(state.listRetainedLayerIds());

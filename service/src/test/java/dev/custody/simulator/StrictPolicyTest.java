@@ -9,6 +9,7 @@ import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.GroupSpec.RpoPolicy;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Protection;
 import dev.custody.model.WriteRestriction;
@@ -68,6 +69,25 @@ final class StrictPolicyTest {
         assertThat(pair.north.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.STANDBY_FULL);
 
         pair.runJob(pair.north, JobAction.PAUSE_MIRROR);
+        pair.awaitWrite(write);
+    }
+
+    @Test
+    void defaultPolicyHoldsWritesWhileARestoreInPlaceIsNotMirrored() {
+        applyPolicy(RpoPolicy.ENFORCE);
+        pair.awaitMirrored();
+        String backupId = pair.south
+                .runJob(GROUP_NAME, JobAction.RESEED, false, JobTarget.NONE)
+                .backupId();
+        pair.awaitMirrored();
+        BackupFixture.completeJob(pair.south, JobAction.COPY_BACKUP, JobTarget.selectBackup(backupId));
+        pair.link.setDropFilter(message -> message instanceof DeltaChunk);
+
+        BackupFixture.completeJob(pair.north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
+        exceedObjective(pair.north);
+        CompletableFuture<Void> write = startHeldWrite();
+
+        pair.link.setDropFilter(_ -> false);
         pair.awaitWrite(write);
     }
 

@@ -10,6 +10,7 @@ import dev.custody.model.Protection;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The peer stays reachable but receives no delta, so the age of one write grows past the RPO of 60 s. */
 class WallClockTest {
@@ -56,6 +57,39 @@ class WallClockTest {
 
         pair.scheduler.runFor(OUTAGE.minusSeconds(25));
         checkAgeCoversOutage();
+    }
+
+    @Test
+    void measuresAgeAfterThePreferredPrimaryRestartsWithASlowerClock() {
+        SimulatedNode preferred = pair.findPrimary(pair.north);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        preferred.crash();
+        preferred.start();
+        preferred.getProcess().loop().stepWallClock(BACKWARD_STEP);
+        pair.scheduler.runFor(OUTAGE.minusSeconds(20));
+
+        assertThat(pair.findPrimary(pair.north)).isEqualTo(preferred);
+        checkAgeCoversOutage();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "after all replicas have restarted, only wall clocks give the age",
+            withExceptions = AssertionError.class)
+    void understatesNoAgeAfterTheRegionRestartsWithSlowerClocks() {
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.north.region().listNodes().forEach(SimulatedNode::crash);
+        pair.scheduler.runFor(OUTAGE);
+        for (SimulatedNode node : pair.north.region().listNodes()) {
+            node.start();
+            node.getProcess().loop().stepWallClock(BACKWARD_STEP);
+        }
+
+        Double ageSeconds = pair.north.awaitStatus(GROUP_NAME).ageSeconds();
+        assertThat(ageSeconds == null || ageSeconds >= OUTAGE.toSeconds())
+                .as("ageSeconds=%s", ageSeconds)
+                .isTrue();
     }
 
     /** A follower learns of a commit a few milliseconds after the client, which the rounding allows for. */

@@ -276,6 +276,7 @@ public final class GroupChanges {
                         backupId,
                         context.generateId(),
                         context.getRegions().localRegion(),
+                        true,
                         true));
     }
 

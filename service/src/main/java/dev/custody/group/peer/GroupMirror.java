@@ -25,6 +25,7 @@ import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.model.PeerBranchStatus;
+import dev.custody.model.NodeId;
 import dev.custody.model.Protection;
 import dev.custody.transport.Network;
 import java.time.Duration;
@@ -65,6 +66,9 @@ public final class GroupMirror {
     private @Nullable PeerReport answeredReport;
 
     private LocalReport.@Nullable Announcement announcement;
+
+    /** The members whose write times are known to be as early as this primary's. */
+    private List<NodeId> timedMembers = List.of();
 
     /** No write was acknowledged after this monotonic time. An earlier primary's are bounded by this one's start. */
     private long newestWriteMillis;
@@ -215,6 +219,7 @@ public final class GroupMirror {
         channel.advanceTime(nowMillis);
         linkHandover.advance(nowMillis);
         forkCheck.advance();
+        logWriteAgesForJoiners();
         sender.advance(nowMillis, peerReport);
         copyQueue.advance(nowMillis, peerReport);
         branch.advance(peerReport);
@@ -363,6 +368,14 @@ public final class GroupMirror {
 
     public long measureAgeMillis() {
         return writeTimes.measureFromOldestWrite(context.getLoop().getMonotonicMillis());
+    }
+
+    private void logWriteAgesForJoiners() {
+        List<NodeId> members = context.listInSyncMembers();
+        if (!timedMembers.containsAll(members) && measureAgeMillis() > 0) {
+            context.propose(new GroupCommand.RecordWriteAges(writeTimes.measureAges()));
+        }
+        timedMembers = members;
     }
 
     private boolean isAwaitingFirstContact(long timeoutMillis) {

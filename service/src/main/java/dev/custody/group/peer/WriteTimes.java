@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Places a replica's unmirrored writes on its node's monotonic clock. The log holds wall-clock times, which alone would
  * understate the age after a backward step, or after a failover to a node whose clock is behind. Every replica
- * therefore also notes when it first saw each layer written, and the earlier of the two times counts.
+ * therefore also notes when it first saw each layer written, and the earlier of the two times counts. A replica that has
+ * restarted or caught up saw them late, so the primary logs their ages for it.
  */
 public final class WriteTimes {
     private record FirstWrite(long wallClockMillis, long monotonicMillis) {
@@ -53,7 +55,7 @@ public final class WriteTimes {
                         wallClockMillis, Math.min(loop.getMonotonicMillis(), toMonotonicMillis(wallClockMillis)))));
         for (long layerId : List.copyOf(firstWritesByLayerId.keySet())) {
             if (!loggedTimes.containsKey(layerId)) {
-                removeLayer(layerId, loggedTimes.keySet());
+                mergeWrite(layerId, Objects.requireNonNull(firstWritesByLayerId.remove(layerId)), loggedTimes.keySet());
             }
         }
         isHeadWritten = firstWritesByLayerId.containsKey(chain.getHeadLayerId());
@@ -62,12 +64,28 @@ public final class WriteTimes {
                 .orElse(null);
     }
 
+    /** Takes another replica's {@link #measureAges}. An age only rises. */
+    public void recordAges(Map<Long, Long> ageMillisByLayerId) {
+        ageMillisByLayerId.forEach((layerId, ageMillis) -> mergeWrite(
+                layerId,
+                new FirstWrite(loop.getWallClockMillis() - ageMillis, loop.getMonotonicMillis() - ageMillis),
+                firstWritesByLayerId.keySet()));
+        recordChain();
+    }
+
+    /** Returns the age of the first write of each unmirrored layer, by layer ID. */
+    Map<Long, Long> measureAges() {
+        Map<Long, Long> ageMillisByLayerId = new TreeMap<>();
+        firstWritesByLayerId.forEach((layerId, write) ->
+                ageMillisByLayerId.put(layerId, measureFromWrite(write, loop.getMonotonicMillis())));
+        return ageMillisByLayerId;
+    }
+
     /** The writes of a layer that was dropped without a standby's acknowledgement are now in the next one. */
-    private void removeLayer(long layerId, Set<Long> retainedIds) {
-        FirstWrite write = Objects.requireNonNull(firstWritesByLayerId.remove(layerId));
+    private void mergeWrite(long layerId, FirstWrite write, Set<Long> retainedIds) {
         if (layerId > chain.getOldest().layerId()) {
             retainedIds.stream()
-                    .filter(retainedId -> retainedId > layerId)
+                    .filter(retainedId -> retainedId >= layerId)
                     .min(Long::compare)
                     .ifPresent(nextId -> firstWritesByLayerId.merge(nextId, write, FirstWrite::mergeWith));
         }

@@ -80,7 +80,7 @@ public record AuditedChange(
                     GroupCommand.SetEnforcement _,
                     GroupCommand.ArmTakeover _,
                     GroupCommand.RecordCompleteness _,
-                    GroupCommand.RuleOutFork _,
+                    GroupCommand.RuleOutFork _, GroupCommand.RecordWriteAges _,
                     GroupCommand.TakeSnapshot _,
                     GroupCommand.StageChunk _,
                     GroupCommand.PinSnapshot _,

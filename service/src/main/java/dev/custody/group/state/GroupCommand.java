@@ -11,6 +11,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.LostRange;
 import dev.custody.model.Stored;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -144,7 +145,8 @@ public sealed interface GroupCommand {
             @Stored("backupId") String backupId,
             @Stored("takeoverId") UUID takeoverId,
             @Stored("region") String region,
-            @Stored("comparesWithRestored") boolean comparesWithRestored)
+            @Stored("comparesWithRestored") boolean comparesWithRestored,
+            @Stored("keepsEnforcement") boolean keepsEnforcement)
             implements GroupCommand {}
 
     @Stored("BeginOutgoingCopy")
@@ -279,6 +281,10 @@ public sealed interface GroupCommand {
     /** A current answer of the peer has listed no snapshot of this region, whose oldest was {@code snapshotId}. */
     @Stored("RuleOutFork")
     record RuleOutFork(@Stored("snapshotId") UUID snapshotId) implements GroupCommand {}
+
+    /** Tells a replica that has just joined how old the first unmirrored write of each layer is. */
+    @Stored("RecordWriteAges")
+    record RecordWriteAges(@Stored("ageMillisByLayerId") Map<Long, Long> ageMillisByLayerId) implements GroupCommand {}
 
     @Stored("ArmTakeover")
     record ArmTakeover(@Stored("armed") boolean armed) implements GroupCommand {}

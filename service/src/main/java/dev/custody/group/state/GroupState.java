@@ -391,8 +391,7 @@ public final class GroupState {
             }
             case GroupCommand.RestoreInPlace restore -> {
                 custody = beginTransition(editor).applyRestore(restore);
-                // The restored content is not within the objective until it has been mirrored.
-                enforcing = false;
+                enforcing &= restore.keepsEnforcement();
             }
             case GroupCommand.CopyCommand copyCommand -> copies.apply(index, copyCommand, this, editor);
             case GroupCommand.BranchCommand branchCommand -> branch.apply(index, branchCommand, this, editor);
@@ -432,6 +431,7 @@ public final class GroupState {
             case GroupCommand.RecordCompleteness(long timeMillis) -> completeUntilMillis = timeMillis;
             case GroupCommand.TrimHistory _ -> requests.trimEntries();
             case GroupCommand.RuleOutFork(UUID snapshotId) -> ruledOutForkId = snapshotId;
+            case GroupCommand.RecordWriteAges _ -> {}
             case GroupCommand.ArmTakeover(boolean armed) -> takeoverArmed = armed;
             case GroupCommand.SetEnforcement enforcement -> enforcing = enforcement.enforcing();
             case GroupCommand.TakeSnapshot(UUID snapshotId, long timeMillis) -> {
