@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -92,8 +93,15 @@ final class BackupCatalog {
                         .withDeletedGroup(null)
                         .withChangeList(null),
                 version);
+        // A branch's backup can be deleted and kept again, under the same ID, by another request.
+        String[] requestFields = label.cause() == Backup.Cause.PEER_BRANCH
+                ? new String[] {"label.requestId", "label.operator"}
+                : new String[0];
         assertThat(content)
                 .as("backup %s in %s", label.id(), site.region().getName())
+                .usingRecursiveComparison()
+                .withEqualsForType(Objects::equals, Version.class)
+                .ignoringFields(requestFields)
                 .isEqualTo(contentsById.computeIfAbsent(label.id(), _ -> content));
         return true;
     }
