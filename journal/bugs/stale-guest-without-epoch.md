@@ -8,7 +8,10 @@
   that region are refused while an entry remains, and a takeover names it. `failover` gains `--force`.
 - **Rejected.** Logging every attach would make each reader a reason to refuse. Leaving a revoked connection open for good would fence QEMU, but
   break the documented close; the node waits 1 s instead, in which a tool closes it.
-- **Limit.** A client that never wrote, or that closes and reconnects by itself, looks like a new tool.
+- **Failed attempt.** Every FIN or reset first counted as the client's close. A model-run tester unlisted a live guest with a proxy's idle timeout,
+  and with TCP keepalive. A reset no longer counts, nor a FIN after 5 s of silence. Requiring `DISC` would refuse after every simple client.
+- **Limit.** A client that never wrote, or whose connection gets a FIN just after a request, looks like a new tool. Creating a deleted
+  group again is not refused; the deletion names the client.
 - **Cost.** Two log entries for each such connection. After a node has ended one, the next restore or failback needs `--force`, even if the client is gone.
 - **Tests.** `AttachedClientsTest`: `refusesAndNamesAWriterWhoseNodeHasRestartedUntilForced`, `refusesAFailbackToAWriterFromBeforeTheStandDown`,
   `namesAWriterFromBeforeTheStandDownInATakeover`; `TransmissionTest.keepsAWriterRegisteredIfTheNodeClosedItsConnection`.

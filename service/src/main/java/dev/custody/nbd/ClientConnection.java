@@ -6,13 +6,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +23,16 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
+    /** A later end of input without DISC may be a proxy's idle timeout. Like a reset, it says nothing about the client. */
+    static final Duration MAX_IDLE_BEFORE_CLOSE = Duration.ofSeconds(5);
+
     private final Channel channel;
     private final String clientAddress;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private @Nullable Phase phase;
     private boolean inputEnded;
     private boolean closedByClient;
+    private long lastActivityNanos = System.nanoTime();
 
     /** Completes when no more requests or replies can pass. The socket may stay open for a while. */
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
@@ -75,11 +79,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         closedByClient = true;
     }
 
-    /** A reset comes from a closed socket, whereas a timeout says nothing about the client. */
-    void recordSocketFailure(Throwable cause) {
-        closedByClient |= cause instanceof Errors.NativeIoException failure
-                && (failure.expectedErr() == Errors.ERRNO_ECONNRESET_NEGATIVE
-                        || failure.expectedErr() == Errors.ERRNO_EPIPE_NEGATIVE);
+    /** Call it whenever a request or reply has passed. */
+    void recordActivity() {
+        lastActivityNanos = System.nanoTime();
     }
 
     boolean hasFinalRequest() {
@@ -127,7 +129,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
             inputEnded = true;
-            closedByClient |= channel.isOpen();
+            closedByClient |=
+                    channel.isOpen() && System.nanoTime() - lastActivityNanos < MAX_IDLE_BEFORE_CLOSE.toNanos();
             if (!hasFinalRequest()) {
                 channel.close();
             }
@@ -144,7 +147,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        recordSocketFailure(cause);
         // Only TLS has a decoder here, and it logs its own failures.
         if (!(cause instanceof IOException || cause instanceof DecoderException)) {
             LOG.error("closing the NBD connection from {}", channel.remoteAddress(), cause);

@@ -3,8 +3,10 @@ package dev.custody.nbd;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Bounds the memory of one shard's requests, from the arrival of a header until its reply has been sent.
  *
  * <p>Requests to a stalled or throttled group keep their memory, so every limit is a share of what remains free. Within
- * a group, clients that hold nothing are served in order of arrival, and before any deep queue is refilled.
+ * a group, clients that hold nothing are served in order of arrival, and before any deep queue is refilled. Their small
+ * requests can pass meanwhile, in a separate allowance, because the group's holders may be stalled.
  */
 final class MemoryBudget {
     /** A group that holds nothing may take half of what is free below this. */
@@ -23,6 +26,8 @@ final class MemoryBudget {
 
     /** The same, with a client's further requests. */
     private static final long DEEP_QUEUE_LIMIT_BYTES = 96 << 20;
+
+    private static final long BYPASS_BYTES_PER_GROUP = 5 << 20;
 
     /** A connection that uses the budget. */
     interface Client {
@@ -39,6 +44,11 @@ final class MemoryBudget {
     private final Map<UUID, Long> heldBytesByGroup = new HashMap<>();
     private long shardBytes;
 
+    /** These clients hold one request each, which counts in {@link #bypassBytesByGroup} and not as their group's. */
+    private final Set<Client> bypassingClients = new HashSet<>();
+
+    private final Map<UUID, Long> bypassBytesByGroup = new HashMap<>();
+
     /** The refused clients that hold nothing, in order of arrival, with the size of their requests. */
     private final Map<UUID, Map<Client, Long>> waitersByGroup = new HashMap<>();
 
@@ -47,12 +57,19 @@ final class MemoryBudget {
         UUID groupId = client.getGroupId();
         Client nextWaiter = findNextWaiter(groupId);
         if (heldBytesByClient.containsKey(client)) {
-            if (nextWaiter != null || !fitsShare(groupId, byteCount, DEEP_QUEUE_LIMIT_BYTES)) {
+            if (nextWaiter != null
+                    || bypassingClients.contains(client)
+                    || !fitsShare(groupId, byteCount, DEEP_QUEUE_LIMIT_BYTES)) {
                 return false;
             }
         } else if ((nextWaiter != null && !nextWaiter.equals(client)) || !fitsFirstRequest(groupId, byteCount)) {
-            waitersByGroup.computeIfAbsent(groupId, _ -> new LinkedHashMap<>()).put(client, byteCount);
-            return false;
+            if (!fitsBypass(groupId, byteCount)) {
+                waitersByGroup
+                        .computeIfAbsent(groupId, _ -> new LinkedHashMap<>())
+                        .put(client, byteCount);
+                return false;
+            }
+            bypassingClients.add(client);
         }
         addBytes(client, byteCount);
         cancelRetry(client);
@@ -61,6 +78,7 @@ final class MemoryBudget {
 
     void releaseBytes(Client client, long byteCount) {
         addBytes(client, -byteCount);
+        bypassingClients.remove(client);
     }
 
     void cancelRetry(Client client) {
@@ -85,7 +103,8 @@ final class MemoryBudget {
     /** Growth can unblock a waiter too, because the larger one before it may then lose its turn. */
     private void addBytes(Client client, long byteCount) {
         heldBytesByClient.merge(client, byteCount, MemoryBudget::sumOrRemove);
-        heldBytesByGroup.merge(client.getGroupId(), byteCount, MemoryBudget::sumOrRemove);
+        (bypassingClients.contains(client) ? bypassBytesByGroup : heldBytesByGroup)
+                .merge(client.getGroupId(), byteCount, MemoryBudget::sumOrRemove);
         shardBytes += byteCount;
         waitersByGroup.keySet().forEach(this::wakeNextWaiter);
     }
@@ -100,6 +119,10 @@ final class MemoryBudget {
                 && fitsFirstRequest(groupId, requireNonNull(getWaiters(groupId).get(waiter)))) {
             waiter.scheduleRetry();
         }
+        getWaiters(groupId).entrySet().stream()
+                .filter(entry -> fitsBypass(groupId, entry.getValue()))
+                .findFirst()
+                .ifPresent(entry -> entry.getKey().scheduleRetry());
     }
 
     /** A request that other groups leave no room for has no turn, because those groups may be stalled. */
@@ -125,6 +148,11 @@ final class MemoryBudget {
     /** Returns whether the request would fit if its group held nothing. */
     private boolean fitsEmptyGroup(UUID groupId, long byteCount) {
         return 2 * byteCount <= SHARD_LIMIT_BYTES - (shardBytes - getGroupBytes(groupId));
+    }
+
+    private boolean fitsBypass(UUID groupId, long byteCount) {
+        long newBypassBytes = bypassBytesByGroup.getOrDefault(groupId, 0L) + byteCount;
+        return newBypassBytes <= BYPASS_BYTES_PER_GROUP && newBypassBytes <= SHARD_LIMIT_BYTES - shardBytes - byteCount;
     }
 
     private boolean fitsShare(UUID groupId, long byteCount, long limitBytes) {

@@ -146,6 +146,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
             return Step.PAUSE;
         }
         input.skipBytes(Request.HEADER_BYTES);
+        connection.recordActivity();
         activeRequestCount++;
         progressCount++;
         if (request.getPayloadBytes() == 0) {
@@ -191,10 +192,8 @@ final class Transmission implements Phase, MemoryBudget.Client {
         }
         progressCount += unsentReplyCount == 0 ? 1 : 0;
         unsentReplyCount++;
-        channel.write(reply).addListener(result -> {
-            if (!result.isSuccess()) {
-                connection.recordSocketFailure(result.cause());
-            }
+        channel.write(reply).addListener(_ -> {
+            connection.recordActivity();
             unsentReplyCount--;
             progressCount++;
             finishRequest(request);

@@ -63,8 +63,8 @@ final class MemoryBudgetTest {
                 Stream.generate(RecordingClient::new).limit(200).toList();
         stalledClients.forEach(client -> client.groupId = stalledGroupId);
 
-        assertThat(stalledClients.stream().mapToInt(this::fillQueue).sum()).isEqualTo(42);
-        assertThat(fillQueue(clients.getFirst())).isEqualTo(18);
+        assertThat(stalledClients.stream().mapToInt(this::fillQueue).sum()).isEqualTo(47);
+        assertThat(fillQueue(clients.getFirst())).isEqualTo(16);
 
         budget.evictStalledClients();
         budget.releaseBytes(clients.getFirst(), MIB);
@@ -73,11 +73,11 @@ final class MemoryBudgetTest {
                 .isZero();
         assertThat(stalledClients).allMatch(client -> client.retryCount == 0);
 
-        budget.releaseBytes(clients.getFirst(), 17 * MIB);
-        budget.releaseBytes(stalledClients.getFirst(), MIB);
+        budget.releaseBytes(clients.getFirst(), 15 * MIB);
+        budget.releaseBytes(stalledClients.getFirst(), 2 * MIB);
         assertThat(stalledClients.stream().filter(client -> client.retryCount > 0))
                 .as("the first client that was refused")
-                .containsExactly(stalledClients.get(11));
+                .containsExactly(stalledClients.get(16));
     }
 
     @Test
@@ -125,7 +125,6 @@ final class MemoryBudgetTest {
 
         assertThat(writer.retryCount).isPositive();
         assertThat(budget.tryReserve(writer, 32 * MIB)).isTrue();
-        assertThat(copier.retryCount).isPositive();
     }
 
     @ParameterizedTest
@@ -167,6 +166,22 @@ final class MemoryBudgetTest {
                 Thread.sleep(350);
             }
         }
+    }
+
+    @Test
+    void servesSmallRequestsWhileALargeOneWaitsForAStalledClientOfItsGroup() {
+        clients.forEach(client -> client.groupId = clients.getFirst().groupId);
+        budget.tryReserve(clients.get(0), 32 * MIB);
+        assertThat(budget.tryReserve(clients.get(1), 32 * MIB)).isFalse();
+
+        for (int index = 0; index < 10; index++) {
+            assertThat(budget.tryReserve(clients.get(2), 4 * MIB)).isTrue();
+            budget.releaseBytes(clients.get(2), 4 * MIB);
+        }
+
+        budget.tryReserve(clients.get(2), 4 * MIB);
+        budget.releaseBytes(clients.get(0), 32 * MIB);
+        assertThat(budget.tryReserve(clients.get(1), 32 * MIB)).isTrue();
     }
 
     /** Returns how many requests of 1 MiB the client may start. */

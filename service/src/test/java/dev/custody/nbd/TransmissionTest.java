@@ -222,7 +222,7 @@ final class TransmissionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"disconnect", "close", "reset"})
+    @ValueSource(strings = {"disconnect", "close"})
     void unregistersAWriterThatItsClientHasClosed(String ending) throws IOException {
         RawClient client = server.attachClient(EXPORT_NAME, false);
         client.writeData(0, new byte[] {1});
@@ -231,7 +231,6 @@ final class TransmissionTest {
         if (ending.equals("disconnect")) {
             client.sendBytes(encodeRequest(Protocol.CMD_DISC, 0, 0, 0));
         } else {
-            client.socket.setSoLinger(ending.equals("reset"), 0);
             client.close();
         }
 
@@ -266,5 +265,19 @@ final class TransmissionTest {
         assertThat(client.readSimpleReply()).isZero();
         client.input.skipNBytes(Blocks.MAX_REQUEST_BYTES);
         assertThat(client.input.read()).isEqualTo(-1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsAWriterRegisteredAfterAResetOrTheEndOfAnIdleConnection(boolean isReset) throws Exception {
+        RawClient client = server.attachClient(EXPORT_NAME, false);
+        client.writeData(0, new byte[] {1});
+
+        client.socket.setSoLinger(isReset, 0);
+        Thread.sleep(isReset ? Duration.ZERO : ClientConnection.MAX_IDLE_BEFORE_CLOSE.plusSeconds(2));
+        client.close();
+
+        Thread.sleep(300);
+        assertThat(server.group.countUnguardedWriters()).isOne();
     }
 }

@@ -49,6 +49,7 @@ public final class NbdClient implements Closeable {
     private static final int REPLY_FLAG_DONE = 1;
     private static final short CMD_READ = 0;
     private static final short CMD_WRITE = 1;
+    private static final short CMD_DISC = 2;
     private static final short CMD_FLUSH = 3;
     private static final short CMD_WRITE_ZEROES = 6;
     private static final short CMD_BLOCK_STATUS = 7;
@@ -198,9 +199,12 @@ public final class NbdClient implements Closeable {
         }
     }
 
-    /** Closes the connection and fails the requests that are still unanswered. */
+    /** Closes the connection and fails the requests that are still unanswered. Without any, it sends DISC first. */
     @Override
     public void close() throws IOException {
+        if (pendingRequests.isEmpty()) {
+            var _ = sendRequest(CMD_DISC, 0, 0, NO_PAYLOAD);
+        }
         socket.close();
     }
 

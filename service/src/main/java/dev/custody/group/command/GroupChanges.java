@@ -340,6 +340,7 @@ public final class GroupChanges {
                         ? ""
                         : "; backup %s keeps the final state for %d hours"
                                 .formatted(backupId, Backup.DELETED_GROUP_RETENTION.toHours()))
+                + UnmanagedClientCheck.formatWarning(context)
                 + CommandResults.describeUnstopped(unstoppedServers);
         Outcome outcome = Names.isDrillName(context.getGroupName()) ? Outcome.DONE : Outcome.RUNNING;
         return new CommandResult(outcome, null, message, getEpoch(), null, backupId);

@@ -62,6 +62,14 @@ public final class UnmanagedClientCheck {
                 .formatted(region, NameLists.abbreviateNames(writers));
     }
 
+    /** Returns a clause for a result that names this region's unguarded writers, or an empty string. */
+    static String formatWarning(PrimaryContext context) {
+        List<String> writers = context.getProposed().getUnguardedWriters().listDescriptions();
+        return writers.isEmpty()
+                ? ""
+                : "; " + context.getRules().formatMessage(describeUnguardedWriters(writers, "{local}"));
+    }
+
     /** Call it before logging a change that {@code --force} has allowed despite the unguarded writers. */
     static void clearUnguardedWriters(PrimaryContext context) {
         if (!context.getProposed().getUnguardedWriters().listDescriptions().isEmpty()) {

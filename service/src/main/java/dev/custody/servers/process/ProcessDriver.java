@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +42,9 @@ public final class ProcessDriver implements ServerDriver {
     private final List<ServerInstance> adoptedInstances = new ArrayList<>();
     private final Map<String, Duration> adoptedStopGraces = new HashMap<>();
     private final ProcessScanner scanner = new ProcessScanner();
+
+    /** The stopping instances whose processes outside the session have not got SIGTERM yet. */
+    private final Set<UUID> instancesWithUnsignalledDaemons = ConcurrentHashMap.newKeySet();
 
     /** Each instance's processes at the last scan. One may have nothing else that ties it to the instance once its parent exits. */
     private final Map<UUID, List<ProcessStatus>> knownProcesses = new ConcurrentHashMap<>();
@@ -156,7 +160,13 @@ public final class ProcessDriver implements ServerDriver {
             QemuMonitor monitor = findMonitor(record, leader);
             return monitor == null ? State.RUNNING : inspectMachine(instance, monitor);
         }
-        if (!listProcesses(instance).isEmpty()) {
+        List<ProcessStatus> processes = listProcesses(instance);
+        // A server may need its daemons for its last flush.
+        if (processes.stream().noneMatch(record::isInSession)
+                && instancesWithUnsignalledDaemons.remove(instance.instanceId())) {
+            signalProcesses(processes, ProcessHandle::destroy);
+        }
+        if (!processes.isEmpty()) {
             return State.EXITING;
         }
         deleteRecord(record);
@@ -174,13 +184,20 @@ public final class ProcessDriver implements ServerDriver {
             // SIGTERM would end the machine as a power cut does, without the writes in the guest's cache.
             sendPowerSignal(instance, monitor);
         } else {
-            signalProcesses(instance, ProcessHandle::destroy);
+            signalProcesses(
+                    listProcesses(instance).stream()
+                            .filter(getRecord(instance)::isInSession)
+                            .toList(),
+                    ProcessHandle::destroy);
         }
+        instancesWithUnsignalledDaemons.add(instance.instanceId());
     }
 
     @Override
     public boolean killInstance(ServerInstance instance) throws IOException {
-        return signalProcesses(instance, ProcessHandle::destroyForcibly);
+        List<ProcessStatus> processes = listProcesses(instance);
+        signalProcesses(processes, ProcessHandle::destroyForcibly);
+        return !processes.isEmpty();
     }
 
     private boolean hasQemuDefinition(ServerInstance instance) {
@@ -273,11 +290,8 @@ public final class ProcessDriver implements ServerDriver {
         store.updateRecord(record);
     }
 
-    /** Returns whether the instance had any process. */
-    private boolean signalProcesses(ServerInstance instance, Consumer<ProcessHandle> signal) throws IOException {
-        List<ProcessStatus> processes = listProcesses(instance);
+    private static void signalProcesses(List<ProcessStatus> processes, Consumer<ProcessHandle> signal) {
         processes.forEach(process -> ProcessHandle.of(process.pid()).ifPresent(signal));
-        return !processes.isEmpty();
     }
 
     private List<ProcessStatus> listProcesses(ServerInstance instance) throws IOException {

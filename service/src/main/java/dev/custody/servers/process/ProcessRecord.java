@@ -45,8 +45,9 @@ record ProcessRecord(
                 driver);
     }
 
-    boolean isLeaderAlive() throws IOException {
-        return findLiveLeader() != null;
+    /** {@code process} must be one of the instance's. The leader enters its own session only just after it starts. */
+    boolean isInSession(ProcessStatus process) {
+        return leader != null && (process.sessionId() == leader.pid() || process.pid() == leader.pid());
     }
 
     @Nullable

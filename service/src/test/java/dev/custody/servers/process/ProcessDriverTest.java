@@ -267,6 +267,25 @@ class ProcessDriverTest {
         assertThat(QemuMonitor.chooseSocket(instance).socket().getParent()).doesNotExist();
     }
 
+    @Test
+    void signalsADaemonOnlyOnceItsServerHasExited() throws IOException {
+        Path directory = dataDirectory.resolve("servers/orders");
+        ProcessDriver driver = openDriver("sh", "-c", """
+            setsid -f sh -c 'trap "echo daemon >> exits; exit" TERM; touch daemon.ready; while :; do sleep 0.05; done'
+            trap 'sleep 1; echo server >> exits; exit' TERM
+            touch server.ready
+            while :; do sleep 0.05; done
+            """);
+        driver.startInstance(instance, createServer(Map.of()));
+        await().until(() ->
+                Files.exists(directory.resolve("daemon.ready")) && Files.exists(directory.resolve("server.ready")));
+
+        driver.requestStop(instance);
+        waitForState(driver, State.EXITED);
+
+        assertThat(Files.readAllLines(directory.resolve("exits"))).containsExactly("server", "daemon");
+    }
+
     private long startSessionLeader(ProcessDriver driver) throws IOException {
         driver.startInstance(instance, createServer(Map.of()));
         long pid = listPids().getFirst();
