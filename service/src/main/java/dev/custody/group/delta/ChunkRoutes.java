@@ -61,6 +61,18 @@ final class ChunkRoutes {
         return getNode(routeIndex).stripes.getNodeName();
     }
 
+    StripeSet getStripes(int routeIndex) {
+        return getNode(routeIndex).stripes;
+    }
+
+    long countBytesOnSlowPaths() {
+        long byteCount = 0;
+        for (EntryNode node : knownNodes) {
+            byteCount += node.stripes.isSlow() ? node.unreceivedBytes : 0;
+        }
+        return byteCount;
+    }
+
     /** Sets the followers that get further chunks, besides the primary. */
     void setFollowers(List<StripeSet> followerStripes) {
         activeNodes = new ArrayList<>(knownNodes.subList(0, 1));

@@ -89,7 +89,7 @@ final class SendWindow {
 
     /** A stalled transfer's chunks are lost or wait for admission, and must not keep other transfers off the link. */
     long getInFlightBytes() {
-        return isStalled() ? 0 : unreceivedBytes;
+        return isStalled() ? 0 : unreceivedBytes - routes.countBytesOnSlowPaths();
     }
 
     /** Opens the stripes that the transfer is about to need, and returns the size of its next chunk. */
@@ -114,6 +114,12 @@ final class SendWindow {
             addUnreceivedBytes(chunk, -chunk.chargedBytes());
             receipts.addBytes(loop.getMonotonicMillis(), chunk.chargedBytes());
             routes.recordReceipt(chunk.routeIndex(), chunk.chargedBytes());
+            routes.getStripes(chunk.routeIndex())
+                    .getSlowPathDetector()
+                    .recordReceipt(
+                            loop.getMonotonicMillis(),
+                            chunk,
+                            scheduler.getLinkStatus().chunkLatencyMillis());
             receivedBytes += chunk.chargedBytes();
             scheduler.recordDelivery(chunk.chargedBytes(), loop.getMonotonicMillis() - chunk.sendMillis());
         }

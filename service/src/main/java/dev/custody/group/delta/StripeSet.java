@@ -22,6 +22,7 @@ final class StripeSet {
     private final long bytesPerStripe;
     private final long[] unreceivedBytesByStripe = new long[MAX_STRIPE_COUNT];
     private final long[] receivedBytesByStripe = new long[MAX_STRIPE_COUNT];
+    private final SlowPathDetector slowPathDetector = new SlowPathDetector();
     private long unreceivedBytes;
     private long expectedInFlightBytes;
     private long lastReceiptGeneration;
@@ -41,7 +42,19 @@ final class StripeSet {
         return bytesPerStripe >> SLOW_START_DOUBLING_COUNT;
     }
 
+    SlowPathDetector getSlowPathDetector() {
+        return slowPathDetector;
+    }
+
+    /** Returns whether the node, and not the link, delays this path's chunks. They then take no part of the region's window. */
+    boolean isSlow() {
+        return slowPathDetector.isSlow();
+    }
+
     long getAvailableBytes() {
+        if (isSlow()) {
+            return getInitialWindowBytes() - unreceivedBytes;
+        }
         long capacityBytes = 0;
         for (int index = 0; index < openStripeCount; index++) {
             capacityBytes += getWindowBytes(index);
@@ -59,7 +72,7 @@ final class StripeSet {
         }
         expectedInFlightBytes = Math.max(expectedInFlightBytes, inFlightBytes);
         openStripes(Math.max(unreceivedBytes, expectedInFlightBytes));
-        return Math.max(MIN_CHUNK_BYTES, getWindowBytes(countNeededStripes() - 1));
+        return isSlow() ? MIN_CHUNK_BYTES : Math.max(MIN_CHUNK_BYTES, getWindowBytes(countNeededStripes() - 1));
     }
 
     void addUnreceivedBytes(int stripeIndex, long byteCount) {

@@ -33,6 +33,7 @@ public final class FlowScheduler {
     private int chunkBytes = LinkCapacity.MIN_CHUNK_BYTES;
     private long deliveredBytes;
     private @Nullable Long minLatencyMillis;
+    private @Nullable Long minChunkLatencyMillis;
     private long reportSequence;
     private long nextReportMillis;
     private boolean isReportScheduled;
@@ -49,7 +50,7 @@ public final class FlowScheduler {
                 .toList();
         this.sendTask = new CoalescedTask(loop, this::startChunk);
         this.ceilingBytesPerSecond = ceilingBytesPerSecond;
-        this.status = new LinkStatus(0, false, LinkDelay.MAX_WINDOW_MILLIS);
+        this.status = new LinkStatus(0, false, LinkDelay.MAX_WINDOW_MILLIS, Long.MAX_VALUE);
         this.nextReportMillis = loop.getMonotonicMillis();
     }
 
@@ -89,6 +90,10 @@ public final class FlowScheduler {
 
     public void recordDelivery(long byteCount, long latencyMillis) {
         minLatencyMillis = minLatencyMillis == null ? latencyMillis : Math.min(minLatencyMillis, latencyMillis);
+        if (byteCount >= ChunkLatency.MIN_SAMPLE_BYTES) {
+            minChunkLatencyMillis =
+                    minChunkLatencyMillis == null ? latencyMillis : Math.min(minChunkLatencyMillis, latencyMillis);
+        }
         deliveredBytes += byteCount;
         handleFlowChange();
     }
@@ -142,8 +147,10 @@ public final class FlowScheduler {
                         .map(Flow::getNodeLimitedBytesPerSecond)
                         .filter(rate -> rate > 0)
                         .toList(),
-                meter.listLoads(flows, nowMillis));
+                meter.listLoads(flows, nowMillis),
+                minChunkLatencyMillis);
         minLatencyMillis = null;
+        minChunkLatencyMillis = null;
         regionNetwork.send(coordinator.chooseCoordinator(nowMillis), report);
         if (!flows.isEmpty() && !isRefreshScheduled) {
             isRefreshScheduled = true;

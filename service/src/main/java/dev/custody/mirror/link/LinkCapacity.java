@@ -28,6 +28,7 @@ final class LinkCapacity {
 
     private final RateEstimator windowDeliveries = new RateEstimator(RATE_INTERVAL_MILLIS);
     private final LinkDelay delay = new LinkDelay();
+    private final ChunkLatency chunkLatency = new ChunkLatency();
     private final RateEstimator recentDeliveries = new RateEstimator(1000);
     private final TokenBucket bucket;
     private long ceilingBytesPerSecond;
@@ -57,6 +58,10 @@ final class LinkCapacity {
         delay.recordLatency(nowMillis, latencyMillis);
     }
 
+    void recordChunkLatency(long nowMillis, long latencyMillis) {
+        chunkLatency.recordLatency(nowMillis, latencyMillis);
+    }
+
     /** A negative {@code byteCount} is a refund. */
     void chargeTokens(long byteCount) {
         bucket.chargeTokens(byteCount);
@@ -83,6 +88,10 @@ final class LinkCapacity {
     }
 
     LinkStatus describeLink(boolean isSaturated) {
-        return new LinkStatus(recentDeliveries.getBytesPerSecond(updateMillis), isSaturated, delay.getDelayMillis());
+        return new LinkStatus(
+                recentDeliveries.getBytesPerSecond(updateMillis),
+                isSaturated,
+                delay.getDelayMillis(),
+                chunkLatency.getMinMillis());
     }
 }

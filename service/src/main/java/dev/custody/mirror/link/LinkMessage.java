@@ -20,6 +20,7 @@ public sealed interface LinkMessage extends Message {
      * A shard's state, with one {@link Demand} for each {@link TrafficClass}. A grant answers it.
      *
      * @param minLatencyMillis of the receipts since the previous report; null if there was none
+     * @param minChunkLatencyMillis the same, among the large chunks
      * @param nodeLimitedRates the positive values of {@link Flow#getNodeLimitedBytesPerSecond}
      */
     @Wire(13)
@@ -30,7 +31,8 @@ public sealed interface LinkMessage extends Message {
             @Wire(4) List<Demand> demands,
             @Wire(5) @Nullable Long minLatencyMillis,
             @Wire(6) List<Long> nodeLimitedRates,
-            @Wire(7) List<ResourceLoad> loads)
+            @Wire(7) List<ResourceLoad> loads,
+            @Wire(8) @Nullable Long minChunkLatencyMillis)
             implements LinkMessage {
         public DemandReport {
             demands = copyPerClass(demands);

@@ -8,8 +8,10 @@ import dev.custody.model.Wire;
  * @param deliveredBytesPerSecond what the peer region received from all nodes in the last second, after compression
  * @param saturated whether data had to wait for the link in the last half second
  * @param delayMillis the lowest recent latency of a receipt, which is the round trip and the queue that all flows share
+ * @param chunkLatencyMillis the lowest latency of a large chunk in the last seconds, or {@link Long#MAX_VALUE}
  */
 public record LinkStatus(
         @Wire(1) long deliveredBytesPerSecond,
         @Wire(2) boolean saturated,
-        @Wire(3) long delayMillis) {}
+        @Wire(3) long delayMillis,
+        @Wire(4) long chunkLatencyMillis) {}

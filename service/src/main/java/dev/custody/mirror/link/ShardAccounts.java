@@ -58,6 +58,10 @@ final class ShardAccounts {
         if (latencyMillis != null) {
             capacity.recordLatency(nowMillis, latencyMillis);
         }
+        Long chunkLatencyMillis = newReport.minChunkLatencyMillis();
+        if (chunkLatencyMillis != null) {
+            capacity.recordChunkLatency(nowMillis, chunkLatencyMillis);
+        }
         for (int classIndex = 0; classIndex < accounts.size(); classIndex++) {
             capacity.chargeTokens(
                     accounts.get(classIndex).updateDemand(newReport.demands().get(classIndex)));

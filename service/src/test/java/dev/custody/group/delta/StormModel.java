@@ -82,12 +82,17 @@ final class StormModel {
 
     /** Starts a flow between nodes that {@code random} chooses. The result gives its duration in seconds, once it has ended. */
     DoubleSupplier startFlow(long byteCount, Random random, Precedence precedence) {
-        Sender sender = senders.get(random.nextInt(senders.size()));
-        List<Server> replicas = random.ints(0, receivers.size())
-                .distinct()
-                .limit(3)
-                .mapToObj(receivers::get)
-                .toList();
+        int senderIndex = random.nextInt(senders.size());
+        return startFlow(
+                byteCount,
+                senderIndex,
+                random.ints(0, receivers.size()).distinct().limit(3).boxed().toList(),
+                precedence);
+    }
+
+    DoubleSupplier startFlow(long byteCount, int senderIndex, List<Integer> receiverIndexes, Precedence precedence) {
+        Sender sender = senders.get(senderIndex);
+        List<Server> replicas = receiverIndexes.stream().map(receivers::get).toList();
         // A path takes only the node count from the network, and both regions have the same.
         Route route = routes.computeIfAbsent(
                 List.of(sender, flows.size() % Shards.COUNT, replicas.getFirst()),
@@ -104,6 +109,10 @@ final class StormModel {
 
     void runFor(Duration duration) {
         scheduler.runFor(duration);
+    }
+
+    void setReceiverRate(int nodeIndex, long bytesPerSecond) {
+        receivers.get(nodeIndex).bytesPerSecond = bytesPerSecond;
     }
 
     /** The node serves no chunk for {@code duration}. */
@@ -163,7 +172,7 @@ final class StormModel {
     private final class Server {
         private record Entry(long finishTag, long serviceMicros, long arrivalMicros, Runnable onCompletion) {}
 
-        private final long bytesPerSecond;
+        private long bytesPerSecond;
         private final Queue<Entry> entries = new PriorityQueue<>(Comparator.comparingLong(Entry::finishTag));
         private final Map<Object, Long> finishTagByConnection = new HashMap<>();
         private long currentTag;
