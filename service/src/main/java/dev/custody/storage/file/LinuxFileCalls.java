@@ -45,6 +45,7 @@ final class LinuxFileCalls {
     private static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
     private static final MethodHandle FALLOCATE = link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle LSEEK = link("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle PREAD = link("pread", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle PWRITEV = link("pwritev", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG);
     private static final MethodHandle FDATASYNC = link("fdatasync", JAVA_INT, JAVA_INT);
     private static final MethodHandle FADVISE =
@@ -56,7 +57,7 @@ final class LinuxFileCalls {
     private record CallMemory(MemorySegment state, MemorySegment vector, MemorySegment buffer) {
         static CallMemory allocate() {
             Arena arena = Arena.ofAuto();
-            MemorySegment buffer = arena.allocate(MAX_READ_BYTES, Volume.UNCACHED_ALIGNMENT_BYTES);
+            MemorySegment buffer = arena.allocate(MAX_READ_BYTES);
             MemorySegment vector = arena.allocateFrom(JAVA_LONG, buffer.address(), 0);
             return new CallMemory(arena.allocate(CALL_STATE), vector, buffer);
         }
@@ -119,13 +120,17 @@ final class LinuxFileCalls {
             return false;
         }
         int descriptor = (int) checkResult("open", openResult);
-        try {
+        try (Arena arena = Arena.ofConfined()) {
             int skippedBytes = (int) (position % Volume.UNCACHED_ALIGNMENT_BYTES);
-            ByteBuffer pages =
-                    ByteBuffer.allocate(Math.ceilDiv(skippedBytes + target.remaining(), Volume.UNCACHED_ALIGNMENT_BYTES)
-                            * Volume.UNCACHED_ALIGNMENT_BYTES);
-            while (pages.hasRemaining()) {
-                long result = callRead(descriptor, position - skippedBytes + pages.position(), pages, 0);
+            MemorySegment pages = arena.allocate(
+                    Math.ceilDiv(skippedBytes + target.remaining(), Volume.UNCACHED_ALIGNMENT_BYTES)
+                            * (long) Volume.UNCACHED_ALIGNMENT_BYTES,
+                    Volume.UNCACHED_ALIGNMENT_BYTES);
+            for (long offset = 0; offset < pages.byteSize(); ) {
+                MemorySegment remaining = pages.asSlice(offset);
+                long pagePosition = position - skippedBytes + offset;
+                long result = invokeCall(
+                        state -> (long) PREAD.invokeExact(state, descriptor, remaining, remaining.byteSize(), pagePosition));
                 if (result == -EINVAL) {
                     return false;
                 }
@@ -134,9 +139,9 @@ final class LinuxFileCalls {
                             "cannot read path=%s at position=%d: errno=%d".formatted(path, position, -result));
                 }
                 boolean isEndOfFile = result == 0 || result % Volume.UNCACHED_ALIGNMENT_BYTES != 0;
-                pages.position(isEndOfFile ? pages.limit() : pages.position() + (int) result);
+                offset = isEndOfFile ? pages.byteSize() : offset + result;
             }
-            target.put(pages.slice(skippedBytes, target.remaining()));
+            target.put(pages.asSlice(skippedBytes, target.remaining()).asByteBuffer());
             return true;
         } finally {
             closeFile(descriptor);
