@@ -207,6 +207,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
         shard.start();
         instruments.probeLoop(loop);
         instruments.addIsolationDetector(regionNetwork.startIsolationDetector());
+        instruments.addHungDiskDetector(shard.getReplicaManager()::isDiskHung);
         instruments.addWaitTimes(shard.getWriteWaitTimes(), transfers.getWaitTimes());
         shutdown.addShard(loop, shard.getReplicaManager());
         if (shardIndex == 0) {

@@ -59,7 +59,8 @@ public final class LocalNodeMonitor implements NodeMonitor {
         return started
                 && !stopping
                 && node.region().isConnected()
-                && !node.instruments().hasIsolatedShard();
+                && !node.instruments().hasIsolatedShard()
+                && !node.instruments().hasHungDisk();
     }
 
     @Override

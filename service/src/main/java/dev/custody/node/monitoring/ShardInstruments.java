@@ -13,11 +13,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 
 /** The measurements that are taken on the shards' event loops. Thread-safe. */
 public final class ShardInstruments {
     private final List<LoopProbe> probes = new CopyOnWriteArrayList<>();
     private final List<IsolationDetector> isolationDetectors = new CopyOnWriteArrayList<>();
+    private final List<BooleanSupplier> hungDiskDetectors = new CopyOnWriteArrayList<>();
     private final List<WaitTimes> writeWaitTimes = new CopyOnWriteArrayList<>();
     private final List<WaitTimes> chunkWaitTimes = new CopyOnWriteArrayList<>();
     private final RequestCounters reads = new RequestCounters();
@@ -34,6 +36,14 @@ public final class ShardInstruments {
 
     public boolean hasIsolatedShard() {
         return isolationDetectors.stream().anyMatch(IsolationDetector::isIsolated);
+    }
+
+    public void addHungDiskDetector(BooleanSupplier detector) {
+        hungDiskDetectors.add(detector);
+    }
+
+    boolean hasHungDisk() {
+        return hungDiskDetectors.stream().anyMatch(BooleanSupplier::getAsBoolean);
     }
 
     public void addWaitTimes(WaitTimes writeTimes, WaitTimes chunkTimes) {

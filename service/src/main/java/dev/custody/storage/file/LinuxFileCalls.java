@@ -129,8 +129,8 @@ final class LinuxFileCalls {
             for (long offset = 0; offset < pages.byteSize(); ) {
                 MemorySegment remaining = pages.asSlice(offset);
                 long pagePosition = position - skippedBytes + offset;
-                long result = invokeCall(
-                        state -> (long) PREAD.invokeExact(state, descriptor, remaining, remaining.byteSize(), pagePosition));
+                long result = invokeCall(state ->
+                        (long) PREAD.invokeExact(state, descriptor, remaining, remaining.byteSize(), pagePosition));
                 if (result == -EINVAL) {
                     return false;
                 }
