@@ -1,0 +1,9 @@
+# A region recovery restored the pairing from before a replacement
+
+- **Found by** a model-run reading of the code.
+- **Symptom.** Both regions were paired, but not with each other, and `region pair --replace` adopted only an unpaired region.
+- **Cause.** The pairing is part of the configuration that a recovery can roll back.
+- **Fix.** `--replace` also adopts a region that is already paired with the survivor. A client configuration that lists the replaced region
+  looks the same, so a region now remembers the peers that it replaced, and refuses them.
+- **Limits.** Replacements by 0.2.0 were not recorded. A dry run does not predict that refusal.
+- **Tests.** `RegionIdentityTest.repeatsReplacementThatRegionRecoveryHasUndone` and `MaintenanceTest.neverAdoptsReplacedPeerAgain`.
