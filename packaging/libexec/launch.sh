@@ -37,6 +37,8 @@ exec_custody() {
       add_class_archive_options "$class_path" "$@"
       ;;
   esac
+  # The JVM converts arguments, and the environment of managed servers, with the locale's character set.
+  [[ $(locale charmap 2>/dev/null) == UTF-8 ]] || export LC_ALL=C.UTF-8
   read -r -a user_options <<<"${CUSTODY_JAVA_OPTIONS:-}"
   exec "$JAVA_HOME/bin/java" "${jvm_options[@]}" "${user_options[@]}" -cp "$class_path" dev.custody.cli.Main "$@"
 }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
@@ -26,7 +27,7 @@ record Document(String fileName, byte[] content) {
             return getMapper().createParser(content);
         }
         checkLineLengths();
-        return new AliasRejectingParser(
+        return new StrictYamlParser(
                 mapper.getFactory().createParser(new UnicodeReader(new ByteArrayInputStream(content))));
     }
 
@@ -46,11 +47,17 @@ record Document(String fileName, byte[] content) {
         }
     }
 
-    /** Jackson does not resolve aliases: it would silently read {@code *name} as the text {@code name}. */
-    private static final class AliasRejectingParser extends JsonParserDelegate {
+    /**
+     * Refuses what Jackson would silently read as another value: the alias {@code *name} as the text {@code name},
+     * {@code !tag value} as {@code value}, and the number {@code 010} as 8.
+     */
+    private static final class StrictYamlParser extends JsonParserDelegate {
+        private static final Pattern DECIMAL_INTEGER = Pattern.compile("[-+]?(0|[1-9][0-9_]*)");
+        private static final String STANDARD_TAG_PREFIX = "tag:yaml.org,2002:";
+
         private final YAMLParser yamlParser;
 
-        AliasRejectingParser(YAMLParser yamlParser) {
+        StrictYamlParser(YAMLParser yamlParser) {
             super(yamlParser);
             this.yamlParser = yamlParser;
         }
@@ -62,7 +69,32 @@ record Document(String fileName, byte[] content) {
                 throw new JsonParseException(
                         this, "the alias *" + getText() + " is not supported; repeat the value instead");
             }
+            String tag = yamlParser.getTypeId();
+            if (tag != null && !tag.startsWith(STANDARD_TAG_PREFIX)) {
+                throw new JsonParseException(
+                        this, "the tag !" + tag + " is not supported; quote a value that starts with !");
+            }
             return token;
+        }
+
+        @Override
+        public int getIntValue() throws IOException {
+            checkDecimal();
+            return super.getIntValue();
+        }
+
+        @Override
+        public long getLongValue() throws IOException {
+            checkDecimal();
+            return super.getLongValue();
+        }
+
+        /** Only a numeric key reaches this check, so a name or a label may be {@code 010}. */
+        private void checkDecimal() throws IOException {
+            if (!DECIMAL_INTEGER.matcher(getText()).matches()) {
+                throw new JsonParseException(
+                        this, "the number " + getText() + " is ambiguous; write it in decimal, without leading zeroes");
+            }
         }
     }
 }

@@ -68,6 +68,10 @@ class YamlFilesTest {
             disks:~- name: a~  boot_order: 99999999999~    | :3: disks[0].boot_order: the number is too large
             disks:~- {name: a, boot_order: 1, policy: x}~  | :2: disks[0].policy: expected one of enforce, report
             disks:~- {name: &n a, boot_order: 1}~- name: *n | :3: disks[1]: the alias *n is not supported
+            disks:~- name: 010~  boot_order: 010~          | :3: disks[0].boot_order: the number 010 is ambiguous
+            disks:~- name: a~  boot_order: 0x10~           | :3: disks[0].boot_order: the number 0x10 is ambiguous
+            disks:~- name: a~  boot_order: ""~             | :3: disks[0].boot_order: expected a whole number
+            disks:~- boot_order: 1~  name: !secret a~      | :3: disks[0]: the tag !secret is not supported
             disks:~- null~                                 | :2: disks[0]: a value is required
             disks: {name: a}~                              | :1: disks: expected a list
             disks:~- name: a~  boot_order: @1~             | :3: invalid YAML
