@@ -14,5 +14,5 @@
 - **Cost.** One read and up to two ZooKeeper transactions for each change, and retries among concurrent ones. An API client must send the
   header to be protected. Not covered: a job whose node pauses between the increment and storing it, and whose client never resends;
   likewise an apply that only an apply without effect follows, and a pairing.
-- **Tests.** `ChangeRequestsTest`; `OutdatedRequestTest.delayedSpec*`; `ZooKeeperChangeRequestCounterTest`;
+- **Tests.** `ChangeRequestsTest`; `OutdatedRequestTest.delayedSpec*`; `StoreClientTest`;
   `ZooKeeperJobStoreTest.delayed*`; `NodeFailoverTest.readsChangeCountAgainAfterConflict`.

@@ -14,6 +14,8 @@ import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.common.ZKConfig;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the ZooKeeper client, and turns its failures into {@link RegionException}. */
@@ -24,13 +26,16 @@ final class StoreClient {
     private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RESULT_TIMEOUT = Duration.ofSeconds(60);
 
+    /** Holds the list of 500,000 unfinished jobs. A larger response ends the connection, and the default is 1 MiB. */
+    private static final int MAX_RESPONSE_BYTES = 64 << 20;
+
     private StoreClient() {}
 
     static CuratorFramework createCurator(MemberSelector members) {
         return CuratorFrameworkFactory.builder()
                 .connectString(members.formatConnectString())
-                .zookeeperFactory((connectString, sessionTimeoutMillis, watcher, canBeReadOnly) ->
-                        new ZooKeeper(connectString, sessionTimeoutMillis, watcher, canBeReadOnly, members))
+                .zookeeperFactory((connectString, sessionTimeoutMillis, watcher, canBeReadOnly) -> new ZooKeeper(
+                        connectString, sessionTimeoutMillis, watcher, canBeReadOnly, members, createClientConfig()))
                 .ensembleTracker(false)
                 .sessionTimeoutMs((int) SESSION_TIMEOUT.toMillis())
                 .connectionTimeoutMs((int) CONNECTION_TIMEOUT.toMillis())
@@ -39,6 +44,12 @@ final class StoreClient {
                 // The controller keeps its role through a ZooKeeper election, for as long as its session lasts.
                 .connectionStateErrorPolicy(new SessionConnectionStateErrorPolicy())
                 .build();
+    }
+
+    private static ZKClientConfig createClientConfig() {
+        var config = new ZKClientConfig();
+        config.setProperty(ZKConfig.JUTE_MAXBUFFER, Integer.toString(MAX_RESPONSE_BYTES));
+        return config;
     }
 
     /** Returns the handle for asynchronous calls, which unlike Curator's are neither retried nor reordered. */

@@ -3,13 +3,19 @@ package dev.custody.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.custody.control.ensemble.Ensemble;
+import dev.custody.control.ensemble.MemberSelector;
+import dev.custody.control.ensemble.ZooKeeperMember;
+import dev.custody.control.jobs.JobStore;
+import dev.custody.control.jobs.ZooKeeperJobStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.framework.CuratorFrameworkFactory;
-import org.apache.curator.retry.RetryOneTime;
+import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.junit.jupiter.api.AfterEach;
@@ -17,7 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ZooKeeperChangeRequestCounterTest {
+/** The node's own ZooKeeper client, and the counter of change requests on it. */
+class StoreClientTest {
     private ZooKeeperServer server;
     private ServerCnxnFactory connections;
     private CuratorFramework curator;
@@ -28,8 +35,12 @@ class ZooKeeperChangeRequestCounterTest {
         server = new ZooKeeperServer(directory.toFile(), directory.toFile(), 2_000);
         connections = ServerCnxnFactory.createFactory(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 10);
         connections.startup(server);
-        curator = CuratorFrameworkFactory.newClient("127.0.0.1:" + connections.getLocalPort(), new RetryOneTime(10));
+        int port = connections.getLocalPort();
+        var ensemble =
+                new Ensemble("north", List.of(new ZooKeeperMember("north-1", "127.0.0.1", port, port, port, port)));
+        curator = StoreClient.createCurator(new MemberSelector(ensemble, "north-1"));
         curator.start();
+        curator.blockUntilConnected();
         counter = new ZooKeeperChangeRequestCounter(curator);
     }
 
@@ -66,5 +77,22 @@ class ZooKeeperChangeRequestCounterTest {
                         count, () -> curator.transactionOp().delete().forPath("/node")))
                 .isInstanceOf(RegionException.class);
         assertThat(curator.checkExists().forPath("/node")).isNotNull();
+    }
+
+    @Test
+    void listsUnfinishedJobsBeyondOneMebibyte() throws Exception {
+        JobStore store = new ZooKeeperJobStore(curator);
+        assertThat(store.listUnfinishedJobs()).isEmpty();
+        for (int batchIndex = 0; batchIndex < 9; batchIndex++) {
+            List<CuratorOp> operations = new ArrayList<>();
+            for (int index = 0; index < 1000; index++) {
+                operations.add(curator.transactionOp()
+                        .create()
+                        .forPath("/jobs/unfinished/%064d%064d".formatted(batchIndex, index)));
+            }
+            curator.transaction().forOperations(operations);
+        }
+
+        assertThat(store.listUnfinishedJobs()).hasSize(9000);
     }
 }
