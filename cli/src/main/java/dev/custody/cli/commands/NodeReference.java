@@ -17,7 +17,10 @@ final class NodeReference {
     @Parameters(paramLabel = "NODE", description = "The node's name.")
     String name;
 
-    @Option(names = "--region", paramLabel = "REGION", description = "The node's region, if both have such a node.")
+    @Option(
+            names = "--region",
+            paramLabel = "REGION",
+            description = "The node's region, if both have such a node or one does not answer.")
     private @Nullable String regionName;
 
     ApiClient locateRegion(ClusterClient cluster) {
@@ -31,6 +34,10 @@ final class NodeReference {
             throw lists.createNotFoundError(ApiError.Code.NOT_FOUND, "node " + name);
         } else if (regionNames.size() > 1) {
             throw new CommandException(ExitCode.USAGE, "both regions have a node %s; pass --region".formatted(name));
+        }
+        if (!lists.failures().isEmpty()) {
+            throw new CommandException("%s, and may have a node %s too; nothing was changed. Pass --region"
+                    .formatted(String.join("; ", lists.failures().values()), name));
         }
         return cluster.getRegion(regionNames.getFirst());
     }

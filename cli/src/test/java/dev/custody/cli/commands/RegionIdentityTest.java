@@ -5,6 +5,9 @@ import static dev.custody.cli.ApiSamples.createResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.api.model.EnsembleHealth;
+import dev.custody.api.model.NodeList;
+import dev.custody.api.model.NodeState;
 import dev.custody.api.model.RegionView;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
@@ -89,6 +92,17 @@ class RegionIdentityTest {
         assertThat(result.exitCode()).isEqualTo(expectedExitCode);
         assertThat(result.stderr()).contains("region south runs release 0.1.0 or 0.2.0", ProductVersion.readVersion());
         assertThat(cluster.south.listRequests("/v1/jobs")).isEmpty();
+    }
+
+    @Test
+    void drainsNoNodeWhoseNameSilentRegionMayShare() {
+        var node = new NodeList.NodeView("node-4", null, NodeState.UP, true, true, false, false, "", "", 0, 0);
+        cluster.north.setHandler(
+                "/v1/nodes", _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(node)));
+        cluster.south.crashNode();
+
+        assertThat(cluster.runCommand("node drain node-4").stderr()).contains("Pass --region");
+        assertThat(cluster.north.listRequests("/v1/nodes/node-4/drain")).isEmpty();
     }
 
     private static void setIdentity(FakeNode node, String name, UUID id, UUID peerId, String version) {
