@@ -11,6 +11,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.NameLists;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
+import dev.custody.model.Protection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,16 +32,18 @@ final class GroupFinder {
         }
 
         /**
-         * A refused creation leaves a placement at epoch 0 in both regions. A deleted group stays visible while it is
-         * flagged, so that the split can be resolved.
+         * A refused creation leaves a placement at epoch 0 in both regions, and a standby's query one in a replacement. A
+         * deleted group stays visible while it is flagged or its peer is active and unprotected, so that custody commands can resolve that.
          */
         boolean isAbsent() {
             if (status == null) {
                 return false;
             }
-            boolean isUncreated = status.epoch() == 0
-                    && (status.peer() == null || status.peer().epoch() == 0);
-            return isUncreated || (status.deleted() && !status.splitBrainRisk());
+            GroupReply.PeerStatus peer = status.peer();
+            boolean isUncreated =
+                    status.epoch() == 0 && (peer == null || peer.epoch() == 0 || peer.state() == CustodyState.STANDBY);
+            boolean isUsedInPeer = followsActivePeer() && peer != null && peer.protection() != Protection.PROTECTED;
+            return isUncreated || (status.deleted() && !status.splitBrainRisk() && !isUsedInPeer);
         }
 
         /** Also true if the state is unknown. */

@@ -15,7 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException.Code;
@@ -37,6 +39,9 @@ final class ShardCatalog implements Catalog {
     private final RegionCaches caches;
     private final GroupCreator groupCreator;
     private final Map<UUID, Placement> placements = new LinkedHashMap<>();
+    /** Of all shards. The cache's thread writes it. */
+    private final Set<String> placedNames = ConcurrentHashMap.newKeySet();
+
     private final List<Consumer<Placement>> listeners = new ArrayList<>();
 
     /** The version of each group's undecided proposal. A second proposal for that version would add nothing. */
@@ -57,6 +62,9 @@ final class ShardCatalog implements Catalog {
     /** Tasks that are queued on the loop after this call see all the placements that {@code cache} holds now. */
     void followCache(ZnodeCache<Placement> cache, int shardIndex) {
         cache.addListener((groupName, placement) -> {
+            if (placement != null) {
+                placedNames.add(groupName);
+            }
             if (Shards.getShardIndex(Names.deriveGroupId(groupName)) == shardIndex) {
                 loop.execute(() -> acceptPlacement(groupName, placement));
             }
@@ -76,6 +84,11 @@ final class ShardCatalog implements Catalog {
     @Override
     public Collection<String> listStorageNodes() {
         return caches.listStorageNodes();
+    }
+
+    @Override
+    public boolean isPlaced(String groupName) {
+        return placedNames.contains(groupName);
     }
 
     @Override

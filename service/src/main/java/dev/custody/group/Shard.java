@@ -175,8 +175,8 @@ public final class Shard {
         } else if (message instanceof CustodyQuery query) {
             forwardToPrimary(placement, new GroupMessage.ForwardedQuery(sender.name(), query));
             PeerRecord peer = query.report().record();
-            // A standby that awaits a reseed's seal or the survivor's delta must learn that its peer has been replaced.
-            if (placement == null && (!peer.custody().isStandby() || peer.atFork())) {
+            // A standby too must learn that its peer has been replaced, and the replacement that the name is in use.
+            if (placement == null && peer.custody().epoch() > 0) {
                 context.catalog().requestPlacement(query.groupName());
             }
         }

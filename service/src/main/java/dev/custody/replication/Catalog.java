@@ -16,6 +16,9 @@ public interface Catalog {
 
     Collection<Placement> listPlacements();
 
+    /** Returns whether the group has a placement, in this shard or another. */
+    boolean isPlaced(String groupName);
+
     /** Lists the region's registered storage nodes, running or not. */
     Collection<String> listStorageNodes();
 

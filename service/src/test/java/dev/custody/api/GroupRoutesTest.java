@@ -13,11 +13,14 @@ import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.RegionStatus;
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
+import dev.custody.model.Protection;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -216,5 +219,19 @@ class GroupRoutesTest {
 
     private static List<Change> listChanges(ApplyResult result) {
         return result.results().stream().map(ApplyResult.GroupChange::change).toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ACTIVE, 1", "RELEASED, 0"})
+    void listsDeletedStandbyOnlyWhileItsPeerIsActive(CustodyState peerState, int expectedCount) {
+        api.createGroups("recreated");
+        FakeRegion.Group group = api.region.getGroup("recreated");
+        group.state = CustodyState.STANDBY;
+        group.deleted = true;
+        group.peer = new GroupReply.PeerStatus(true, peerState, 2, new UUID(0, 0), Protection.NO_COMMON_SNAPSHOT);
+
+        assertThat(api.get("/v1/groups", GroupList.class).groups())
+                .filteredOn(view -> view.name().equals("recreated"))
+                .hasSize(expectedCount);
     }
 }

@@ -84,6 +84,11 @@ public final class InMemoryGroup {
             }
 
             @Override
+            public boolean isPlaced(String groupName) {
+                return findPlacement(Names.deriveGroupId(groupName)) != null;
+            }
+
+            @Override
             public void requestPlacement(String groupName) {
                 throw new UnsupportedOperationException("a gateway only reads the catalog");
             }

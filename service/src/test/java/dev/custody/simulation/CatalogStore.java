@@ -144,6 +144,11 @@ public final class CatalogStore {
         }
 
         @Override
+        public boolean isPlaced(String groupName) {
+            return placements.containsKey(Names.deriveGroupId(groupName));
+        }
+
+        @Override
         public Collection<String> listStorageNodes() {
             return CatalogStore.this.listStorageNodes();
         }

@@ -16,6 +16,7 @@ import dev.custody.model.Blocks;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import dev.custody.model.ServerSpec;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
@@ -116,11 +117,13 @@ final class Administrator {
             case 1 -> new GroupRequest.Release(attempt);
             default -> new GroupRequest.StandDown(attempt, null, random.nextBoolean());
         };
-        callGroup(
-                region,
-                status.name(),
-                request,
-                reply -> assertThat(reply.result().outcome()).isIn(Outcome.DONE, Outcome.REFUSED));
+        callGroup(region, status.name(), request, reply -> {
+            if (request instanceof GroupRequest.Release && reply.result().outcome() == Outcome.FAILED) {
+                assertThat(reply.result().reason()).isEqualTo(RefusalReason.FINAL_SNAPSHOT_MISSING);
+            } else {
+                assertThat(reply.result().outcome()).isIn(Outcome.DONE, Outcome.REFUSED);
+            }
+        });
     }
 
     private void checkDiff(SimulatedRegion region, String groupName) {

@@ -38,7 +38,9 @@ record RequestOracle(RegionRecord local, RegionRecord peer, BackupCatalog backup
         for (HistoryEvent event : local.detail().history()) {
             if (local.isCloneCreation(event)) {
                 cloneIds.add(local.getJob(event.requestId()).getRequestId());
-            } else if (!event.action().equals("create") && !isUnrequestedTakeover(event)) {
+            } else if (!event.action().equals("create")
+                    && !isUnrequestedTakeover(event)
+                    && !isAutomaticRelease(event)) {
                 changeIds.add(event.requestId());
             }
         }
@@ -49,6 +51,11 @@ record RequestOracle(RegionRecord local, RegionRecord peer, BackupCatalog backup
                 .as("requests that created %s", describeGroup())
                 .containsExactlyInAnyOrderElementsOf(
                         listActedIds(local.jobs().stream().filter(local::isCloneTarget)));
+    }
+
+    /** It follows a resync that a deletion has survived. */
+    static boolean isAutomaticRelease(HistoryEvent event) {
+        return event.action().equals("release") && event.operator().equals(AuditEvent.AUTOMATIC_ACTOR);
     }
 
     private boolean isUnrequestedTakeover(HistoryEvent event) {

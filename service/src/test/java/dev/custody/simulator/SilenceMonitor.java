@@ -32,7 +32,8 @@ final class SilenceMonitor {
     /** {@code periodMillis} is null if the spec has no automatic takeover. Returns the number of takeovers. */
     int checkTakeovers(Long periodMillis) {
         List<HistoryEvent> takeovers = site.awaitDetail(groupName).history().stream()
-                .filter(event -> event.operator().equals(AuditEvent.AUTOMATIC_ACTOR))
+                .filter(event ->
+                        event.operator().equals(AuditEvent.AUTOMATIC_ACTOR) && !RequestOracle.isAutomaticRelease(event))
                 .toList();
         for (int index = 0; index < takeovers.size(); index++) {
             HistoryEvent takeover = takeovers.get(index);

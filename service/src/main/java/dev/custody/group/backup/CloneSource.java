@@ -36,7 +36,8 @@ public final class CloneSource {
     /** A group without a placement never answers, so the placement is requested again after this time. */
     private static final Duration CREATION_TIMEOUT = Duration.ofSeconds(2);
 
-    private static final Duration DRY_RUN_TIMEOUT = Duration.ofSeconds(1);
+    /** Outlasts a change of primary, and ends before the API stops waiting. */
+    private static final Duration DRY_RUN_TIMEOUT = Duration.ofSeconds(8);
 
     private final PrimaryContext context;
     private final OtherGroups otherGroups;
@@ -101,12 +102,18 @@ public final class CloneSource {
         if (run.attempt().dryRun()) {
             Consumer<CommandResult> answer =
                     result -> run.finish(describeResult(clone, result), GroupCommand.CloseAttempt::new);
+            if (!catalog.isPlaced(clone.groupName())) {
+                answer.accept(CommandResults.createDone("", 0));
+                return;
+            }
+            String silence =
+                    "the primary of group %s did not answer; check `custody node list`".formatted(clone.groupName());
             otherGroups.callGroup(
                     clone.groupName(),
                     createRequest(clone, layout, "", true),
                     DRY_RUN_TIMEOUT,
                     reply -> answer.accept(reply.result()),
-                    () -> answer.accept(CommandResults.createDone("", 0)));
+                    () -> answer.accept(new CommandResult(Outcome.FAILED, null, silence, 0, null, null)));
         } else {
             run.finish(
                     CommandResults.createRunning("creating group " + clone.groupName(), getEpoch()),

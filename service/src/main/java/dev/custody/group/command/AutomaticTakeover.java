@@ -87,8 +87,9 @@ public final class AutomaticTakeover {
     private long countRecentTakeovers() {
         long sinceMillis = context.getLoop().getWallClockMillis() - DAMPING_WINDOW.toMillis();
         return context.getProposed().getRequests().listCustodyChanges().stream()
-                .filter(event ->
-                        event.operator().equals(AuditEvent.AUTOMATIC_ACTOR) && event.timeMillis() > sinceMillis)
+                .filter(event -> event.action().equals("takeover")
+                        && event.operator().equals(AuditEvent.AUTOMATIC_ACTOR)
+                        && event.timeMillis() > sinceMillis)
                 .count();
     }
 

@@ -92,7 +92,14 @@ public final class CustodyCommands {
             }
         };
         if (request.attempt().dryRun()) {
-            logRelease.accept(StopResult.CLEAN);
+            mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
+                CommandResult failure = releases.predictFailure(report);
+                if (failure == null) {
+                    logRelease.accept(StopResult.CLEAN);
+                } else {
+                    run.finish(failure, GroupCommand.CloseAttempt::new);
+                }
+            });
         } else {
             context.publish(() -> servers.stopServers(run, logRelease));
         }

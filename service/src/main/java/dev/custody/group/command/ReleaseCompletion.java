@@ -4,10 +4,13 @@ import dev.custody.custody.PeerRecord;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.peer.PeerSilence;
+import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RequestTable;
+import dev.custody.mirror.PeerReport;
+import dev.custody.model.AuditEvent;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
@@ -34,6 +37,7 @@ final class ReleaseCompletion {
     }
 
     void advance() {
+        releaseKeptDeletion();
         RequestTable requests = context.getProposed().getRequests();
         if (requests.getRecordCount() != listedRecordCount) {
             listedRecordCount = requests.getRecordCount();
@@ -46,6 +50,32 @@ final class ReleaseCompletion {
                 context.propose(new GroupCommand.CloseAttempt(
                         entry.withResult(result, context.getLoop().getWallClockMillis())));
             }
+        }
+    }
+
+    /**
+     * A deletion that survives a split is active, by the takeover that the resync needs. The peer can use the name only after a
+     * release, which no command could order, because the group is hidden once its flag has cleared.
+     */
+    private void releaseKeptDeletion() {
+        GroupState state = context.getProposed();
+        RegionCustody custody = state.getCustody();
+        if (state.isDeleted()
+                && custody.peer() != null
+                && custody.peer().atFork()
+                && custody.current().isActive()
+                && !custody.splitBrainRisk()
+                && custody.demotion() == null) {
+            long epoch = custody.current().epoch();
+            var entry = new RequestTable.Entry(
+                    "automatic/" + context.generateId(),
+                    JobAction.RELEASE,
+                    1,
+                    AuditEvent.AUTOMATIC_ACTOR,
+                    context.getLoop().getWallClockMillis(),
+                    CommandResults.createDone(
+                            "released at epoch %d, because the group is deleted".formatted(epoch), epoch));
+            context.propose(new GroupCommand.Release(entry, context.generateId()));
         }
     }
 
@@ -71,6 +101,32 @@ final class ReleaseCompletion {
                     "{peer} had not confirmed the final snapshot when custody changed again in {local}. Next: custody group show {group}");
         }
         return isDeliveryBlocked() ? describeBlockedDelivery(entry) : null;
+    }
+
+    /** Returns the failure with which a release would end, or null. {@code report} is the peer's fresh answer, or null. */
+    @Nullable
+    CommandResult predictFailure(@Nullable PeerReport report) {
+        Protection cause = report == null
+                ? Protection.PEER_UNREACHABLE
+                : report.record().custody().isActive() ? Protection.SPLIT : mirror.computeDeliveryState();
+        boolean isBlocked = switch (cause) {
+            case PEER_UNREACHABLE, SPLIT, NO_COMMON_SNAPSHOT, SOURCE_DAMAGED -> true;
+            case STANDBY_FULL -> mirror.measureAgeMillis() > 0;
+            default -> false;
+        };
+        if (!isBlocked) {
+            return null;
+        }
+        long epoch = context.getProposed().getCustody().current().epoch();
+        String template = "{local} would be released at epoch %d, but {peer} would lack the final snapshot (%s)"
+                .formatted(epoch, cause.name().toLowerCase(Locale.ROOT));
+        return new CommandResult(
+                Outcome.FAILED,
+                RefusalReason.FINAL_SNAPSHOT_MISSING,
+                context.getRules().formatMessage(template),
+                epoch,
+                null,
+                null);
     }
 
     /** A new primary in either region has no contact yet, which says nothing about the peer until a timeout has passed. */

@@ -116,7 +116,8 @@ public final class SpecChanges {
             return CommandResults.createRefused(changeRefusal, epoch, null);
         }
         Refusal creationRefusal = new ChangeRules(context).checkCreation();
-        if (creationRefusal != null && context.getProposed().isDeleted()) {
+        if (creationRefusal != null
+                && (context.getProposed().isDeleted() || new ChangeRules(context).isNameKnownOnlyInPeer())) {
             return CommandResults.createRefused(creationRefusal, epoch, null);
         }
         if (creationRefusal == null) {

@@ -353,7 +353,10 @@ public final class CopyQueue {
     private Retained chooseBase(BackupCopies.SealedHistory history) {
         GroupState state = context.getProposed();
         Retained branch = history.findBranchBase(state.getCustody().peer());
-        Retained shared = (branch != null || history.reseeded()) ? branch : state.findLikelyFork();
+        PeerRecord peer = state.getCustody().peer();
+        // A standby takes its own snapshot for the fork, which an empty replacement of its peer lacks.
+        boolean isPeerEmpty = peer != null && peer.snapshotIds().equals(List.of(Snapshot.INITIAL.id()));
+        Retained shared = (branch != null || history.reseeded() || isPeerEmpty) ? branch : state.findLikelyFork();
         return shared != null ? shared : requireNonNull(state.getChain().findBase(Snapshot.INITIAL.id()));
     }
 

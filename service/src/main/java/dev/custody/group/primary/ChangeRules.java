@@ -1,5 +1,7 @@
 package dev.custody.group.primary;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.custody.CustodyRecord;
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
@@ -32,11 +34,24 @@ public record ChangeRules(PrimaryContext context) {
         if (isNew || (state.isDeleted() && isFree && custody.demotion() == null)) {
             return null;
         }
+        if (isNameKnownOnlyInPeer()) {
+            return refuse(
+                    RefusalReason.GROUP_EXISTS,
+                    "{group} exists in {peer}, or was deleted there, and {local} holds nothing of it. Next: custody takeover {group} --region {peer} or, if it was deleted, create it in {peer}");
+        }
         return refuse(
                 RefusalReason.GROUP_EXISTS,
                 Names.isDrillName(context.getGroupName())
                         ? "drill {group} is running. Next: custody drill stop {group}"
                         : "group {group} exists. Next: choose another name, or custody group delete {group}");
+    }
+
+    /** Returns whether this region has replaced the one that the peer was the standby of. */
+    public boolean isNameKnownOnlyInPeer() {
+        RegionCustody custody = context.getProposed().getCustody();
+        return custody.current().epoch() == 0
+                && custody.getPeerEpoch() > 0
+                && requireNonNull(custody.peer()).custody().isStandby();
     }
 
     /** Returns whether only the peer's last record, of a lower epoch, keeps a deleted group's name taken. */

@@ -74,9 +74,11 @@ record NodeSample(
         return isDeleted(status) ? "deleted" : status.state().name().toLowerCase(Locale.ROOT);
     }
 
-    /** A deleted group counts while it is flagged, because its split has yet to be resolved. */
+    /** A deleted group counts while it is flagged, because its split has yet to be resolved. A name that only a standby has announced does not. */
     private static boolean isDeleted(Status status) {
-        return status.deleted() && !status.splitBrainRisk();
+        boolean isUnfilledReplacement =
+                status.epoch() == 0 && status.peer() != null && status.peer().state() == CustodyState.STANDBY;
+        return isUnfilledReplacement || (status.deleted() && !status.splitBrainRisk());
     }
 
     long countGroups(Predicate<Status> condition) {
