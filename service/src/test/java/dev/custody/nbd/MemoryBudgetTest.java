@@ -184,6 +184,27 @@ final class MemoryBudgetTest {
         assertThat(budget.tryReserve(clients.get(1), 32 * MIB)).isTrue();
     }
 
+    @Test
+    void checksForStallsWhileOtherGroupsStarveASmallRequest() {
+        budget.tryReserve(clients.get(0), 32 * MIB);
+        for (long byteCount = 32 * MIB; byteCount > 0; ) {
+            var holder = new RecordingClient();
+            if (!budget.tryReserve(holder, byteCount)) {
+                budget.cancelRetry(holder);
+                byteCount /= 2;
+            }
+        }
+        budget.evictStalledClients();
+        assertThat(clients.get(0).stallCheckCount).isZero();
+
+        assertThat(budget.tryReserve(clients.get(1), 1)).isFalse();
+        budget.evictStalledClients();
+        budget.releaseBytes(clients.get(0), 32 * MIB);
+
+        assertThat(clients.get(0).stallCheckCount).isOne();
+        assertThat(clients.get(1).retryCount).isPositive();
+    }
+
     /** Returns how many requests of 1 MiB the client may start. */
     private int fillQueue(RecordingClient client) {
         int requestCount = 0;

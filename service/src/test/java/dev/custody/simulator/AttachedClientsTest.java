@@ -175,6 +175,15 @@ final class AttachedClientsTest {
         assertThat(result.message()).contains(CLIENT_ADDRESS);
     }
 
+    @Test
+    void namesAWriterInTheResultOfADeletion() {
+        attachAndWrite();
+
+        assertThat(north.runJob(GROUP_NAME, JobAction.DELETE_GROUP, false, JobTarget.NONE)
+                        .message())
+                .contains(CLIENT_ADDRESS);
+    }
+
     private DiskHandle attachAndWrite() {
         DiskHandle client = awaitResult(startAttach(EXPORT_NAME, Duration.ZERO));
         var reply = new CompletableFuture<DiskError>();

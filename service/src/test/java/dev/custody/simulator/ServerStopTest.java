@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands that stop servers in north, with the production supervisor there. */
 class ServerStopTest {
@@ -114,7 +116,10 @@ class ServerStopTest {
                 new ServerSpec("db", 1, SimulatedHost.DRIVER_NAME, Map.of(), hostsByRegion, spec.listDisks()),
                 new ServerSpec("app", 2, SimulatedHost.DRIVER_NAME, Map.of(), hostsByRegion, List.of()));
         north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, servers, null), false));
-        var status = pair.awaitStatus(north, current -> current.runningServers().size() == 2);
+        var status = pair.awaitStatus(
+                north,
+                current -> current.runningServers().size() == 2
+                        && current.serversNotRunning().isEmpty());
         ServerInstance database = host.listAdoptedInstances().getFirst();
         host.ignoresStop = true;
         north.operator().submitJob(JobAction.FAILOVER, false, status);
@@ -148,9 +153,48 @@ class ServerStopTest {
         assertThat(north.operator().getLatestResult().outcome()).isEqualTo(Outcome.DONE);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "an instance that 0.1.0 started shares its export name with the external server that replaces it",
+            withExceptions = AssertionError.class)
+    void fencesAnInstanceWithoutIdWhoseHostWasFrozenWhenItLostItsDriver() {
+        String exportName = GROUP_NAME + "/data@1";
+        host.addInstance(
+                new ServerInstance(
+                        new UUID(1, 1),
+                        GROUP_NAME,
+                        "db",
+                        SimulatedHost.DRIVER_NAME,
+                        1,
+                        new DirectiveVersion(0, 0, 0),
+                        null),
+                List.of(exportName));
+        host.ignoresStop = true;
+        hostNode.crash();
+        hostNode.start();
+        startServer();
+        RecordAppender former = host.listAllAppenders().getFirst();
+        hostNode.getProcess().loop().pause();
+        applyDriver(null);
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        var external = new RecordAppender(pair.scheduler, pair.findPrimary(north), ExportName.parseName(exportName));
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        external.stopAppending();
+
+        hostNode.getProcess().loop().resume();
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+
+        assertThat(former.getAcknowledgedRecords().keySet())
+                .as("indexes of overwritten records")
+                .doesNotContainAnyElementsOf(external.getAcknowledgedRecords().keySet());
+    }
+
     private void startServer() {
         applyDriver(SimulatedHost.DRIVER_NAME);
-        pair.awaitStatus(north, status -> status.runningServers().contains("db"));
+        pair.awaitStatus(
+                north,
+                status -> status.runningServers().contains("db")
+                        && status.serversNotRunning().isEmpty());
     }
 
     private void applyDriver(@Nullable String driverName) {

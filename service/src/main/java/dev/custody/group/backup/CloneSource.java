@@ -190,7 +190,11 @@ public final class CloneSource {
                 context.getGroupName(),
                 clone.backupId(),
                 new Layout(source.withServers(clone.groupName(), servers), layout.diskNames()),
-                dryRun);
+                dryRun,
+                dryRun
+                        ? Integer.MAX_VALUE
+                        : requireNonNull(context.getCommitted().getRequests().findEntry(clone.requestId()))
+                                .attemptNumber());
     }
 
     private long getEpoch() {

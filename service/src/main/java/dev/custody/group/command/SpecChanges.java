@@ -64,11 +64,18 @@ public final class SpecChanges {
                 Names.isDrillName(context.getGroupName()) ? JobAction.START_DRILL : JobAction.RESTORE_AS_GROUP;
         String entryId = chooseEntryId(request, action);
         RequestTable.Entry known = state.getRequests().findEntry(entryId);
-        CommandResult result =
-                known != null ? known.result() : decideClone(request.layout().spec());
-        if (known == null && !request.dryRun()) {
+        boolean isDecided = known != null && known.answersAttempt(request.attemptNumber());
+        CommandResult result = isDecided
+                ? requireNonNull(known).result()
+                : decideClone(request.layout().spec());
+        if (!isDecided && !request.dryRun()) {
             var entry = new RequestTable.Entry(
-                    entryId, action, 1, request.operator(), context.getLoop().getWallClockMillis(), result);
+                    entryId,
+                    action,
+                    request.attemptNumber(),
+                    request.operator(),
+                    context.getLoop().getWallClockMillis(),
+                    result);
             var origin = new CloneOrigin(
                     request.originGroup(),
                     request.backupId(),

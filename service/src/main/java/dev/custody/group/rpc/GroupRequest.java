@@ -128,7 +128,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
         }
     }
 
-    /** Creates the group as a clone of a backup of {@code originGroup}. It acts once for each {@code requestId}. */
+    /** Creates the group as a clone of a backup of {@code originGroup}. It acts once for each {@code requestId}, and decides again after a refusal only for a higher {@code attemptNumber}. */
     @Wire(12)
     record CreateClone(
             @Wire(1) String requestId,
@@ -136,7 +136,8 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(3) String originGroup,
             @Wire(4) String backupId,
             @Wire(5) Layout layout,
-            @Wire(6) boolean dryRun)
+            @Wire(6) boolean dryRun,
+            @Wire(7) int attemptNumber)
             implements GroupRequest<GroupReply.Command> {}
 
     /** Tells the origin that the clone which {@code requestId} created no longer reads from it. */
