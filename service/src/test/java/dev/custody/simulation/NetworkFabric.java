@@ -1,6 +1,7 @@
 package dev.custody.simulation;
 
 import dev.custody.model.NodeId;
+import dev.custody.node.NodeMessages;
 import dev.custody.transport.Message;
 import dev.custody.transport.Network;
 import dev.custody.transport.WireCodec;
@@ -36,6 +37,27 @@ public final class NetworkFabric {
         final Map<Integer, Long> lastBulkDeliveryMicrosByStripe = new HashMap<>();
     }
 
+    /** The FIFO queue of a node's slow network interface, which several fabrics can share. */
+    public static final class InboundQueue {
+        private static final long PACKET_OVERHEAD_BYTES = 64;
+
+        private final WireCodec codec = new WireCodec(NodeMessages.TYPES);
+        private final long bytesPerSecond;
+        private long busyUntilMicros;
+
+        public InboundQueue(long bytesPerSecond) {
+            this.bytesPerSecond = bytesPerSecond;
+        }
+
+        /** Returns when {@code message}, which is null for a transport heartbeat, leaves the queue. */
+        private long enqueueMessage(long arrivalMicros, Message message) {
+            Message content = message instanceof BatchedMessage batched ? batched.content() : message;
+            long byteCount = PACKET_OVERHEAD_BYTES + (content == null ? 0 : codec.encodeMessage(content).length);
+            busyUntilMicros = Math.max(busyUntilMicros, arrivalMicros) + byteCount * 1_000_000 / bytesPerSecond;
+            return busyUntilMicros;
+        }
+    }
+
     private record BatchedMessage(Message content) implements Message {}
 
     private record RouteKey(String sender, String receiver) {}
@@ -43,6 +65,7 @@ public final class NetworkFabric {
     private final Scheduler scheduler;
     private final Map<String, Endpoint> endpoints = new TreeMap<>();
     private final Map<RouteKey, Route> routes = new LinkedHashMap<>();
+    private final Map<String, InboundQueue> inboundQueuesByNode = new HashMap<>();
     private Duration minDelay = Duration.ofNanos(100_000);
     private Duration maxDelay = Duration.ofMillis(1);
     private double lossProbability;
@@ -105,6 +128,10 @@ public final class NetworkFabric {
     /** Drops the messages in one direction for good, but not the heartbeats, which have a connection of their own. */
     public void dropMessages(String sender, String receiver) {
         getRoute(sender, receiver).dropsMessages = true;
+    }
+
+    public void setInboundQueue(String receiver, InboundQueue queue) {
+        inboundQueuesByNode.put(receiver, queue);
     }
 
     public void partitionNodes(Collection<String> firstSide, Collection<String> secondSide) {
@@ -275,7 +302,9 @@ public final class NetworkFabric {
                     || !addressableNodes.contains(nodeName)) {
                 return;
             }
-            scheduler.scheduleAt(drawDeliveryMicros(route, message), () -> {
+            long arrivalMicros = drawDeliveryMicros(route, message);
+            InboundQueue queue = nodeName.equals(node.name()) ? null : inboundQueuesByNode.get(nodeName);
+            scheduler.scheduleAt(queue == null ? arrivalMicros : queue.enqueueMessage(arrivalMicros, message), () -> {
                 if (!route.blocked) {
                     receiver.loop.execute(() -> receiver.receive(node, message));
                 }

@@ -48,6 +48,7 @@ final class SimulatedNode {
     private ReplicaManager replicaManager;
     private long fullUntilMillis = Long.MIN_VALUE;
     private boolean assumesSaturatedLink;
+    private TransferOptions transferOptions = TransferOptions.SMALL;
     private long maxStateBytes = StorageOptions.SMALL.maxStateBytes();
 
     SimulatedNode(String name, SimulatedRegion region, Scheduler scheduler) {
@@ -83,7 +84,7 @@ final class SimulatedNode {
         FlowScheduler flows =
                 new LinkCoordinator(loop, () -> LINK_BYTES_PER_SECOND).attachShard(0, loop, context.regionNetwork());
         TransferOptions options =
-                TransferOptions.SMALL.withSaturatedLinkAssumed(assumesSaturatedLink || id.bootId() % 2 == 0);
+                transferOptions.withSaturatedLinkAssumed(assumesSaturatedLink || id.bootId() % 2 == 0);
         var transfers = new TransferScheduler(loop, context.linkNetwork(), flows, options);
         ShardStore store = DiskShardStore.open(loop, volume, StorageOptions.SMALL.withMaxStateBytes(maxStateBytes));
         Shard shard = new Shard(context, store, transfers, new NodeBranchLoad());
@@ -138,6 +139,11 @@ final class SimulatedNode {
     /** Takes effect at the next start. Otherwise half of the processes assume it. */
     void assumeSaturatedLink() {
         assumesSaturatedLink = true;
+    }
+
+    /** Applies from the next start. */
+    void setTransferOptions(TransferOptions options) {
+        transferOptions = options;
     }
 
     void saveDisk() {

@@ -1,0 +1,88 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.delta.TransferOptions;
+import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import dev.custody.simulation.NetworkFabric;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Split groups stand down one after another, while all traffic to one of the losing region's nodes shares a slow queue. */
+final class SlowNodeResyncTest {
+    private static final int GROUP_COUNT = 24;
+    private static final int DISK_BYTES = 1 << 20;
+    private static final long SLOW_BYTES_PER_SECOND = 100_000;
+    private static final Duration STAND_DOWN_TIMEOUT = Duration.ofSeconds(45);
+
+    @Test
+    void completesEveryStandDownWithoutBulkTraffic() {
+        assertStandDownsComplete(4096, Duration.ofMillis(500));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "heartbeats and commands queue behind the bulk data that is sent to a slow node",
+            withExceptions = AssertionError.class)
+    void completesEveryStandDownBesideBulkTraffic() {
+        for (int jobIntervalMillis : List.of(100, 250, 500, 750, 1000)) {
+            assertStandDownsComplete(DISK_BYTES, Duration.ofMillis(jobIntervalMillis));
+        }
+    }
+
+    private static void assertStandDownsComplete(int survivorBytes, Duration jobInterval) {
+        var pair = new PairFixture();
+        pair.restartRegion(pair.south, node -> node.setTransferOptions(TransferOptions.DEFAULT));
+        List<String> groupNames = IntStream.range(0, GROUP_COUNT)
+                .mapToObj(index -> "group-" + index)
+                .toList();
+        groupNames.forEach(groupName -> createGroup(pair, groupName));
+        pair.cutLink();
+        for (String groupName : groupNames) {
+            pair.south.forceTakeover(groupName);
+            new ModelDisk(pair.south, groupName, null, new byte[DISK_BYTES]).writeDenseRange(0, survivorBytes);
+        }
+        List<Status> statuses = groupNames.stream().map(pair.north::awaitStatus).toList();
+        var queue = new NetworkFabric.InboundQueue(SLOW_BYTES_PER_SECOND);
+        String slowNode = pair.north.region().listNodeNames().getLast();
+        pair.link.setInboundQueue(slowNode, queue);
+        pair.north.region().getNetwork().setInboundQueue(slowNode, queue);
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+
+        for (Status status : statuses) {
+            pair.north.operator().submitJob(JobAction.RESYNC, false, status);
+            pair.scheduler.runFor(jobInterval);
+        }
+
+        pair.scheduler.runUntil("the stand-downs end", pair.north.operator()::isIdle, STAND_DOWN_TIMEOUT);
+        assertThat(IntStream.range(0, GROUP_COUNT)
+                        .mapToObj(
+                                index -> pair.north.operator().getResult(index).outcome()))
+                .containsOnly(Outcome.DONE);
+    }
+
+    private static void createGroup(PairFixture pair, String groupName) {
+        var spec = new GroupSpec(
+                groupName,
+                5,
+                60_000,
+                GroupSpec.RpoPolicy.ENFORCE,
+                Map.of(),
+                pair.north.awaitDetail(GROUP_NAME).spec().servers(),
+                null,
+                false);
+        pair.north.region().placeGroup(groupName);
+        pair.north.awaitReply(groupName, new GroupRequest.ApplySpec(spec, false));
+        pair.awaitMirrored(pair.north, groupName);
+    }
+}
