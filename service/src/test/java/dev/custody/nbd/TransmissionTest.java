@@ -204,21 +204,19 @@ final class TransmissionTest {
 
     @Test
     void countsTheReadOfAClosedConnectionUntilThePrimaryAnswers() throws IOException {
-        List<RawClient> clients = new ArrayList<>();
-        for (int index = 0; index < 8; index++) {
-            clients.add(server.attachClient(EXPORT_NAME, false));
-        }
+        byte[] request = encodeRequest(Protocol.CMD_READ, 0, 0, Blocks.MAX_REQUEST_BYTES);
+        RawClient abandoned = server.attachClient(EXPORT_NAME, false);
+        RawClient next = server.attachClient(EXPORT_NAME, false);
         server.setStalled(true);
+        abandoned.sendBytes(request);
+        await().until(() -> server.countStalledCalls() == 1);
 
-        for (RawClient client : clients) {
-            client.sendBytes(encodeRequest(Protocol.CMD_READ, 0, 0, Blocks.MAX_REQUEST_BYTES));
-            client.close();
-        }
+        abandoned.close();
+        next.sendBytes(request);
 
-        await().during(Duration.ofMillis(200)).until(() -> server.countStalledCalls() == 1);
+        await().during(Duration.ofMillis(500)).until(() -> server.countStalledCalls() == 1);
         server.setStalled(false);
-        assertThat(server.attachClient(EXPORT_NAME, false).readData(0, Blocks.MAX_REQUEST_BYTES).length)
-                .isEqualTo(Blocks.MAX_REQUEST_BYTES);
+        assertThat(next.readSimpleReply()).isZero();
     }
 
     @ParameterizedTest

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore in place must not replace the disks under a client that Custody cannot stop. */
 final class AttachedClientsTest {
@@ -182,6 +183,17 @@ final class AttachedClientsTest {
         assertThat(north.runJob(GROUP_NAME, JobAction.DELETE_GROUP, false, JobTarget.NONE)
                         .message())
                 .contains(CLIENT_ADDRESS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a failover checks only the clients that have written in the target region",
+            withExceptions = AssertionError.class)
+    void refusesAFailbackToAClientThatHasOnlyRead() {
+        tryRead(awaitResult(startAttach(EXPORT_NAME, Duration.ZERO)));
+        standDownNorth();
+
+        assertThat(failBack(false).reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
     }
 
     private DiskHandle attachAndWrite() {
