@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What holds for every route that changes something: its dry runs, and its place among other changes. */
 class ChangeRequestsTest {
@@ -76,6 +77,19 @@ class ChangeRequestsTest {
 
         assertThat(api.region.changes).isEmpty();
         assertThat(api.jobStore.getJob("r1")).isEqualTo(job);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a job is stored although a later change began after its submission had been counted",
+            withExceptions = AssertionError.class)
+    void storesNoJobThatAnotherChangeOvertakesAfterItHasBegun() {
+        setCurrentCount();
+        api.changeCounter.isOvertaken = true;
+
+        api.sendRequest("POST", "/v1/jobs", "{'request_id': 'r2', 'action': 'pause_mirror', 'groups': {'all': true}}");
+
+        assertThat(api.jobStore.findJob("r2")).isNull();
     }
 
     @Test
