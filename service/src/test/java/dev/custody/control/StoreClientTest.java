@@ -3,52 +3,35 @@ package dev.custody.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.custody.control.ensemble.Ensemble;
-import dev.custody.control.ensemble.MemberSelector;
-import dev.custody.control.ensemble.ZooKeeperMember;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.ZooKeeperJobStore;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
-import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.ZooKeeperServer;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The node's own ZooKeeper client, and the counter of change requests on it. */
+@Timeout(300)
 class StoreClientTest {
-    private ZooKeeperServer server;
-    private ServerCnxnFactory connections;
+    @AutoClose
+    private TestRegion region;
+
     private CuratorFramework curator;
     private ZooKeeperChangeRequestCounter counter;
 
     @BeforeEach
-    void startZooKeeper(@TempDir Path directory) throws Exception {
-        server = new ZooKeeperServer(directory.toFile(), directory.toFile(), 2_000);
-        connections = ServerCnxnFactory.createFactory(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 10);
-        connections.startup(server);
-        int port = connections.getLocalPort();
-        var ensemble =
-                new Ensemble("north", List.of(new ZooKeeperMember("north-1", "127.0.0.1", port, port, port, port)));
-        curator = StoreClient.createCurator(new MemberSelector(ensemble, "north-1"));
-        curator.start();
-        curator.blockUntilConnected();
+    @Timeout(300)
+    void startRegion(@TempDir Path directory) throws IOException, InterruptedException {
+        region = new TestRegion(directory);
+        curator = region.startNode("n1").getCurator();
         counter = new ZooKeeperChangeRequestCounter(curator);
-    }
-
-    @AfterEach
-    void stopZooKeeper() throws IOException {
-        curator.close();
-        connections.shutdown();
-        server.getTxnLogFactory().close();
     }
 
     @Test
