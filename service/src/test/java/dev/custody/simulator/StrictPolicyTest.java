@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 final class StrictPolicyTest {
@@ -86,6 +87,27 @@ final class StrictPolicyTest {
         BackupFixture.completeJob(pair.north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
         exceedObjective(pair.north);
         CompletableFuture<Void> write = startHeldWrite();
+
+        pair.link.setDropFilter(_ -> false);
+        pair.awaitWrite(write);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ENFORCE, FAILOVER", "ENFORCE, RELEASE", "STRICT, FAILOVER"})
+    void holdsWritesAfterAHandoverBeforeItsFirstDelta(RpoPolicy policy, JobAction action) {
+        applyPolicy(policy);
+        pair.awaitMirrored();
+        pair.link.setDropFilter(
+                message -> message instanceof DeltaChunk chunk && chunk.delta().epoch() == 2);
+        pair.runJob(pair.north, action);
+        if (action == JobAction.RELEASE) {
+            pair.runJob(pair.south, JobAction.TAKEOVER);
+        }
+        exceedObjective(pair.south);
+
+        CompletableFuture<Void> write = pair.startWrite(pair.south, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(write).isNotDone();
 
         pair.link.setDropFilter(_ -> false);
         pair.awaitWrite(write);

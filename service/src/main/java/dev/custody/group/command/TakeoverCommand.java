@@ -80,7 +80,8 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
         long epoch = getCustody().computeNextEpoch(context.getRegions().issuesOddEpochs());
         StoredBackup backup = context.getProposed().findRecoveryBackup();
         String backupId = backup == null ? null : backup.label().id();
-        run.finish(describeResult(epoch), entry -> new GroupCommand.TakeOver(entry, context.generateId(), backupId));
+        boolean isHandover = getSource() == RecoverySource.FINAL_SNAPSHOT && mirror.isPeerReachable();
+        run.finish(describeResult(epoch), entry -> new GroupCommand.TakeOver(entry, context.generateId(), backupId, isHandover));
     }
 
     private RecoverySource getSource() {

@@ -1,6 +1,7 @@
 package dev.custody.group.peer;
 
 import dev.custody.custody.PeerRecord;
+import dev.custody.custody.RegionCustody;
 import dev.custody.group.delta.DeltaSender;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.PrimaryContext;
@@ -154,8 +155,14 @@ public final class LagControl {
     }
 
     private boolean mayKeepEnforcing(long nowMillis) {
+        RegionCustody custody = context.getCommitted().getCustody();
+        if (custody.current().isStandby()) {
+            // A handover's takeover has not committed yet.
+            return true;
+        }
+        boolean awaitsHandoverEnd = custody.peer() != null && custody.peer().custody().isReleased();
         return switch (mirror.computeMirrorState()) {
-            case PROTECTED, CATCHING_UP -> mirror.canSendDeltas();
+            case PROTECTED, CATCHING_UP -> mirror.canSendDeltas() || awaitsHandoverEnd;
             case STANDBY_FULL -> true;
             case PEER_UNREACHABLE ->
                 nowMillis - startMillis < START_GRACE_MILLIS

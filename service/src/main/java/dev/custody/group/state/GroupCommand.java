@@ -227,12 +227,16 @@ public sealed interface GroupCommand {
             @Stored("spec") GroupSpec spec,
             @Stored("timeMillis") long timeMillis) implements GroupCommand {}
 
-    /** {@code recoveryBackupId} is null if the region has a snapshot, and in entries of releases before 0.3.0. */
+    /**
+     * {@code recoveryBackupId} is null if the region has a snapshot, and in entries of releases before 0.3.0.
+     * {@code keepsEnforcement} marks a handover from a peer that answers, which is no split and so does not end the bound.
+     */
     @Stored("TakeOver")
     record TakeOver(
             @Stored("request") RequestTable.Entry request,
             @Stored("takeoverId") UUID takeoverId,
-            @Stored("recoveryBackupId") @Nullable String recoveryBackupId)
+            @Stored("recoveryBackupId") @Nullable String recoveryBackupId,
+            @Stored("keepsEnforcement") boolean keepsEnforcement)
             implements GroupCommand {}
 
     @Stored("Release")

@@ -407,6 +407,7 @@ public final class GroupState {
                 }
                 custody = beginTransition(editor)
                         .applyTakeover(takeOver.request(), takeOver.takeoverId(), findLoggedBackup(takeOver));
+                enforcing |= takeOver.keepsEnforcement();
             }
             case GroupCommand.Release(RequestTable.Entry request, UUID finalSnapshotId) -> {
                 custody = beginTransition(editor).applyRelease(request, finalSnapshotId);

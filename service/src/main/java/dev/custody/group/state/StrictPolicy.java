@@ -18,7 +18,7 @@ final class StrictPolicy {
     boolean updateSuspension(GroupCommand command, GroupState state) {
         // The flag shows a takeover by the peer.
         boolean suspends = isConfigured(state)
-                && (command instanceof GroupCommand.TakeOver
+                && ((command instanceof GroupCommand.TakeOver takeOver && !takeOver.keepsEnforcement())
                         || state.isPaused()
                         || state.getCustody().splitBrainRisk());
         suspended = suspends || (suspended && !state.isEnforcing());
