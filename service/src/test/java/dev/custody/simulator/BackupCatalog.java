@@ -26,6 +26,7 @@ final class BackupCatalog {
     private final Map<String, Content> contentsById = new HashMap<>();
     private final Set<List<String>> readCopies = new HashSet<>();
     private final Set<String> emptyIds = new HashSet<>();
+    private final Set<String> deletionIds = new HashSet<>();
     private final Set<LostRange> damagedRanges = new HashSet<>();
 
     BackupCatalog(GroupOracle versions) {
@@ -52,6 +53,10 @@ final class BackupCatalog {
     /** A label may list no other range as lost. */
     void recordDamage(LostRange range) {
         damagedRanges.add(range);
+    }
+
+    void recordDeletionRequest(String backupId) {
+        deletionIds.add(backupId);
     }
 
     boolean wasListedAsEmpty(String backupId) {
@@ -94,7 +99,7 @@ final class BackupCatalog {
                         .withChangeList(null),
                 version);
         // A branch's backup can be deleted and kept again, under the same ID, by another request.
-        String[] requestFields = label.cause() == Backup.Cause.PEER_BRANCH
+        String[] requestFields = label.cause() == Backup.Cause.PEER_BRANCH && deletionIds.contains(label.id())
                 ? new String[] {"label.requestId", "label.operator"}
                 : new String[0];
         assertThat(content)

@@ -160,11 +160,7 @@ final class RandomOperations {
             JobAction action = BACKUP_ACTIONS.get(random.nextInt(BACKUP_ACTIONS.size()));
             String newGroup = random.nextInt(3) == 0 ? spec.name() : cloneName;
             var target = new JobTarget(backup.id(), action == JobAction.RESTORE_AS_GROUP ? newGroup : null, false);
-            site.operator()
-                    .submitJob(
-                            new JobParameters(action, action == JobAction.RESTORE_IN_PLACE, groupName, target),
-                            detail.status(),
-                            null);
+            submitBackupJob(site, new JobParameters(action, action == JobAction.RESTORE_IN_PLACE, groupName, target), detail);
             deployment.runUpTo(50);
         }
     }
@@ -178,8 +174,15 @@ final class RandomOperations {
         Backup backup = Collections.max(detail.backups(), Comparator.comparingLong(Backup::epoch));
         if (backups.tryReadOnce(site, backup)) {
             var parameters = new JobParameters(action, force, spec.name(), target.withBackup(backup.id()));
-            site.operator().submitJob(parameters, detail.status(), null);
+            submitBackupJob(site, parameters, detail);
         }
+    }
+
+    private void submitBackupJob(Site site, JobParameters parameters, Detail detail) {
+        if (parameters.action() == JobAction.DELETE_BACKUP) {
+            backups.recordDeletionRequest(parameters.target().backupId());
+        }
+        site.operator().submitJob(parameters, detail.status(), null);
     }
 
     private String chooseGroup() {
