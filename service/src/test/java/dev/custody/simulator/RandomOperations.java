@@ -160,7 +160,8 @@ final class RandomOperations {
             JobAction action = BACKUP_ACTIONS.get(random.nextInt(BACKUP_ACTIONS.size()));
             String newGroup = random.nextInt(3) == 0 ? spec.name() : cloneName;
             var target = new JobTarget(backup.id(), action == JobAction.RESTORE_AS_GROUP ? newGroup : null, false);
-            submitBackupJob(site, new JobParameters(action, action == JobAction.RESTORE_IN_PLACE, groupName, target), detail);
+            submitBackupJob(
+                    site, new JobParameters(action, action == JobAction.RESTORE_IN_PLACE, groupName, target), detail);
             deployment.runUpTo(50);
         }
     }

@@ -24,11 +24,18 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Sends SIGKILL to every node of both regions while clients write, first while mirroring and then during a split. */
 class CrashRecoveryIT {
     private static final List<String> GROUP_NAMES = List.of("group-a", "group-b", "group-c", "group-d");
-    private static final int WRITER_COUNT_PER_DISK = 3;
+
+    /** Each has one writer, because a disk takes writes from one connection at a time. */
+    private static final List<String> DISK_NAMES = List.of("data-1", "data-2", "data-3");
+
     private static final int MIN_WRITE_COUNT = 200;
 
     private record Client(
-            String region, String groupName, RecordingWriter writer, CompletableFuture<IOException> end) {}
+            String region,
+            String groupName,
+            String diskName,
+            RecordingWriter writer,
+            CompletableFuture<IOException> end) {}
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster();
@@ -38,7 +45,7 @@ class CrashRecoveryIT {
     @Test
     void losesNoAcknowledgedWrite() throws IOException {
         for (String groupName : GROUP_NAMES) {
-            cluster.createGroup(groupName, NORTH, "1GiB", "data");
+            cluster.createGroup(groupName, NORTH, "1GiB", DISK_NAMES.toArray(String[]::new));
         }
         List<Client> clients = crashUnderLoad(List.of(NORTH));
         assertWrites(clients, NORTH, NORTH, UnaryOperator.identity());
@@ -64,8 +71,8 @@ class CrashRecoveryIT {
         List<Client> clients = new ArrayList<>();
         for (String region : activeRegions) {
             for (String groupName : GROUP_NAMES) {
-                for (int writerIndex = 0; writerIndex < WRITER_COUNT_PER_DISK; writerIndex++) {
-                    clients.add(startClient(region, groupName, (long) writerIndex * RANGE_BYTES));
+                for (String diskName : DISK_NAMES) {
+                    clients.add(startClient(region, groupName, diskName));
                 }
             }
         }
@@ -86,13 +93,14 @@ class CrashRecoveryIT {
     }
 
     /** The groups use different gateways, so that some writes are forwarded. */
-    private Client startClient(String region, String groupName, long rangeOffset) throws IOException {
+    private Client startClient(String region, String groupName, String diskName) throws IOException {
+        long rangeOffset = (long) DISK_NAMES.indexOf(diskName) * RANGE_BYTES;
         List<LocalNode> nodes = cluster.getLocalCluster().listNodes(region);
         LocalNode gateway = nodes.get(GROUP_NAMES.indexOf(groupName) % nodes.size());
-        NbdClient disk = NbdClient.connect(gateway.nbdUrl(), groupName + "/data");
+        NbdClient disk = NbdClient.connect(gateway.nbdUrl(), groupName + "/" + diskName);
         var writer = new RecordingWriter(rangeOffset, disk.read(rangeOffset, RANGE_BYTES), nextSeed++);
         var end = CompletableFuture.supplyAsync(() -> writer.writeUntilFailure(disk), Thread::startVirtualThread);
-        return new Client(region, groupName, writer, end);
+        return new Client(region, groupName, diskName, writer, end);
     }
 
     private void restartAllNodes() throws IOException {
@@ -108,7 +116,7 @@ class CrashRecoveryIT {
             throws IOException {
         for (Client client : clients) {
             if (client.region().equals(writeRegion)) {
-                String exportName = exportPrefixOfGroup.apply(client.groupName()) + "/data";
+                String exportName = exportPrefixOfGroup.apply(client.groupName()) + "/" + client.diskName();
                 try (NbdClient disk = cluster.connectExport(readRegion, exportName)) {
                     client.writer().assertContent(disk, exportName + " in " + readRegion);
                 }

@@ -81,7 +81,9 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
         StoredBackup backup = context.getProposed().findRecoveryBackup();
         String backupId = backup == null ? null : backup.label().id();
         boolean isHandover = getSource() == RecoverySource.FINAL_SNAPSHOT && mirror.isPeerReachable();
-        run.finish(describeResult(epoch), entry -> new GroupCommand.TakeOver(entry, context.generateId(), backupId, isHandover));
+        run.finish(
+                describeResult(epoch),
+                entry -> new GroupCommand.TakeOver(entry, context.generateId(), backupId, isHandover));
     }
 
     private RecoverySource getSource() {

@@ -160,7 +160,8 @@ public final class LagControl {
             // A handover's takeover has not committed yet.
             return true;
         }
-        boolean awaitsHandoverEnd = custody.peer() != null && custody.peer().custody().isReleased();
+        boolean awaitsHandoverEnd =
+                custody.peer() != null && custody.peer().custody().isReleased();
         return switch (mirror.computeMirrorState()) {
             case PROTECTED, CATCHING_UP -> mirror.canSendDeltas() || awaitsHandoverEnd;
             case STANDBY_FULL -> true;
