@@ -12,18 +12,18 @@ applied index. It named its blocks by a layer ID, and was dropped when that laye
 **Fix.** Damage carries its file positions. `DiskBlockRepair` finds a current layer that reads them, and tracks writes to it. A reply
 counts only from an applied entry of the local log at which the address had the local version (docs/replication.md).
 
-The same mistake was in three more places, found by reading:
+The same mistake was in four more places, found by reading:
 
 - A torn log record over a stale block of a reused segment kept its body's CRC32C, and was recovered with the old block. Entries now
   add a CRC-32 (record type `F`).
 - After a failed read, a pooled buffer kept an earlier block, which could pass the checksum. It is now zeroed.
+- If a disk lost an overwrite of a base file, the old block passed the new checksum. The spare half of its entry now holds a CRC-32.
+  Blocks that earlier releases folded have none until they are written again.
 - A hole passed for a block whose CRC32C equals that of zeroes. A data block of zeroes now counts as damage.
 
 Deltas against the base already use zstd's checksum, comparisons compare bytes, and lost blocks are keyed by layer and address.
 
-**Not fixed.** A disk that confirms a sync and then drops that write to a base file goes unnoticed if the two versions have the same CRC32C.
-
-**Cost.** A second checksum pass over each logged entry. A repair under writes can wait 0.5 s for a follower to apply. A replica that
+**Cost.** A second checksum pass over each logged entry, and each block that is folded or read from a base. A repair under writes can wait 0.5 s for a follower to apply. A replica that
 trails the layer's last write, or the requester's last restart, supplies no block until it has caught up.
 
 **Tests.** `SimulationTest.repairsExactVersionsUnderWrites` and `ReplicationSimulationTest` (both failed on the old code once their

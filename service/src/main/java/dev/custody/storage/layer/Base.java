@@ -33,7 +33,7 @@ public record Base(
     public static final Base EMPTY = new Base(Collections.emptyNavigableMap(), 0, 0, null);
     public static final long PARTITION_BLOCK_COUNT = 1L << 28;
 
-    /** An entry is the integer 1 followed by the checksum, because a data block's checksum can itself be 0. */
+    /** An entry is a {@link BaseEntry} followed by the checksum, which can itself be 0. */
     static final int ENTRY_BYTES = 8;
 
     @Override

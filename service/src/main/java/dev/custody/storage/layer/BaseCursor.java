@@ -47,7 +47,9 @@ final class BaseCursor implements BlockSource.Cursor {
         if (allocated) {
             int[] checksums = new int[(int) (mappingEnd - address)];
             Arrays.setAll(checksums, blockIndex -> (int) getEntry(address + blockIndex));
-            return new Mapping.Data(address, mappingEnd, dataFileName, position, checksums, 0);
+            int[] secondChecksums = new int[checksums.length];
+            Arrays.setAll(secondChecksums, blockIndex -> (int) (getEntry(address + blockIndex) >>> Integer.SIZE));
+            return new Mapping.Data(address, mappingEnd, dataFileName, position, checksums, 0, secondChecksums);
         }
         if (mappingEnd == entriesEndAddress) {
             if (mappingEnd < endAddress) {

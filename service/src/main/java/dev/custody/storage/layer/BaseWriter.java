@@ -86,7 +86,7 @@ public final class BaseWriter {
             int dataBlockIndex = firstDataBlockIndex + (int) (address - extent.startAddress());
             ByteBuffer entries = ByteBuffer.allocate(count * Base.ENTRY_BYTES);
             for (int blockIndex = 0; blockIndex < count; blockIndex++) {
-                entries.putInt(1).putInt(blocks.getChecksum(dataBlockIndex + blockIndex));
+                entries.putInt(computeSecondChecksum(blocks, dataBlockIndex + blockIndex)).putInt(blocks.getChecksum(dataBlockIndex + blockIndex));
             }
             ByteBuffer data =
                     ByteBuffer.wrap(blocks.getBytes(), blocks.getDataOffset(dataBlockIndex), count * BLOCK_BYTES);
@@ -95,6 +95,14 @@ public final class BaseWriter {
             address += count;
             Base.recordEntries(entryCounts, address);
         }
+    }
+
+    /** A damaged block gets none, because its repair must still match. */
+    private static int computeSecondChecksum(BlockBatch blocks, int dataBlockIndex) {
+        int offset = blocks.getDataOffset(dataBlockIndex);
+        return BlockReader.isIntact(blocks.getBytes(), offset, blocks.getChecksum(dataBlockIndex))
+                ? BaseEntry.computeSecondChecksum(ByteBuffer.wrap(blocks.getBytes()), offset)
+                : BaseEntry.NO_SECOND_CHECKSUM;
     }
 
     private long createPartition() {

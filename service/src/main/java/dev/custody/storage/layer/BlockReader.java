@@ -139,7 +139,20 @@ public final class BlockReader {
         return findDamagedBlocks(transfers, target);
     }
 
+    /** Zeroes each block that fails its second checksum, so that its copies fail the only one that they keep. */
     private void readRanges(List<Transfer> transfers, ByteBuffer target) {
+        readFiles(transfers, target);
+        for (Transfer transfer : transfers) {
+            for (int blockIndex = 0; blockIndex < transfer.data().countBlocks(); blockIndex++) {
+                int offset = transfer.offset() + blockIndex * BLOCK_BYTES;
+                if (!transfer.data().matchesSecondChecksum(blockIndex, target, offset)) {
+                    target.put(offset, ZERO_BLOCK, 0, BLOCK_BYTES);
+                }
+            }
+        }
+    }
+
+    private void readFiles(List<Transfer> transfers, ByteBuffer target) {
         if (!context.usesPageCache()) {
             joinTransfers(transfers).forEach(range -> readUncached(range, target));
             return;
@@ -193,7 +206,7 @@ public final class BlockReader {
             Mapping.Data data = transfer.data();
             for (int blockIndex = 0; blockIndex < data.countBlocks(); blockIndex++) {
                 int offset = transfer.offset() + blockIndex * BLOCK_BYTES;
-                if (!data.matchesBlock(blockIndex, target, offset)) {
+                if (!isIntact(target, offset, data.getChecksum(blockIndex))) {
                     long address = data.startAddress() + blockIndex;
                     damagedBlocks.add(data.slice(address, address + 1));
                 }

@@ -1,5 +1,7 @@
 package dev.custody.storage.layer;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 /** What a {@link BlockSource} holds for the blocks {@code [startAddress, endAddress)}. */
@@ -38,19 +40,33 @@ public sealed interface Mapping {
         }
     }
 
-    /** Consecutive blocks of a file. The first one's checksum is {@code checksums[checksumOffset]}. */
-    record Data(long startAddress, long endAddress, String fileName, long position, int[] checksums, int checksumOffset)
+    /**
+     * Consecutive blocks of a file. The first one's checksum is {@code checksums[checksumOffset]}.
+     *
+     * @param secondChecksums null outside a base; see {@link BaseEntry}
+     */
+    record Data(long startAddress, long endAddress, String fileName, long position, int[] checksums, int checksumOffset, int @Nullable [] secondChecksums)
             implements Mapping {
+        Data(long startAddress, long endAddress, String fileName, long position, int[] checksums, int checksumOffset) {
+            this(startAddress, endAddress, fileName, position, checksums, checksumOffset, null);
+        }
+
         @Override
         public Data slice(long from, long to) {
             int skippedCount = (int) (from - startAddress);
             long slicePosition = position + (long) skippedCount * BLOCK_BYTES;
-            return new Data(from, to, fileName, slicePosition, checksums, checksumOffset + skippedCount);
+            return new Data(from, to, fileName, slicePosition, checksums, checksumOffset + skippedCount, secondChecksums);
         }
 
         /** Returns whether the block at {@code offset} in {@code content} can be the one at {@code blockIndex}. */
         public boolean matchesBlock(int blockIndex, byte[] content, int offset) {
-            return BlockReader.isIntact(content, offset, getChecksum(blockIndex));
+            return BlockReader.isIntact(content, offset, getChecksum(blockIndex))
+                    && matchesSecondChecksum(blockIndex, ByteBuffer.wrap(content), offset);
+        }
+
+        boolean matchesSecondChecksum(int blockIndex, ByteBuffer content, int offset) {
+            return secondChecksums == null
+                    || BaseEntry.matchesSecondChecksum(content, offset, secondChecksums[checksumOffset + blockIndex]);
         }
 
         int getChecksum(int blockIndex) {

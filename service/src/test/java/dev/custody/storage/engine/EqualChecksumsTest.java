@@ -86,6 +86,22 @@ class EqualChecksumsTest {
     }
 
     @Test
+    void detectsAndRepairsLostWriteToBase() {
+        fixture.write(ROOT, createBlock(2));
+        fixture.finishBackgroundWork();
+        BlockBatch stale = createBlock(1);
+
+        volume.write(
+                fixture.getOnlyFile(FileKind.BASE_DATA),
+                0,
+                ByteBuffer.wrap(stale.getBytes(), stale.getDataOffset(0), BLOCK_BYTES));
+
+        CorruptDataException damage = assertThrows(CorruptDataException.class, () -> fixture.read(ROOT, 0, 1));
+        assertThat(fixture.repairBlocks(damage, createBlock(2))).isTrue();
+        assertThat(fixture.read(ROOT, 0, 1).getBytes()).isEqualTo(createBlock(2).getBytes());
+    }
+
+    @Test
     void detectsHoleUnderBlockWithChecksumOfZeroes() {
         byte[] data = new byte[BLOCK_BYTES];
         Arrays.fill(data, (byte) 1);
