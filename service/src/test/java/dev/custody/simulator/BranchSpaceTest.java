@@ -1,5 +1,9 @@
 package dev.custody.simulator;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.ArrayList;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,6 +84,33 @@ final class BranchSpaceTest {
         CommandResult result = north.runJob(GROUP_NAME, JobAction.RESYNC, false, JobTarget.NONE);
 
         assertThat(result.reason()).as("%s", result).isEqualTo(RefusalReason.INSUFFICIENT_SPACE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a resync ignores the space reserved by those that other nodes lead",
+            withExceptions = AssertionError.class)
+    void refusesSecondResyncThatOtherNodeLeads() {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        List<String> replicas = new ArrayList<>(north.region().listNodeNames());
+        replicas.sort(Comparator.comparing(pair.findPrimary(north).getName()::equals));
+        north.region().getCatalog().createPlacement(OTHER_NAME, replicas);
+        var otherSpec =
+                new GroupSpec(OTHER_NAME, 5, spec.rpoMillis(), spec.rpoPolicy(), Map.of(), spec.servers(), null, false);
+        north.awaitReply(OTHER_NAME, new GroupRequest.ApplySpec(otherSpec, false));
+        pair.awaitMirrored(north, OTHER_NAME);
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        for (String groupName : List.of(GROUP_NAME, OTHER_NAME)) {
+            south.forceTakeover(groupName);
+            fillDisk(south, groupName);
+        }
+        setFreeBytes(BRANCH_BYTES * 3 / 2);
+
+        List<Outcome> outcomes = Stream.of(GROUP_NAME, OTHER_NAME)
+                .map(name -> north.runJob(name, JobAction.RESYNC, false, JobTarget.NONE).outcome())
+                .toList();
+
+        assertThat(outcomes).containsExactly(Outcome.DONE, Outcome.REFUSED);
     }
 
     @Test

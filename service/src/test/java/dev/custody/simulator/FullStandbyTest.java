@@ -1,5 +1,7 @@
 package dev.custody.simulator;
 
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,6 +48,19 @@ final class FullStandbyTest {
         fillStandby(isPartlyStaged);
 
         pair.awaitWrite(pair.startWrite(pair.north, 0, 2 * HALF_BYTES, null));
+
+        checkSpaceIsFreed();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a trim waits for a full standby if its delta has any data",
+            withExceptions = AssertionError.class)
+    void trimFreesBothRegionsBesideSmallWrite() {
+        fillStandby(false);
+
+        pair.awaitWrite(pair.startWrite(pair.north, BLOCK_BYTES, 2 * HALF_BYTES - BLOCK_BYTES, null));
+        pair.writeBytes(pair.north, BLOCK_BYTES);
 
         checkSpaceIsFreed();
     }

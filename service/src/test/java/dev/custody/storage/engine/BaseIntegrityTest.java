@@ -1,5 +1,6 @@
 package dev.custody.storage.engine;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.storage.engine.StoreFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,6 +53,16 @@ class BaseIntegrityTest {
         fixture.finishBackgroundWork();
 
         assertThatThrownBy(() -> fixture.read(ROOT, BLOCK_COUNT - 1, 1)).isInstanceOf(CorruptDataException.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a block that both files have lost reads as zeroes until the next recount",
+            withExceptions = AssertionError.class)
+    void failsReadOfHoleInBothFiles() {
+        punchBothFiles();
+
+        assertThatThrownBy(() -> fixture.read(ROOT, 1, 1)).isInstanceOf(CorruptDataException.class);
     }
 
     @Test
