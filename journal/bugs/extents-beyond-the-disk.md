@@ -11,7 +11,8 @@ for an unaligned write, or a read across a gap. A write that ended at the disk's
 **Fix.** Counts and comparisons clip zero extents to the disks. A label logged earlier is shown as at most the disks' size. A drill copies only the block
 that it partly writes, and completes reads from the origin without storing them. A write that covers all that the disk has of a block reads nothing.
 
-**Remaining.** A comparison pairs disks by number, so `differing_bytes` compares different disks if a group was created again with another order.
+A comparison pairs disks by number, which gave `differing_bytes` 0 for equal blocks on different disks. A restore in place of a backup that numbers
+its disks differently now counts all the data that it replaces. A stand-down still compares by number with its fork.
 
 **Cost.** A drill's read across a gap fetches its whole range from the origin each time.
 

@@ -36,6 +36,12 @@ public record Layout(
                 .orElse(null);
     }
 
+    /** Returns whether each number that both layouts use names the same disk. */
+    public boolean hasSameDiskNumbers(Layout other) {
+        int count = Math.min(diskNames.size(), other.diskNames.size());
+        return diskNames.subList(0, count).equals(other.diskNames.subList(0, count));
+    }
+
     /** Returns 0 for a number that no disk has. */
     public long getDiskBytes(int diskNumber) {
         DiskSpec disk = diskNumber < diskNames.size() ? findDisk(diskNames.get(diskNumber)) : null;

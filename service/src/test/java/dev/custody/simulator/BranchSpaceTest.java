@@ -1,9 +1,5 @@
 package dev.custody.simulator;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.ArrayList;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,10 +14,14 @@ import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South has written 8 MiB during a split, and north's volumes are small. */
 final class BranchSpaceTest {
@@ -107,7 +107,8 @@ final class BranchSpaceTest {
         setFreeBytes(BRANCH_BYTES * 3 / 2);
 
         List<Outcome> outcomes = Stream.of(GROUP_NAME, OTHER_NAME)
-                .map(name -> north.runJob(name, JobAction.RESYNC, false, JobTarget.NONE).outcome())
+                .map(name -> north.runJob(name, JobAction.RESYNC, false, JobTarget.NONE)
+                        .outcome())
                 .toList();
 
         assertThat(outcomes).containsExactly(Outcome.DONE, Outcome.REFUSED);

@@ -8,13 +8,17 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
+import dev.custody.model.ServerSpec;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +82,35 @@ final class DiskBoundsTest {
                     .containsExactly(totalBytes);
             pair.scheduler.runFor(Duration.ofSeconds(30));
         }
+    }
+
+    @Test
+    void countsAllDataIfRestoredBackupOrdersDisksDifferently() {
+        var pair = new PairFixture(1, DISK_BYTES);
+        byte[] block = new byte[BLOCK_BYTES];
+        Arrays.fill(block, (byte) 1);
+        pair.awaitWrite(pair.startWrite(pair.north, 0, block));
+        pair.awaitMirrored();
+        GroupSpec spec = pair.north.awaitDetail(GROUP_NAME).spec();
+        String backupId = pair.north
+                .runJob(GROUP_NAME, JobAction.DELETE_GROUP, false, JobTarget.NONE)
+                .backupId();
+        var server = new ServerSpec(
+                "db", 1, null, Map.of(), Map.of(), spec.listDisks().reversed());
+        var reversedSpec = new GroupSpec(GROUP_NAME, 5, spec.rpoMillis(), spec.rpoPolicy(), Map.of(), List.of(server));
+        pair.north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(reversedSpec, false));
+        new ModelDisk(pair.north, GROUP_NAME, null, new byte[DISK_BYTES]).writeBytes(0, block);
+        pair.awaitMirrored();
+
+        String replacedId = pair.north
+                .runJob(GROUP_NAME, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(backupId))
+                .backupId();
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(pair.north.awaitDetail(GROUP_NAME).backups())
+                .filteredOn(backup -> backup.id().equals(replacedId))
+                .extracting(Backup::differingBytes)
+                .containsExactly((long) BLOCK_BYTES);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package dev.custody.simulator;
 
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,8 +14,10 @@ import dev.custody.storage.StorageOptions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standby has half of the disk, and no space for the other half, of which it may have staged a part. */
 final class FullStandbyTest {

@@ -70,7 +70,11 @@ final class ModelDisk {
     void writeDenseRange(int offset, int length) {
         byte[] data = new byte[length];
         scheduler.getRandom().nextBytes(data);
-        System.arraycopy(data, 0, expected, offset, length);
+        writeBytes(offset, data);
+    }
+
+    void writeBytes(int offset, byte[] data) {
+        System.arraycopy(data, 0, expected, offset, data.length);
         assertThat(this.<DiskError>awaitCallback(callback -> handle.writeData(offset, data, callback)))
                 .isNull();
     }

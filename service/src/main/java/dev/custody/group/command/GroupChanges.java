@@ -19,6 +19,7 @@ import dev.custody.group.primary.StopResult;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.PeerBranch;
 import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
@@ -276,8 +277,15 @@ public final class GroupChanges {
                         backupId,
                         context.generateId(),
                         context.getRegions().localRegion(),
-                        true,
+                        hasSameDiskNumbers(backupId),
                         true));
+    }
+
+    /** A comparison pairs disks by number, and a group that was created again may number them differently. */
+    private boolean hasSameDiskNumbers(String backupId) {
+        Layout layout = context.getProposed().getChain().getLayout();
+        StoredBackup backup = context.getProposed().findBackup(backupId);
+        return layout == null || backup == null || layout.hasSameDiskNumbers(backup.layout());
     }
 
     private void runWithoutUnmanagedClients(

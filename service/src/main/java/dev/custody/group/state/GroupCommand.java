@@ -137,7 +137,7 @@ public sealed interface GroupCommand {
     /**
      * The request's result has the new epoch, and the ID of the backup that keeps the replaced state.
      *
-     * @param comparesWithRestored false only in the entries of the first release
+     * @param comparesWithRestored false if the two number their disks differently, and in the entries of the first release
      */
     @Stored("RestoreInPlace")
     record RestoreInPlace(

@@ -86,7 +86,8 @@ public final class BaseWriter {
             int dataBlockIndex = firstDataBlockIndex + (int) (address - extent.startAddress());
             ByteBuffer entries = ByteBuffer.allocate(count * Base.ENTRY_BYTES);
             for (int blockIndex = 0; blockIndex < count; blockIndex++) {
-                entries.putInt(computeSecondChecksum(blocks, dataBlockIndex + blockIndex)).putInt(blocks.getChecksum(dataBlockIndex + blockIndex));
+                entries.putInt(computeSecondChecksum(blocks, dataBlockIndex + blockIndex))
+                        .putInt(blocks.getChecksum(dataBlockIndex + blockIndex));
             }
             ByteBuffer data =
                     ByteBuffer.wrap(blocks.getBytes(), blocks.getDataOffset(dataBlockIndex), count * BLOCK_BYTES);

@@ -1,8 +1,9 @@
 package dev.custody.storage.layer;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.ByteBuffer;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link BlockSource} holds for the blocks {@code [startAddress, endAddress)}. */
 public sealed interface Mapping {
@@ -45,7 +46,14 @@ public sealed interface Mapping {
      *
      * @param secondChecksums null outside a base; see {@link BaseEntry}
      */
-    record Data(long startAddress, long endAddress, String fileName, long position, int[] checksums, int checksumOffset, int @Nullable [] secondChecksums)
+    record Data(
+            long startAddress,
+            long endAddress,
+            String fileName,
+            long position,
+            int[] checksums,
+            int checksumOffset,
+            int @Nullable [] secondChecksums)
             implements Mapping {
         Data(long startAddress, long endAddress, String fileName, long position, int[] checksums, int checksumOffset) {
             this(startAddress, endAddress, fileName, position, checksums, checksumOffset, null);
@@ -55,7 +63,8 @@ public sealed interface Mapping {
         public Data slice(long from, long to) {
             int skippedCount = (int) (from - startAddress);
             long slicePosition = position + (long) skippedCount * BLOCK_BYTES;
-            return new Data(from, to, fileName, slicePosition, checksums, checksumOffset + skippedCount, secondChecksums);
+            return new Data(
+                    from, to, fileName, slicePosition, checksums, checksumOffset + skippedCount, secondChecksums);
         }
 
         /** Returns whether the block at {@code offset} in {@code content} can be the one at {@code blockIndex}. */

@@ -1,6 +1,5 @@
 package dev.custody.storage.engine;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.storage.engine.StoreFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import dev.custody.storage.file.FileKind;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A base's two files agree with each other, and only the manifest knows what they must hold. */
 class BaseIntegrityTest {
