@@ -12,6 +12,7 @@ import dev.custody.api.model.JobView;
 import dev.custody.api.model.SparseStreamTest;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.model.Backup;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
@@ -144,6 +145,18 @@ class BackupRoutesTest {
 
         assertThat(countSelectedBackups("deleted")).containsOnly(1);
         assertThat(countSelectedBackups("orders.v2")).containsOnly(0);
+    }
+
+    @Test
+    void selectsBackupOfTwinByThePresentLabels() {
+        Backup backup = group.backups.getFirst().withChangeList(Backup.ChangeList.EXACT);
+        group.backups = List.of(backup);
+        group.history = List.of(new GroupReply.HistoryEvent("create", backup.epoch() + 1, 0, "", ""));
+        GroupSpec spec = group.spec;
+        group.spec = new GroupSpec(spec.name(), spec.priority(), spec.rpoMillis(), spec.rpoPolicy(), Map.of("id", "relabelled"), spec.servers(), null, true);
+
+        assertThat(countSelectedBackups("orders.v2")).containsOnly(0);
+        assertThat(countSelectedBackups("relabelled")).containsOnly(1);
     }
 
     @Test

@@ -53,6 +53,7 @@ final class FakeRegion implements Region, GroupClient {
         volatile long divergedBytes;
         volatile boolean available = true;
         volatile List<Backup> backups = List.of();
+        volatile List<GroupReply.HistoryEvent> history = List.of();
         volatile Function<Long, GroupReply.AllocatedData> readAllocated;
 
         Group(String name) {
@@ -119,7 +120,7 @@ final class FakeRegion implements Region, GroupClient {
         return new GroupReply.Detail(
                 createStatus(group),
                 group.spec,
-                List.of(),
+                group.history,
                 group.backups.subList(startIndex, endIndex),
                 endIndex < group.backups.size(),
                 Map.of(),

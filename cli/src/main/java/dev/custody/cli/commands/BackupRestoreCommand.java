@@ -107,6 +107,13 @@ final class BackupRestoreCommand extends BackupJobCommand {
         }
         confirmChange("Stop the servers of %s in %s, and replace its disks with backup %s?"
                 .formatted(getGroupName(), region.getRegionName(), backupId));
+        // Custody can move while the prompt waits.
+        if (isNewRequest && !findActiveRegion(candidates).getRegionName().equals(region.getRegionName())) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    "nothing was changed: %s is no longer active in %s. Next: repeat this command"
+                            .formatted(getGroupName(), region.getRegionName()));
+        }
         return isNewRequest && localCopy.isEmpty()
                 ? reportErrors(List.of(region), order, () -> copyAndRestore(findBestHolder(cluster), region, order))
                 : runRestore(region, order);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.ApiSamples;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -144,6 +146,20 @@ class BackupChangeCommandsTest {
         assertThat(cluster.runCommand("backup restore --in-place --yes --region north " + BACKUP_ID)
                         .exitCode())
                 .isEqualTo(ExitCode.DONE);
+    }
+
+    @Test
+    void restoresNothingThatIsTakenOverAfterItsFirstCheck() {
+        cluster.setGroups(List.of(createGroup(CustodyState.ACTIVE, 3)), List.of());
+        var queryCount = new AtomicInteger();
+        cluster.south.setHandler(
+                "/v1/groups/query",
+                _ -> new GroupList(
+                        "south",
+                        List.of(queryCount.getAndIncrement() == 0 ? createGroup(CustodyState.STANDBY, 3) : createGroup(CustodyState.ACTIVE, 4)),
+                        1024L));
+
+        assertRefusal("backup restore --in-place --yes " + BACKUP_ID, ExitCode.REFUSED);
     }
 
     @Test
