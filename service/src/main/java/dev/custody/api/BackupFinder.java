@@ -93,8 +93,9 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
         }
         // Releases before 0.3.0 recorded no labels at a deletion.
         boolean isOfEarlierGroup = backup.cause() == Backup.Cause.DELETE_GROUP
-                || (backup.changeList() == null && detail.history().stream()
-                        .anyMatch(event -> event.action().equals("create") && event.epoch() > backup.epoch()));
+                || (backup.changeList() == null
+                        && detail.history().stream()
+                                .anyMatch(event -> event.action().equals("create") && event.epoch() > backup.epoch()));
         if (isOfEarlierGroup) {
             return backup.spec().labels();
         }

@@ -12,10 +12,10 @@ import dev.custody.api.model.JobView;
 import dev.custody.api.model.SparseStreamTest;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.model.Backup;
-import dev.custody.model.GroupSpec;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.Outcome;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupRoutesTest {
     private static final String BACKUP_ID = "orders.v2.e1-0000002a";
@@ -149,11 +150,30 @@ class BackupRoutesTest {
 
     @Test
     void selectsBackupOfTwinByThePresentLabels() {
-        Backup backup = group.backups.getFirst().withChangeList(Backup.ChangeList.EXACT);
+        checkSelectionOfRelabelledTwin(group.backups.getFirst().withChangeList(Backup.ChangeList.EXACT));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an earlier release's label does not say whether its group was deleted or had a twin",
+            withExceptions = AssertionError.class)
+    void selectsEarlierReleasesBackupOfTwinByThePresentLabels() {
+        checkSelectionOfRelabelledTwin(group.backups.getFirst().withChangeList(null));
+    }
+
+    private void checkSelectionOfRelabelledTwin(Backup backup) {
         group.backups = List.of(backup);
         group.history = List.of(new GroupReply.HistoryEvent("create", backup.epoch() + 1, 0, "", ""));
         GroupSpec spec = group.spec;
-        group.spec = new GroupSpec(spec.name(), spec.priority(), spec.rpoMillis(), spec.rpoPolicy(), Map.of("id", "relabelled"), spec.servers(), null, true);
+        group.spec = new GroupSpec(
+                spec.name(),
+                spec.priority(),
+                spec.rpoMillis(),
+                spec.rpoPolicy(),
+                Map.of("id", "relabelled"),
+                spec.servers(),
+                null,
+                true);
 
         assertThat(countSelectedBackups("orders.v2")).containsOnly(0);
         assertThat(countSelectedBackups("relabelled")).containsOnly(1);

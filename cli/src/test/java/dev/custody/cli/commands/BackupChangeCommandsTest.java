@@ -156,7 +156,10 @@ class BackupChangeCommandsTest {
                 "/v1/groups/query",
                 _ -> new GroupList(
                         "south",
-                        List.of(queryCount.getAndIncrement() == 0 ? createGroup(CustodyState.STANDBY, 3) : createGroup(CustodyState.ACTIVE, 4)),
+                        List.of(
+                                queryCount.getAndIncrement() == 0
+                                        ? createGroup(CustodyState.STANDBY, 3)
+                                        : createGroup(CustodyState.ACTIVE, 4)),
                         1024L));
 
         assertRefusal("backup restore --in-place --yes " + BACKUP_ID, ExitCode.REFUSED);
