@@ -11,9 +11,11 @@ import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.file.FileKind;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepairTest extends GroupFixture {
     @Test
@@ -58,6 +60,33 @@ class RepairTest extends GroupFixture {
                         .map(CopyChunk::sessionId)
                         .distinct()
                         .count());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no image can be made of a copy with a damaged index",
+            withExceptions = AssertionError.class)
+    void wipedReplicaIsRebuiltAlthoughEveryIndexIsDamaged() {
+        region.commitWrites(groupId, 4);
+        region.getScheduler().runFor(Duration.ofMillis(300));
+        cutPower("n1", "n2", "n3");
+        for (String name : List.of("n1", "n2", "n3")) {
+            InMemoryVolume volume = region.getNode(name).getVolume();
+            List<String> indexNames = volume.listFiles().stream()
+                    .filter(FileKind.INDEX::matchesName)
+                    .toList();
+            if (indexNames.isEmpty()) {
+                throw new IllegalStateException("node=%s has no index file to damage".formatted(name));
+            }
+            indexNames.forEach(fileName -> volume.flipBit(fileName, volume.getFileSize(fileName) - 1));
+        }
+        startNodes("n1", "n2", "n3");
+        runForSeconds(20);
+
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+        startNodes("n3");
+
+        region.waitUntil("n3 is rebuilt", () -> region.isFullyReplicated(groupId));
     }
 
     @Test
