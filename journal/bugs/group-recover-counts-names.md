@@ -5,8 +5,7 @@
 - **Cause.** The plan counted the names in the in-sync set, and an accepted loss marked every participant complete.
 - **Fix.** The command asks the nodes for their logs, and counts by the comparison's own rule. An accepted loss records the end of the
   chosen log, which the comparison then requires, and marks nothing complete.
+  `status` asks in the same way, and names the running members whose disks were emptied.
 - **Cost.** The command is refused while a node that it needs does not answer and is not in `--lost`.
-- **Limits.** `status` names awaited nodes that are down. It does not name a running node whose disk was emptied; the refusal and the log
-  do.
 - **Tests.** `RecoveryTest.secondRecoveryDoesNotCountOutdatedCopies`, `refusesToCountEmptiedMemberAsCopy` and `RecoveryScenario`; planted
   bugs `recovery-counts-names` and `outdated-copy-counts-after-accepted-loss`.

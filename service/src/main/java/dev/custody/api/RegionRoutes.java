@@ -11,6 +11,7 @@ import dev.custody.api.model.PairRequest;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.api.model.RegionView;
 import dev.custody.config.ProductVersion;
+import dev.custody.control.Maintenance;
 import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
 import dev.custody.control.RegionIdentity;
@@ -40,13 +41,21 @@ final class RegionRoutes {
     private final String nodeName;
     private final boolean encrypted;
     private final Region region;
+    private final Maintenance maintenance;
     private final GroupFinder finder;
     private final NodeMonitor monitor;
 
-    RegionRoutes(String nodeName, boolean encrypted, Region region, GroupFinder finder, NodeMonitor monitor) {
+    RegionRoutes(
+            String nodeName,
+            boolean encrypted,
+            Region region,
+            Maintenance maintenance,
+            GroupFinder finder,
+            NodeMonitor monitor) {
         this.nodeName = nodeName;
         this.encrypted = encrypted;
         this.region = region;
+        this.maintenance = maintenance;
         this.finder = finder;
         this.monitor = monitor;
     }
@@ -157,7 +166,7 @@ final class RegionRoutes {
                 Counts.countByName(statuses.stream().map(GroupReply.Status::protection)));
     }
 
-    private static List<String> listAwaitedNodes(List<GroupFinder.FoundGroup> groups, NodeList nodeList) {
+    private List<String> listAwaitedNodes(List<GroupFinder.FoundGroup> groups, NodeList nodeList) {
         if (!nodeList.ensemble().hasQuorum()) {
             return List.of();
         }
@@ -165,13 +174,19 @@ final class RegionRoutes {
                 .filter(NodeList.NodeView::live)
                 .map(NodeList.NodeView::name)
                 .collect(Collectors.toSet());
-        return groups.stream()
+        List<Placement> placements = groups.stream()
                 .filter(group -> group.status() == null)
-                .flatMap(group -> streamRequiredNodes(group.placement(), nodeList))
+                .map(GroupFinder.FoundGroup::placement)
+                .toList();
+        List<String> stoppedNames = placements.stream()
+                .flatMap(placement -> streamRequiredNodes(placement, nodeList))
                 .filter(name -> !liveNames.contains(name))
                 .distinct()
                 .sorted()
                 .toList();
+        return stoppedNames.isEmpty() && !placements.isEmpty()
+                ? maintenance.listEmptiedMembers(placements)
+                : stoppedNames;
     }
 
     private static Stream<String> streamRequiredNodes(Placement placement, NodeList nodeList) {

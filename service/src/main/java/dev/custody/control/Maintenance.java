@@ -1,6 +1,7 @@
 package dev.custody.control;
 
 import dev.custody.model.Outcome;
+import dev.custody.model.Placement;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,12 @@ public interface Maintenance {
      * @param force removes a ZooKeeper member even if one more failure would then end the quorum, and a node with kept copies
      */
     NodeChange removeNode(String nodeName, boolean force, boolean dryRun);
+
+    /**
+     * Returns the running in-sync members without a complete copy, of those groups that stall for lack of two such copies. It
+     * takes at most about a second, and omits a group whose members do not all answer.
+     */
+    List<String> listEmptiedMembers(List<Placement> placements);
 
     /** Stops groups from waiting for {@code lostNodes}. The result omits the groups that wait for none of them. */
     List<GroupRecoveryResult> recoverGroups(

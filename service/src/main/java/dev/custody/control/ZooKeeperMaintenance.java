@@ -10,9 +10,12 @@ import dev.custody.control.ensemble.RecoveryPlan;
 import dev.custody.model.NameLists;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.replication.GroupRecovery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
@@ -89,6 +92,22 @@ record ZooKeeperMaintenance(
             message += "; it remains one of zookeeper_members, so start a replacement with its name and host";
         }
         return new NodeChange(nodeName, false, replicaCount, message);
+    }
+
+    @Override
+    public List<String> listEmptiedMembers(List<Placement> placements) {
+        List<CompletableFuture<List<String>>> surveys = placements.stream()
+                .map(placement -> surveyor.surveyCopies(
+                                placement,
+                                placement.inSync().stream().map(NodeId::name).toList())
+                        .thenApply(reports -> GroupRecovery.listEmptiedMembers(placement, reports))
+                        .completeOnTimeout(List.of(), 1, TimeUnit.SECONDS))
+                .toList();
+        return surveys.stream()
+                .flatMap(survey -> survey.join().stream())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     @Override

@@ -56,6 +56,19 @@ public final class GroupRecovery {
                 Placements.createUnverifiedMembers(Placements.listNames(placement.inSync())));
     }
 
+    /** Lists the in-sync members whose incomplete copies stall a log comparison. {@code reports} are those of all members. */
+    public static List<String> listEmptiedMembers(Placement placement, Map<String, CopyReport> reports) {
+        List<String> emptiedNames = reports.values().stream()
+                .filter(copy -> !Placements.isInSyncCopy(placement, copy.log()))
+                .map(copy -> copy.node().name())
+                .toList();
+        boolean isStalled = placement.recovery().acceptedPosition() == null
+                && reports.values().stream()
+                        .noneMatch(copy -> placement.inSync().contains(copy.node()))
+                && reports.size() - emptiedNames.size() < Placements.MIN_COPY_COUNT;
+        return isStalled ? emptiedNames : List.of();
+    }
+
     public boolean isApplicable() {
         return waitsForLostNodes() || !listKeptLostNodes().isEmpty();
     }

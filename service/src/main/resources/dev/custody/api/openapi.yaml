@@ -1305,7 +1305,7 @@ components:
         live_node_count: {type: integer}
         group_count: {type: integer}
         unavailable_group_count: {type: integer}
-        awaited_nodes: {type: array, items: {type: string}, description: The nodes that are down and for which unavailable groups wait}
+        awaited_nodes: {type: array, items: {type: string}, description: The stopped or emptied nodes for which unavailable groups wait}
         kept_copies:
           type: object
           additionalProperties: {type: array, items: {type: string}}

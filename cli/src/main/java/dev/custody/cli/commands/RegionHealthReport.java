@@ -43,7 +43,7 @@ final class RegionHealthReport {
         var text = new StringBuilder(formatEnsemble(status.region(), status.ensemble()));
         if (!status.awaitedNodes().isEmpty()) {
             text.append(
-                    ("Unavailable groups in %s wait for %s. Start those nodes or, if they are permanently lost, run:%n"
+                    ("Unavailable groups in %s wait for %s. Start those nodes or, if they or their disks are lost, run:%n"
                                     + "  custody group recover --all --region %1$s --lost %2$s%n"
                                     + "Add any node that has lost its disk to --lost.%n")
                             .formatted(status.region(), String.join(",", status.awaitedNodes())));

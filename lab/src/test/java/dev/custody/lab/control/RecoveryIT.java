@@ -70,6 +70,9 @@ class RecoveryIT {
                 .untilAsserted(() -> assertThat(cluster.runCustody("status").stdout())
                         .contains("custody group recover --all --region north --lost north-1"));
         north.startNodes("north-1");
+        awaitCondition()
+                .untilAsserted(() -> assertThat(cluster.runCustody("status").stdout())
+                        .contains("custody group recover --all --region north --lost north-1,north-2"));
         CommandOutput refusal = recoverGroups("--lost=north-1,north-2").assertExitCode(ExitCode.REFUSED);
         assertThat(refusal.stdout()).contains("north-3 holds the only in-sync copy", "--accept-data-loss");
 

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The response of {@code GET /v1/status}.
  *
  * @param node the node that answered
- * @param awaitedNodes the nodes that are down, and for which an unavailable group waits; empty without a quorum
+ * @param awaitedNodes the nodes for which an unavailable group waits: those that are down or, if none is, those
+ *     that have lost their copies; empty without a quorum
  * @param keptCopies by node, the groups whose copies there may hold acknowledged writes that the group lacks
  * @param groupCountByState keyed by custody state; like {@code groupCountByProtection}, it omits unavailable groups
  */
