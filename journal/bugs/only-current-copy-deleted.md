@@ -9,6 +9,7 @@
 - **Failed attempts.** The first version kept an out-of-sync replica only if it had *applied* such an entry, to spare uncommitted tails. A
   restart forgets what was applied since the last checkpoint, so the only holder was still truncated. It also ignored kept copies in the
   controller and in `node remove`.
+  Only the placement recorded a kept copy, so a second region recovery could forget it. The copy now records that too.
 - **Cost.** A disk cannot tell an uncommitted tail from acknowledged writes. A primary that returns after `group recover --lost`, or whose
   successors all lost power before their term had a durable entry, keeps its copy until an operator gives it up. Without a spare node, the
   group has two copies meanwhile. The replication simulation, which forces the second case, needs that command in about one seed of 16.

@@ -40,10 +40,11 @@ final class CopyGuard {
 
     void reconcileState() {
         Placement placement = replica.getPlacement();
+        LocalCopy copy = replica.getCopy();
+        copy.setKept((isRegistered() || copy.isKept()) && copy.getLastPosition().index() > 0 && isCopyKept());
         if (isRegistered()) {
             unknownTerm = 0;
-            if (replica.getPendingProposal() == null
-                    && replica.getCopy().getLastPosition().index() == 0) {
+            if (replica.getPendingProposal() == null && copy.getLastPosition().index() == 0) {
                 // The node's disk has been replaced.
                 replica.proposePlacement(
                         placement.withRecovery(placement.recovery().forgetCopy(getNodeName())));
@@ -52,10 +53,9 @@ final class CopyGuard {
             LOG.error(
                     "group={}: keeping the copy that ends at {}, which may hold acknowledged writes that the group lacks; see `custody status`",
                     placement.groupName(),
-                    replica.getCopy().getLastPosition());
-            replica.proposePlacement(placement.withRecovery(placement
-                    .recovery()
-                    .keepCopy(getNodeName(), replica.getCopy().getTerm())));
+                    copy.getLastPosition());
+            replica.proposePlacement(
+                    placement.withRecovery(placement.recovery().keepCopy(getNodeName(), copy.getTerm())));
         }
     }
 
@@ -73,6 +73,7 @@ final class CopyGuard {
         }
         // An ordinary comparison passes over a damaged member's longer log if two intact members lack its tail.
         return unknownTerm > 0
+                || copy.isKept()
                 || recovery.gaps().stream()
                         .anyMatch(gap -> gap.containsPosition(copy.getAppliedPosition())
                                 || (gap.containsPosition(lastPosition)

@@ -24,11 +24,13 @@ final class LocalCopy {
      * Part of the on-disk format.
      *
      * @param complete false from a wipe or the installation of a copy until the replica has caught up
+     * @param kept a placement has named this copy as kept, which a region recovery could forget
      */
     record DurableState(
             @Stored("term") long term,
             @Stored("complete") boolean complete,
-            @Stored("damaged") boolean damaged) {}
+            @Stored("damaged") boolean damaged,
+            @Stored("kept") boolean kept) {}
 
     private final UUID groupId;
     private final GroupStore store;
@@ -45,7 +47,7 @@ final class LocalCopy {
         this.damageListener = damageListener;
         byte[] encodedState = store.getLog().getReplicaState();
         state = encodedState.length == 0
-                ? new DurableState(0, false, false)
+                ? new DurableState(0, false, false, false)
                 : CODEC.decode(encodedState, DurableState.class);
         stateMachine = factory.create(groupId, store.getLayers(), store.getLoadedMachineState());
         store.setMachineStateSource(stateMachine::encodeState);
@@ -87,18 +89,28 @@ final class LocalCopy {
         return state.damaged();
     }
 
+    boolean isKept() {
+        return state.kept();
+    }
+
+    void setKept(boolean kept) {
+        if (kept != state.kept()) {
+            saveState(new DurableState(state.term(), state.complete(), state.damaged(), kept));
+        }
+    }
+
     void setTerm(long term) {
-        saveState(new DurableState(term, state.complete(), state.damaged()));
+        saveState(new DurableState(term, state.complete(), state.damaged(), state.kept()));
     }
 
     void markComplete() {
-        saveState(new DurableState(state.term(), true, state.damaged()));
+        saveState(new DurableState(state.term(), true, state.damaged(), state.kept()));
     }
 
     void markDamaged(CorruptDataException cause) {
         if (!state.damaged()) {
             LOG.error("groupId={}: the local replica is damaged and will be rebuilt: {}", groupId, cause.getMessage());
-            saveState(new DurableState(state.term(), state.complete(), true));
+            saveState(new DurableState(state.term(), state.complete(), true, state.kept()));
             damageListener.run();
         }
     }
@@ -147,7 +159,7 @@ final class LocalCopy {
 
     /** Replaces this copy, which is then unusable, and returns its successor. */
     LocalCopy installImport(ReplicaImport replicaImport) {
-        GroupStore installed = replicaImport.install(CODEC.encode(new DurableState(state.term(), false, false)));
+        GroupStore installed = replicaImport.install(CODEC.encode(new DurableState(state.term(), false, false, false)));
         return new LocalCopy(groupId, installed, factory, damageListener);
     }
 

@@ -146,6 +146,24 @@ class RecoveryTest extends GroupFixture {
     }
 
     @Test
+    void keepsCopyThroughRegionRecoveryThatForgetsIt() {
+        List<Placement> catalogBackup = region.getCatalog().listPlacements();
+        resumeFromTwoRolledBackDisks();
+        history.discardFrom(3);
+        startNodes("n3");
+        runForSeconds(10);
+        cutPower("n1", "n2", "n3", "n4", "n5");
+        region.getCatalog().recoverRegion(catalogBackup);
+
+        startNodes("n1", "n2", "n3", "n4", "n5");
+        region.commitWrites(groupId, 1);
+        runForSeconds(10);
+
+        assertThat(getPlacement().recovery().keptTerms()).containsOnlyKeys("n3");
+        assertThat(listInSyncNames()).containsExactly("n1", "n2");
+    }
+
+    @Test
     void rebuildsNodeWhoseKeptCopyWasWiped() {
         resumeFromTwoRolledBackDisks();
         history.discardFrom(3);
