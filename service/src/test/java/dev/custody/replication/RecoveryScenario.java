@@ -65,6 +65,11 @@ final class RecoveryScenario {
 
     /** Leaves terms, members and writes that the backups lack. */
     private void changeRegion() {
+        for (int count = random.nextInt(8); count > 0; count--) {
+            region.forceFailover(groupId, getPlacement().inSync());
+            runForMillis(100);
+            commitWrites(1);
+        }
         for (int count = random.nextInt(4); count > 0; count--) {
             ReplicaNode node = region.getNode(drawElement(getPlacement().replicas()));
             node.cutPower();
