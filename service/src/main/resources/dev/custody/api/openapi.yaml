@@ -921,7 +921,7 @@ components:
         servers_not_running: {type: array, items: {$ref: '#/components/schemas/ServerCondition'}}
         fork_time_millis: {type: [integer, 'null'], format: int64}
         last_write_time_millis:
-          description: Null if there has been no write since the region was last standby
+          description: Null if there has been no write since the group was created or the region was last standby
           type: [integer, 'null']
           format: int64
         peer_branch: {oneOf: [{$ref: '#/components/schemas/PeerBranchStatus'}, {type: 'null'}]}

@@ -135,6 +135,29 @@ final class BackupLifecycleTest {
         new ModelDisk(fixture.north, GROUP_NAME, null, fixture.survivor.copyContent()).checkAll();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsNoLastWriteFromBeforeCreation(boolean restoresFinalState) {
+        var fixture = new BackupFixture(1);
+        Site south = fixture.south;
+        GroupSpec spec = south.awaitDetail(GROUP_NAME).spec();
+        assertThat(south.awaitStatus(GROUP_NAME).lastWriteTimeMillis()).isNotNull();
+        String finalStateId =
+                completeJob(south, JobAction.DELETE_GROUP, JobTarget.NONE).backupId();
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        if (restoresFinalState) {
+            completeJob(south, JobAction.RESTORE_AS_GROUP, new JobTarget(finalStateId, GROUP_NAME, false));
+        } else {
+            BackupFixture.applySpec(south, spec);
+        }
+        fixture.pair.awaitMirrored(south, GROUP_NAME);
+
+        assertThat(south.awaitStatus(GROUP_NAME).lastWriteTimeMillis()).isNull();
+        fixture.pair.writeBytes(south, 4096);
+        assertThat(south.awaitStatus(GROUP_NAME).lastWriteTimeMillis()).isNotNull();
+    }
+
     @Test
     void keepsNoFinalStateAfterPurge() {
         var fixture = new BackupFixture(1);

@@ -32,7 +32,7 @@ public record GroupView(
      * @param divergedDataBytes {@code divergedBytes} without the zeroed and trimmed ranges
      * @param peer the last record seen from the peer region
      * @param priority null, and {@code labels} empty, until the group's definition has reached this region
-     * @param lastWriteTimeMillis null if there has been no write since the region was last standby
+     * @param lastWriteTimeMillis null if there has been no write since the creation, or since the region was last standby
      * @param peerBranch null unless the group is split
      */
     public record Status(

@@ -85,7 +85,7 @@ public final class SpecChanges {
                     0);
             context.propose(
                     entry.hasActed()
-                            ? new GroupCommand.CreateClone(entry, origin, context.generateId())
+                            ? new GroupCommand.CreateClone(entry, origin, context.generateId(), true)
                             : new GroupCommand.CloseAttempt(entry));
         }
         context.publish(() -> respond.accept(new GroupReply.Command(result)));
@@ -134,7 +134,7 @@ public final class SpecChanges {
             }
             long firstEpoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
             if (!dryRun) {
-                context.propose(new GroupCommand.Create(spec, firstEpoch, context.generateId(), timeMillis));
+                context.propose(new GroupCommand.Create(spec, firstEpoch, context.generateId(), timeMillis, true));
             }
             return CommandResults.createDone("created", firstEpoch);
         }

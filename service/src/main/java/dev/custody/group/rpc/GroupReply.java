@@ -40,7 +40,7 @@ public sealed interface GroupReply {
      * @param remainingBytes the data of the current delta that the standby has not confirmed
      * @param runningServers the managed servers last reported as running
      * @param requestRecordCount how many records the request table has ever received
-     * @param lastWriteTimeMillis null if there has been no write since the region was last standby
+     * @param lastWriteTimeMillis null if there has been no write since the creation, or since the region was last standby
      * @param linkBytesPerSecond the configured ceiling of the region's sending direction
      * @param storedBytes the blocks in the primary's replica, with backups and overwritten ones
      * @param peerBranch null unless the group is split, or this region holds a branch of its peer

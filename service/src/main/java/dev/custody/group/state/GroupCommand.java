@@ -79,20 +79,27 @@ public sealed interface GroupCommand {
     @Stored("RemoveInstances")
     record RemoveInstances(@Stored("instanceIds") List<UUID> instanceIds) implements GroupCommand {}
 
-    /** Also creates a deleted group again. */
+    /**
+     * Also creates a deleted group again.
+     *
+     * @param clearsLastWrite false only in the entries of 0.1.0 and 0.2.0
+     */
     @Stored("Create")
     record Create(
             @Stored("spec") GroupSpec spec,
             @Stored("epoch") long epoch,
             @Stored("takeoverId") UUID takeoverId,
-            @Stored("timeMillis") long timeMillis)
+            @Stored("timeMillis") long timeMillis,
+            @Stored("clearsLastWrite") boolean clearsLastWrite)
             implements GroupCommand {}
 
+    /** {@code clearsLastWrite} is as in {@link Create}. */
     @Stored("CreateClone")
     record CreateClone(
             @Stored("request") RequestTable.Entry request,
             @Stored("origin") CloneOrigin origin,
-            @Stored("takeoverId") UUID takeoverId)
+            @Stored("takeoverId") UUID takeoverId,
+            @Stored("clearsLastWrite") boolean clearsLastWrite)
             implements GroupCommand {}
 
     /** Writes the entry's blocks, which are copied from the clone's origin. */

@@ -365,11 +365,21 @@ public final class GroupState {
                 creations
                         .subList(0, Math.max(0, creations.size() - MAX_CREATION_COUNT))
                         .clear();
+                if (create.clearsLastWrite()) {
+                    lastWriteMillis = SnapshotChain.NEVER;
+                }
                 custody = beginTransition(editor)
                         .applyCreation(
                                 Layout.create(create.spec()), create.epoch(), create.takeoverId(), create.timeMillis());
             }
-            case GroupCommand.CreateClone(RequestTable.Entry request, CloneOrigin newOrigin, UUID takeoverId) -> {
+            case GroupCommand.CreateClone(
+                    RequestTable.Entry request,
+                    CloneOrigin newOrigin,
+                    UUID takeoverId,
+                    boolean clearsLastWrite) -> {
+                if (clearsLastWrite) {
+                    lastWriteMillis = SnapshotChain.NEVER;
+                }
                 requests.putEntry(request);
                 clone.attachOrigin(newOrigin);
                 custody = beginTransition(editor)
