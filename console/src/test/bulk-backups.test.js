@@ -8,7 +8,7 @@ import { startSuite } from './suite.js';
 
 const GROUP_NAMES = ['billing', 'idle', 'orders'];
 const ALL_COPIES = ['billing north', 'billing south', 'orders north', 'orders south'];
-const { cluster, testPage } = await startSuite(GROUP_NAMES.map((name) => ({ name })));
+const { cluster, openTab, testPage } = await startSuite(GROUP_NAMES.map((name) => ({ name })));
 
 testPage('shows that each side of a split has reached the other region', 'split', async (page) => {
   await cluster.splitGroups(GROUP_NAMES);
@@ -20,6 +20,8 @@ testPage('shows that each side of a split has reached the other region', 'split'
   await cluster.healLink();
   await waitForText(findRow(page, 'orders'), 'all sent');
   await saveScreenshots(page, 'split-mirrored');
+  const overviewPage = await openTab('overview');
+  assert.doesNotMatch(await overviewPage.getByText('Both regions hold custody').innerText(), /nothing is mirrored/);
   await reviewChoices(page, { orders: 'north' });
   await waitForText(page, /To send\s*0 B/);
   await page.getByRole('link', { name: 'orders' }).click();

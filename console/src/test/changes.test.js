@@ -6,7 +6,7 @@ import { startSuite } from './suite.js';
 /** @import { Page } from 'playwright-core' */
 
 const FLEET_NAMES = ['fleet-1', 'fleet-2', 'fleet-3', 'fleet-4', 'fleet-5'];
-const BACKUP_OWNERS = ['held', 'restored'];
+const BACKUP_OWNERS = ['held', 'partial', 'restored'];
 
 const { cluster, testPage } = await startSuite([...FLEET_NAMES, ...BACKUP_OWNERS].map((name) => ({ name })));
 
@@ -14,6 +14,14 @@ const { cluster, testPage } = await startSuite([...FLEET_NAMES, ...BACKUP_OWNERS
 async function readBlocker(page) {
   const id = await page.locator('dialog [type=submit]:disabled').getAttribute('aria-describedby');
   return id && page.locator(`#${id}`).textContent();
+}
+
+/** Fails every request to south, and discards the page's last answers. @param {Page} page */
+async function reloadWithoutSouth(page) {
+  for (const node of cluster.listNodes('south')) {
+    await page.route(`${node.api_url}/**`, (route) => route.abort());
+  }
+  await page.reload();
 }
 
 testPage('does not report a failover of one of five selected groups as done', 'groups', async (page) => {
@@ -44,6 +52,44 @@ testPage('explains why a dialog cannot be submitted, and checks again', 'groups'
   await findButton(page, 'Check again').click();
   await waitForText(page, 'north would accept this for 1 group.');
   assert.equal(await readBlocker(page), 'Enter exactly “south” above.');
+});
+
+testPage('names a selected group that a failover skips', 'groups', async (page) => {
+  await page.getByLabel('Select fleet-1').click();
+  await page.getByLabel('Select fleet-2').click();
+  await findButton(page, 'Fail over to south…').click();
+  await page.getByLabel('Type south to confirm').fill('south');
+  await findButton(page, 'Fail over to south').click();
+  await waitForText(page, /^Done/);
+  assert.equal(await page.locator('.notice.good').count(), 0);
+  const outcome = page.getByLabel('Outcome', { exact: true });
+  await waitForText(outcome, 'Done for only 1 of 2 groups');
+  await waitForText(outcome, 'skipped, because north is already the standby of fleet-1');
+});
+
+testPage('does not draw a standby as released while the peer does not answer', 'groups?id=fleet-1', async (page) => {
+  const drawing = page.getByRole('group', { name: 'Custody history' });
+  await waitForText(drawing, 'Takeover');
+  assert.equal(await drawing.locator('.lane.released').count(), 1);
+  await reloadWithoutSouth(page);
+  await waitForText(drawing, 'No answer');
+  assert.equal(await drawing.locator('.lane.released').count(), 0);
+  await waitForText(drawing, 'Released or standby');
+  await saveScreenshots(page, 'group-without-peer');
+});
+
+testPage('does not report a job as done while the refusing region does not answer', 'jobs?id=both', async (page) => {
+  const backupId = await cluster.createBackup('partial');
+  const unknownId = backupId.replace('partial', 'fleet-1');
+  await cluster.runJob('north', 'hold_backup', ['partial'], { request_id: 'both', target: { backup_id: backupId } });
+  await cluster.runJob('south', 'hold_backup', ['fleet-1'], { request_id: 'both', target: { backup_id: unknownId } });
+  await waitForText(page, 'Incomplete');
+  await reloadWithoutSouth(page);
+  await findRow(page, 'partial').waitFor();
+  assert.equal(await page.getByText('Unconfirmed').count(), 1);
+  await waitForText(page, 'south may have a part of this job.');
+  await openSection(page, 'Jobs');
+  assert.match(await findRow(page, 'both').innerText(), /Unconfirmed/);
 });
 
 testPage('audits the refused deletion of a held backup as refused', 'audit?request_id=erase', async (page) => {

@@ -3,9 +3,9 @@ import { test } from 'node:test';
 import { summarizeDetail } from '../main/model/audit-events.js';
 import { isSplit, mergeFleet, mergeGroup } from '../main/model/fleet.js';
 import { formatBytes, formatDuration } from '../main/model/format.js';
-import { mergeJobs } from '../main/model/jobs.js';
+import { JOB_LIST_LIMIT, mergeJobLists, mergeJobs } from '../main/model/jobs.js';
 import { createPlanRow, findDecisionAfterTakeover } from '../main/model/plan.js';
-import { buildTimeline } from '../main/model/timeline.js';
+import { buildTimeline, MAX_EVENT_COUNT } from '../main/model/timeline.js';
 
 /** @import { Status } from '../main/model/fleet.js' */
 
@@ -110,6 +110,35 @@ test('ends a release at the peer’s takeover only if it was a handover', () => 
   );
 });
 
+test('draws a release without the peer’s history only if it is known to have lasted', () => {
+  /** @type {[string, number, number][]} */
+  const events = [
+    ['takeover', 2, 10],
+    ['failover', 2, 20],
+  ];
+  const retaken = createHistory('south', createStatus('active', 4), [...events, ['takeover', 4, 40]]);
+  const stoodDown = createHistory('south', createStatus('standby', 3), [...events, ['stand_down', 3, 40]]);
+  const released = createHistory('south', createStatus('released', 2), events);
+  const standby = createHistory('south', createStatus('standby', 3), events);
+  assert.deepEqual(
+    [retaken, standby, stoodDown, released].map((history) => listStates([history], 'south').slice(-3).join(' ')),
+    [
+      'released_or_standby active active',
+      'active released_or_standby standby',
+      'released standby standby',
+      'active released released',
+    ],
+  );
+  /** @type {typeof events} */
+  const takeovers = Array.from({ length: MAX_EVENT_COUNT }, (_, index) => ['takeover', 5 + 2 * index, 50 + index]);
+  const truncatedNorth = createHistory('north', createStatus('active', 2003), [['create', 1, 0], ...takeovers]);
+  assert.equal(listStates([truncatedNorth, retaken], 'south')[1], 'released_or_standby');
+  const replacedNorth = createHistory('north', createStatus('standby', 4), []);
+  assert.equal(listStates([replacedNorth, retaken], 'south')[1], 'released_or_standby');
+  const completeNorth = createHistory('north', createStatus('standby', 4), [['create', 1, 0]]);
+  assert.equal(listStates([completeNorth, retaken], 'south')[2], 'released');
+});
+
 test('formats sizes and durations at their boundaries', () => {
   assert.deepEqual([null, 0, 1023, 1024, 5 * 2 ** 40].map(formatBytes), ['–', '0 B', '1023 B', '1.0 KiB', '5.0 TiB']);
   assert.deepEqual([null, 0, 0.2, 59.6, 3600].map(formatDuration), [
@@ -155,8 +184,13 @@ test('keeps an applied choice after its own takeover, but not in a later split',
     createSplit(5, 2, 'first'),
   ];
   assert.deepEqual(
-    laterSplits.map((group) => findDecisionAfterTakeover(group, row, 'first') !== null),
+    laterSplits.map((group) => findDecisionAfterTakeover(group, row, 'first', 3) !== null),
     [true, false, false, false],
+  );
+  // An epoch floor raises the takeover's epoch.
+  assert.deepEqual(
+    [1003, 1005].map((epoch) => findDecisionAfterTakeover(createSplit(epoch, 2, 'first'), row, 'first', 1003) !== null),
+    [true, false],
   );
 });
 
@@ -181,8 +215,53 @@ test('reports a plan as done only if both regions have reported their parts as d
   const runningSouth = { ...south, state: 'running', unprotected_group_count_by_reason: { resyncing: 1 } };
   const cases = [[north, south], [north], [north, runningSouth], [north, { ...runningSouth, isCurrent: false }]];
   assert.deepEqual(
-    cases.flatMap(mergeJobs).map((job) => job.state),
+    cases.flatMap((parts) => mergeJobs(parts, () => [])).map((job) => job.state),
     ['done', 'unconfirmed', 'running', 'unconfirmed'],
+  );
+});
+
+test('does not report a job as done while the other region may have a part of it', () => {
+  /** @param {string} region @param {Partial<Schema<'JobList.Summary'>>[]} jobs */
+  function createJobPoll(region, jobs, isCurrent = true) {
+    const defaults = {
+      state: 'done',
+      group_count: 1,
+      plan_group_count: null,
+      group_count_by_outcome: { done: 1 },
+      unprotected_group_count_by_reason: {},
+    };
+    const data = /** @type {Schema<'JobList'>} */ ({ region, jobs: jobs.map((job) => ({ ...defaults, ...job })) });
+    return { region, data, timeMillis: 0, error: null, isCurrent };
+  }
+  /** @param {number} timeMillis */
+  const createFullList = (timeMillis) =>
+    Array.from({ length: JOB_LIST_LIMIT }, (_, index) => ({ request_id: `${index}`, submit_time_millis: timeMillis }));
+  const deletion = /** @type {const} */ ({ request_id: 'bulk', action: 'delete_backup', submit_time_millis: 10 });
+  /** @type {[Partial<Schema<'JobList.Summary'>>, ReturnType<typeof createJobPoll>, string][]} */
+  const cases = [
+    [deletion, createJobPoll('south', [], false), 'unconfirmed'],
+    [deletion, createJobPoll('south', createFullList(20)), 'unconfirmed'],
+    [deletion, createJobPoll('south', createFullList(5)), 'done'],
+    [deletion, createJobPoll('south', []), 'done'],
+    [deletion, createJobPoll('south', [deletion], false), 'done'],
+    [{ ...deletion, state: 'incomplete' }, createJobPoll('south', [], false), 'incomplete'],
+    [{ ...deletion, action: 'takeover' }, createJobPoll('south', [], false), 'done'],
+  ];
+  assert.deepEqual(
+    cases.map(
+      ([northJob, southPoll]) =>
+        mergeJobLists([createJobPoll('north', [northJob]), southPoll]).find((job) => job.requestId === 'bulk')?.state,
+    ),
+    cases.map(([, , expectedState]) => expectedState),
+  );
+});
+
+test('summarizes a setting that is false, and labels that are named like omitted fields', () => {
+  const group = { name: 'orders', labels: { attempt: '2', request_id: '{', force: 'false' }, split_mirroring: false };
+  const detail = `/v1/groups/apply ${JSON.stringify({ request_id: 'a', groups: [group], attempt: 1, dry_run: false })}`;
+  assert.equal(
+    summarizeDetail(/** @type {Schema<'AuditEvent'>} */ ({ group: null, detail })),
+    'name: orders · attempt: 2 · request_id: { · force: false · split_mirroring: false',
   );
 });
 

@@ -30,6 +30,22 @@ testPage(
   },
 );
 
+testPage('withdraws the result of the check during a cut, and states the rate of its time', 'split', async (page) => {
+  await reviewChoices(page, { late: 'north' });
+  const acceptance = page.getByText('Both regions would accept the plan');
+  await acceptance.waitFor();
+  await cluster.runLocalCommand('link', 'cut');
+  try {
+    await acceptance.waitFor({ state: 'detached' });
+    await waitForText(page, 'The regions cannot reach each other for 1 group.');
+  } finally {
+    await cluster.healLink();
+  }
+  await acceptance.waitFor();
+  await waitForText(page, /^Time if sent at [\d.]+ \w+\/s$/);
+  await waitForText(page, 'The transfer time is unknown until it runs');
+});
+
 testPage('lists the side that each group keeps, and can keep the written side', 'split', async (page) => {
   await reviewChoices(page, { late: 'north', 'reload-1': 'south', 'reload-2': 'south' });
   const rows = page.getByRole('table', { name: 'Plan' }).locator('tbody tr');

@@ -17,9 +17,8 @@ export async function readFleet(session) {
 }
 
 /**
- * Dry-runs every step of a plan, and returns the first objection for each group that has one.
+ * Dry-runs every step of a plan. Returns, by group name, the first objection and the epoch that a takeover would issue.
  * @param {Session} session @param {string} requestId @param {Schema<'PlanRow'>[]} plan
- * @returns {Promise<Map<string, Schema<'JobView.Result'>>>}
  */
 export async function checkPlan(session, requestId, plan) {
   const jobs = await Promise.all([
@@ -27,7 +26,11 @@ export async function checkPlan(session, requestId, plan) {
     ...submitTakeovers(session, requestId, plan, true),
   ]);
   const refusals = jobs.flatMap((job) => job.results).filter((result) => result.outcome !== 'done');
-  return new Map(refusals.map((result) => [result.group, result]));
+  const takeovers = jobs.filter((job) => job.action === 'takeover').flatMap((job) => job.results);
+  return {
+    refusals: new Map(refusals.map((result) => [result.group, result])),
+    takeoverEpochs: new Map(takeovers.map((result) => [result.group, result.epoch])),
+  };
 }
 
 /**

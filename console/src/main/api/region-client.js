@@ -1,9 +1,10 @@
+import { JOB_LIST_LIMIT } from '../model/jobs.js';
+
 const PROBE_TIMEOUT_MILLIS = 3_000;
 const QUERY_TIMEOUT_MILLIS = 8_000;
 // A submission waits 10 s for groups that have no primary.
 const CHANGE_TIMEOUT_MILLIS = 30_000;
 const MAX_ATTEMPT_COUNT = 3;
-const JOB_LIST_LIMIT = 200;
 const MAX_CONFLICT_COUNT = 20;
 const MAX_CONFLICT_DELAY_MILLIS = 500;
 

@@ -117,7 +117,9 @@ function renderLane(points, region, laneIndex) {
     return h(
       'g',
       null,
-      custody && h('line', { class: `lane ${custody.state}`, x1: x, x2: x + COLUMN_WIDTH, y1: y, y2: y }),
+      custody?.state === 'released_or_standby'
+        ? h('text', { class: 'note', x: x + COLUMN_WIDTH / 2, y: y + 4 }, 'Released or standby')
+        : custody && h('line', { class: `lane ${custody.state}`, x1: x, x2: x + COLUMN_WIDTH, y1: y, y2: y }),
       (hasEvent || index === 0) &&
         custody?.epoch &&
         h('text', { class: 'epoch', x: x + COLUMN_WIDTH / 2, y: computeOuterY(-17) }, `epoch ${custody.epoch}`),

@@ -77,7 +77,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   const submittedRequestId = useRef('');
   const checkedJobs = check.data ?? [];
   const acceptedCount = checkedJobs.flatMap((job) => job.results).filter(({ outcome }) => outcome === 'done').length;
-  const refusals = [...checkedJobs.flatMap((job) => job.results), ...listMissingBackups(proposal, checkedJobs)].filter(
+  const refusals = [...checkedJobs.flatMap((job) => job.results), ...listOmittedRows(proposal, checkedJobs)].filter(
     (result) => result.outcome !== 'done',
   );
   const { isRunning, error, runOperation } = useOperation();
@@ -110,7 +110,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       title: proposal.title,
       noun,
       jobs,
-      refusals: listMissingBackups(proposal, jobs),
+      refusals: listOmittedRows(proposal, jobs),
       newGroupName: needsName ? newGroupName : null,
     });
     dialog.current?.close();
@@ -200,14 +200,46 @@ function listScopes(proposal, session) {
 }
 
 /**
- * A job has no row for a selected backup that has been deleted meanwhile, so this supplies its refusal.
+ * Supplies a refusal for each selected group or backup for which `jobs` have no row.
  * @param {JobProposal} proposal @param {Schema<'JobView'>[]} jobs @returns {Schema<'JobView.Result'>[]}
  */
-function listMissingBackups(proposal, jobs) {
+function listOmittedRows(proposal, jobs) {
+  if (jobs.length === 0) {
+    return [];
+  }
   const results = jobs.flatMap((job) => job.results);
+  return 'backups' in proposal ? listMissingBackups(proposal.backups, results) : listSkippedGroups(proposal, results);
+}
+
+/**
+ * A failover skips the groups for which its region is the standby of an active peer.
+ * @param {{region: string, groupNames: string[]}} proposal @param {Schema<'JobView.Result'>[]} results
+ * @returns {Schema<'JobView.Result'>[]}
+ */
+function listSkippedGroups({ region, groupNames }, results) {
+  const foundNames = new Set(results.map((result) => result.group));
+  return groupNames
+    .filter((group) => !foundNames.has(group))
+    .map((group) => ({
+      group,
+      outcome: 'refused',
+      reason: 'not_active',
+      backup_id: null,
+      epoch: null,
+      message: `skipped, because ${region} is already the standby of ${group}`,
+      downtime_seconds: null,
+    }));
+}
+
+/**
+ * A job has no row for a backup that has been deleted since it was selected.
+ * @param {Schema<'BackupView'>[]} backups @param {Schema<'JobView.Result'>[]} results
+ * @returns {Schema<'JobView.Result'>[]}
+ */
+function listMissingBackups(backups, results) {
   const foundIds = new Set(results.map((result) => result.backup_id));
   const unavailableGroups = new Set(results.filter((result) => !result.backup_id).map((result) => result.group));
-  return ('backups' in proposal && jobs.length > 0 ? proposal.backups : [])
+  return backups
     .filter((backup) => !foundIds.has(backup.id) && !unavailableGroups.has(backup.group))
     .map(({ id, group, stored_in: region }) => ({
       group,

@@ -13,7 +13,7 @@ import { ResultTable } from './job-tables.js';
  * @property {string} title
  * @property {string} noun what a row is
  * @property {Schema<'JobView'>[]} jobs each region's, as it was at submission
- * @property {Schema<'JobView.Result'>[]} refusals the selected backups that no longer exist, and so have no row
+ * @property {Schema<'JobView.Result'>[]} refusals the selected groups and backups for which the jobs have no row
  * @property {string | null} newGroupName
  */
 

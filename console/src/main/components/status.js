@@ -7,7 +7,7 @@ import { Badge } from './basics.js';
 
 /** In the order of urgency. @type {Record<Protection, {tone: Tone, meaning: string}>} */
 export const PROTECTIONS = {
-  split: { tone: 'danger', meaning: 'Both regions hold custody, and nothing is mirrored' },
+  split: { tone: 'danger', meaning: 'Both regions hold custody, and neither one’s disks get the other’s writes' },
   possibly_split: { tone: 'danger', meaning: 'There was a takeover without a handover, and one region did not answer' },
   source_damaged: { tone: 'danger', meaning: 'The mirror has stopped at a block that no replica can supply' },
   no_common_snapshot: { tone: 'danger', meaning: 'The standby has to be reseeded' },

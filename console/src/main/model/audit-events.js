@@ -1,8 +1,14 @@
 const JOB_ACTIONS = ['submit_job', 'cancel_job', 'set_job_priority'];
-const OMITTED_KEYS = ['request_id', 'attempt'];
+const OMITTED_TOP_LEVEL_KEYS = ['request_id', 'attempt'];
+
+/** For these flags, false is the same as an absent field. */
+const DEFAULT_FALSE_KEYS = [
+  ...['force', 'dry_run', 'split', 'all', 'empty', 'reset', 'replace', 'accept_data_loss'],
+  ...['start_servers', 'require_peer_copy', 'purge', 'all_copies', 'backup_in_peer'],
+];
 
 // The trail cuts a long body at any character, so it is read token by token. A string at the cut is skipped.
-const JSON_TOKEN = /("(?:[^"\\]|\\.)*")(?!\.{3}$)(:?)|(-?[\d.]*\d|true)|".*$/gs;
+const JSON_TOKEN = /("(?:[^"\\]|\\.)*")(?!\.{3}$)(:?)|(-?[\d.]*\d|true|false)|([{}])|".*$/gs;
 
 /** Returns the request ID of the job that an event belongs to, or null if it has none. @param {Schema<'AuditEvent'>} event */
 export function findJobId({ group, action, outcome, request_id: requestId }) {
@@ -20,17 +26,22 @@ export function summarizeDetail({ group, detail }) {
   if (group !== null || bodyIndex < 0) {
     return detail;
   }
-  /** @type {{key: string, values: string[]}[]} */
+  /** @type {{key: string, isOmitted: boolean, values: string[]}[]} */
   const fields = [];
-  for (const [, string, colon, literal] of detail.slice(bodyIndex).matchAll(JSON_TOKEN)) {
-    if (colon) {
-      fields.push({ key: JSON.parse(string), values: [] });
-    } else if (string || literal) {
-      fields.at(-1)?.values.push(literal ?? JSON.parse(string));
+  let depth = 0;
+  for (const [, string, colon, literal, brace] of detail.slice(bodyIndex).matchAll(JSON_TOKEN)) {
+    const field = fields.at(-1);
+    if (brace) {
+      depth += brace === '{' ? 1 : -1;
+    } else if (colon) {
+      const key = JSON.parse(string);
+      fields.push({ key, isOmitted: depth === 1 && OMITTED_TOP_LEVEL_KEYS.includes(key), values: [] });
+    } else if (field && (string || literal) && !(literal === 'false' && DEFAULT_FALSE_KEYS.includes(field.key))) {
+      field.values.push(literal ?? JSON.parse(string));
     }
   }
   const pairs = fields
-    .filter(({ key, values }) => values.length > 0 && !OMITTED_KEYS.includes(key))
+    .filter(({ isOmitted, values }) => values.length > 0 && !isOmitted)
     .map(({ key, values }) => `${key}: ${values.join(', ')}`);
   return pairs.join(' · ') + (detail.endsWith('}') ? '' : ' …');
 }

@@ -6,8 +6,9 @@ import { canChooseSurvivor, createPlanRow, findDecision, findDecisionAfterTakeov
 /** @typedef {ReturnType<typeof useChoices>} Choices */
 
 /**
- * `appliedFork` is the survivor's fork snapshot when the choice was last applied.
- * @typedef {Schema<'PlanRow'> & {appliedFork?: string | null}} Choice
+ * `appliedFork` is the survivor's fork snapshot when the choice was last applied, and `takeoverEpoch` the epoch that
+ * its takeover was to issue.
+ * @typedef {Schema<'PlanRow'> & {appliedFork?: string | null, takeoverEpoch?: number | null}} Choice
  */
 
 const CHOICES_KEY = 'choices';
@@ -37,8 +38,11 @@ export function useChoices() {
       if (!choice) {
         return null;
       }
-      const { appliedFork, ...row } = choice;
-      return findDecision(group, row) ?? (appliedFork ? findDecisionAfterTakeover(group, row, appliedFork) : null);
+      const { appliedFork, takeoverEpoch, ...row } = choice;
+      return (
+        findDecision(group, row) ??
+        (appliedFork && takeoverEpoch ? findDecisionAfterTakeover(group, row, appliedFork, takeoverEpoch) : null)
+      );
     },
 
     /** @param {Group[]} groups @param {string} keep */
@@ -50,10 +54,17 @@ export function useChoices() {
 
     /**
      * Records the plan before its first job is submitted, because a reload can interrupt `submitJobs` at any step.
-     * @param {Decision[]} decisions @param {() => Promise<void>} submitJobs
+     * @param {Decision[]} decisions @param {Map<string, number | null>} takeoverEpochs by group name
+     * @param {() => Promise<void>} submitJobs
      */
-    async applyChoices(decisions, submitJobs) {
-      saveChoices(decisions.map(({ row, survivor }) => ({ ...row, appliedFork: survivor.fork_snapshot })));
+    async applyChoices(decisions, takeoverEpochs, submitJobs) {
+      saveChoices(
+        decisions.map(({ row, survivor }) => ({
+          ...row,
+          appliedFork: survivor.fork_snapshot,
+          takeoverEpoch: takeoverEpochs.get(row.group),
+        })),
+      );
       sessionStorage.setItem(UNSUBMITTED_PLAN_KEY, 'true');
       await submitJobs();
       sessionStorage.removeItem(UNSUBMITTED_PLAN_KEY);

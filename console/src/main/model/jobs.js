@@ -1,4 +1,5 @@
 import { countBy, sumBy } from './collections.js';
+import { listIncompleteRegions } from './polls.js';
 
 /**
  * A group's status in a job. A resync has no `done`, because a stand-down is followed by a transfer. `missing` is a row
@@ -10,6 +11,20 @@ import { countBy, sumBy } from './collections.js';
 /** @typedef {ReturnType<typeof mergeParts>} Job */
 
 export const TAKEOVER_SUFFIX = ':takeover';
+export const JOB_LIST_LIMIT = 200;
+
+/** A client sends these to both regions, each of which takes its own groups or backups. @type {Schema<'JobAction'>[]} */
+const TWO_REGION_ACTIONS = [
+  'pause_mirror',
+  'resume_mirror',
+  'delete_group',
+  'start_drill',
+  'stop_drill',
+  'hold_backup',
+  'unhold_backup',
+  'copy_backup',
+  'delete_backup',
+];
 
 /** @type {RowStatus[]} */
 const PENDING_STATUSES = ['queued', 'running', 'resyncing', 'catching_up', 'peer_unreachable', 'blocked', 'unknown'];
@@ -45,16 +60,27 @@ export function summarizeJob(job, isCurrent) {
   };
 }
 
-/** @param {import('./polls.js').Poll<Schema<'JobList'>>[]} polls @returns {JobPart[]} */
-export function listParts(polls) {
-  return polls.flatMap(({ region, data, isCurrent }) => data?.jobs.map((job) => ({ ...job, region, isCurrent })) ?? []);
+/**
+ * Merges the regions' job lists. A list at its limit may lack a part of any request that is older than its last entry.
+ * @param {import('./polls.js').Poll<Schema<'JobList'>>[]} polls
+ */
+export function mergeJobLists(polls) {
+  return mergeJobs(
+    polls.flatMap(({ region, data, isCurrent }) => data?.jobs.map((job) => ({ ...job, region, isCurrent })) ?? []),
+    (submitTimeMillis) =>
+      listIncompleteRegions(
+        polls,
+        ({ jobs }) => jobs.length < JOB_LIST_LIMIT || jobs.some((job) => job.submit_time_millis < submitTimeMillis),
+      ),
+  );
 }
 
 /**
  * Merges the regions' jobs by request, newest first. A plan's takeovers belong to its resync.
  * @param {JobPart[]} parts
+ * @param {(submitTimeMillis: number) => string[]} listUnreportedRegions those whose parts may be absent from `parts`
  */
-export function mergeJobs(parts) {
+export function mergeJobs(parts, listUnreportedRegions) {
   /** @type {Map<string, JobPart[]>} */
   const partsByRequest = new Map();
   for (const part of parts) {
@@ -62,7 +88,7 @@ export function mergeJobs(parts) {
     partsByRequest.set(key, [...(partsByRequest.get(key) ?? []), part]);
   }
   return [...partsByRequest.values()]
-    .map(mergeParts)
+    .map((requestParts) => mergeParts(requestParts, listUnreportedRegions))
     .sort((left, right) => right.submitTimeMillis - left.submitTimeMillis);
 }
 
@@ -78,8 +104,8 @@ function identifyRequest(part) {
     : { requestId: part.request_id, action: part.action };
 }
 
-/** @param {JobPart[]} allParts of one request */
-function mergeParts(allParts) {
+/** @param {JobPart[]} allParts of one request @param {(submitTimeMillis: number) => string[]} listUnreportedRegions */
+function mergeParts(allParts, listUnreportedRegions) {
   const parts = allParts.filter((part) => !isPlanTakeover(part));
   const reportedCount = sumBy(parts, (part) => part.group_count);
   const groupCount = Math.max(reportedCount, ...allParts.map((part) => part.plan_group_count ?? 0));
@@ -88,19 +114,25 @@ function mergeParts(allParts) {
   for (const [status, count] of parts.flatMap(countStatuses)) {
     counts.set(status, (counts.get(status) ?? 0) + count);
   }
+  const submitTimeMillis = Math.min(...allParts.map((part) => part.submit_time_millis));
+  const regions = [...new Set(allParts.map((part) => part.region))];
+  const unreportedRegions = TWO_REGION_ACTIONS.includes(allParts[0].action)
+    ? listUnreportedRegions(submitTimeMillis).filter((region) => !regions.includes(region))
+    : [];
   return {
     ...identifyRequest(allParts[0]),
     operator: allParts[0].operator,
-    submitTimeMillis: Math.min(...allParts.map((part) => part.submit_time_millis)),
-    regions: [...new Set(allParts.map((part) => part.region))],
-    state: mergeStates(allParts, groupCount > reportedCount),
+    submitTimeMillis,
+    regions,
+    unreportedRegions,
+    state: mergeStates(allParts, groupCount > reportedCount || unreportedRegions.length > 0),
     groupCount,
     counts,
   };
 }
 
-/** @param {JobPart[]} parts @param {boolean} hasMissingRows @returns {Schema<'JobState'> | 'unconfirmed'} */
-function mergeStates(parts, hasMissingRows) {
+/** @param {JobPart[]} parts @param {boolean} mayLackRows @returns {Schema<'JobState'> | 'unconfirmed'} */
+function mergeStates(parts, mayLackRows) {
   const runningParts = parts.filter((part) => part.state === 'running');
   if (runningParts.length > 0) {
     return runningParts.some((part) => part.isCurrent) ? 'running' : 'unconfirmed';
@@ -108,7 +140,7 @@ function mergeStates(parts, hasMissingRows) {
   if (parts.some((part) => part.state === 'incomplete')) {
     return 'incomplete';
   }
-  return hasMissingRows ? 'unconfirmed' : 'done';
+  return mayLackRows ? 'unconfirmed' : 'done';
 }
 
 /** @param {JobPart} part @returns {[RowStatus, number][]} */

@@ -34,9 +34,9 @@ export function findDecision(group, row) {
  * Returns the remainder of an applied row, if the only change of custody since then is the takeover that it needed.
  * A later split can have the same epochs, but has another fork.
  * @param {Group} group @param {Schema<'PlanRow'>} row @param {string} forkSnapshot the survivor's, when `row` was applied
+ * @param {number} epoch the result of the takeover's dry run. It does not follow from `row`, because epochs can skip
  */
-export function findDecisionAfterTakeover(group, row, forkSnapshot) {
-  const epoch = Math.max(row.regions[row.keep].epoch + 2, row.regions[findLosingRegion(row)].epoch + 1);
+export function findDecisionAfterTakeover(group, row, forkSnapshot, epoch) {
   const decision = findDecision(group, { ...row, regions: { ...row.regions, [row.keep]: { state: 'active', epoch } } });
   return needsTakeover(row) && decision?.survivor.fork_snapshot === forkSnapshot ? decision : null;
 }
@@ -50,6 +50,11 @@ export function findLosingRegion(row) {
 export function needsTakeover(row) {
   const survivor = row.regions[row.keep];
   return survivor.state !== 'active' || survivor.epoch <= row.regions[findLosingRegion(row)].epoch;
+}
+
+/** Both steps of a plan are refused while the regions cannot reach each other. @param {Decision} decision */
+export function isLinkDown({ survivor, loser }) {
+  return !survivor.peer?.reachable || !loser.peer?.reachable;
 }
 
 /** Returns whether only the losing side has been written since the fork, which suggests a mistake. @param {Decision} decision */
@@ -81,6 +86,7 @@ export function sumCosts(decisions, polls) {
       stoppedServerCount: sumBy(kept, ({ loser }) => loser.running_servers.length),
       backupBytes: sumBy(kept, ({ loser }) => loser.diverged_data_bytes),
       transferBytes,
+      linkBytesPerSecond: data?.link_bytes_per_second ?? null,
       transferSeconds: data?.link_bytes_per_second ? transferBytes / data.link_bytes_per_second : null,
     };
   });

@@ -1,4 +1,7 @@
-/** @typedef {Schema<'CustodyState'>} State */
+/**
+ * `released_or_standby` follows a release whose end only the peer's missing history could show.
+ * @typedef {Schema<'CustodyState'> | 'released_or_standby'} State
+ */
 
 /**
  * What one region reports of a group.
@@ -81,12 +84,29 @@ export function buildTimeline(histories, oddEpochRegion) {
   points.push({ action: 'now', timeMillis: Date.now(), region: null, backup: null, custody: current });
   histories.forEach(({ region }) => endReleases(points, region));
   insertUndatedForks(points);
+  const hasCreation = events.some((event) => event.action === 'create');
+  for (const { region } of histories) {
+    const peerHistory = histories.find((history) => history.region !== region);
+    markUncertainReleases(points, region, findHistoryStart(peerHistory, hasCreation));
+  }
   return points;
 }
 
 /** @param {RegionHistory} history */
 export function isTruncated({ events }) {
   return events.filter((event) => event.action !== 'create').length >= MAX_EVENT_COUNT;
+}
+
+/**
+ * Returns the time from which `history` has every change.
+ * @param {RegionHistory | undefined} history
+ * @param {boolean} hasCreation false if neither history has the group's creation, as after its region's replacement
+ */
+function findHistoryStart(history, hasCreation) {
+  if (history && hasCreation && !isTruncated(history)) {
+    return -Infinity;
+  }
+  return history?.events.find((event) => event.action !== 'create')?.time_millis ?? Infinity;
 }
 
 /**
@@ -144,9 +164,7 @@ function endReleases(points, region) {
     if (!ACQUIRING_ACTIONS.includes(point.action) || point.custody.get(region)?.state !== 'released') {
       return;
     }
-    const endIndex = points.findIndex(
-      (next, nextIndex) => nextIndex > index && (next.region === region || next.action === 'now'),
-    );
+    const endIndex = findNextChange(points, region, index);
     const end = points[endIndex];
     const isStandbyNow = end.action === 'now' && end.custody.get(region)?.state === 'standby';
     if (ACQUIRING_ACTIONS.includes(end.action) || isStandbyNow) {
@@ -155,4 +173,32 @@ function endReleases(points, region) {
       }
     }
   });
+}
+
+/**
+ * Without the peer's takeover, a release is known to have lasted only if it ends in a stand-down or is still in effect.
+ * @param {Point[]} points @param {string} region @param {number} peerStartMillis see `findHistoryStart`
+ */
+function markUncertainReleases(points, region, peerStartMillis) {
+  points.forEach((point, index) => {
+    const custody = point.custody.get(region);
+    if (point.region !== region || custody?.state !== 'released' || (point.timeMillis ?? 0) >= peerStartMillis) {
+      return;
+    }
+    const endIndex = findNextChange(points, region, index);
+    const end = points[endIndex];
+    if (end.action === 'stand_down' || end.custody.get(region)?.state === 'released') {
+      return;
+    }
+    for (const following of points.slice(index, endIndex)) {
+      if (following.custody.get(region)?.state === 'released') {
+        following.custody = new Map(following.custody).set(region, { ...custody, state: 'released_or_standby' });
+      }
+    }
+  });
+}
+
+/** Returns the index of the next point of `region`, or of `now`. @param {Point[]} points @param {string} region @param {number} index */
+function findNextChange(points, region, index) {
+  return points.findIndex((next, nextIndex) => nextIndex > index && (next.region === region || next.action === 'now'));
 }

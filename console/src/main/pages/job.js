@@ -1,7 +1,7 @@
 import { Fragment, h } from 'preact';
 import { useOperation, useRegionPolls } from '../api/hooks.js';
 import { announceChange, getClient } from '../api/session.js';
-import { ErrorNotice, ItemLink, ParentLink } from '../components/basics.js';
+import { ErrorNotice, ItemLink, Notice, ParentLink } from '../components/basics.js';
 import { FilterInput } from '../components/filters.js';
 import { formatStatus, JobStateBadge, StatusCounts } from '../components/job-status.js';
 import { ResultTable } from '../components/job-tables.js';
@@ -24,7 +24,10 @@ export function JobPage({ session, fleet, route: { id } }) {
   const polls = useRegionPolls(session, (client) => readReports(client, id));
   const reports = polls.flatMap(({ data, isCurrent }) => data?.map((report) => ({ ...report, isCurrent })) ?? []);
   // The regions' request IDs are independent, so each can have used this one for another action.
-  const jobs = mergeJobs(reports.map(({ job, isCurrent }) => summarizeJob(job, isCurrent)));
+  const jobs = mergeJobs(
+    reports.map(({ job, isCurrent }) => summarizeJob(job, isCurrent)),
+    () => listIncompleteRegions(polls),
+  );
   return h(
     Page,
     {
@@ -98,6 +101,13 @@ function JobContent({ session, fleet, job, reports }) {
       newGroupName && h('span', null, 'The new group is ', h(ItemLink, { section: 'groups', id: newGroupName }), '.'),
       session.isOperator &&
         h(CancelButton, { session, jobs: reports.map((report) => report.job).filter(({ finished }) => !finished) }),
+    ),
+    job.unreportedRegions.map((region) =>
+      h(
+        Notice,
+        { tone: 'warning', title: `${region} may have a part of this job.` },
+        'It does not answer, so its results are missing from this page.',
+      ),
     ),
     isResync && h(ResyncSummary, { fleet, job, reports, rows: allRows }),
     h(

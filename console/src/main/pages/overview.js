@@ -11,7 +11,7 @@ import { TransferProgress } from '../components/transfer.js';
 import { countBy } from '../model/collections.js';
 import { isSplit } from '../model/fleet.js';
 import { formatCount, formatDuration, formatEnum, formatNumber, NO_VALUE } from '../model/format.js';
-import { hasTransfers, listParts, mergeJobs } from '../model/jobs.js';
+import { hasTransfers, mergeJobLists } from '../model/jobs.js';
 import { isSettled } from '../model/polls.js';
 import { formatLink } from '../routes.js';
 
@@ -22,7 +22,7 @@ const RECENT_JOB_COUNT = 5;
 /** @param {import('../app.js').PageProps} props */
 export function OverviewPage({ session, fleet }) {
   const polls = useRegionPolls(session, readActivity);
-  const jobs = mergeJobs(listParts(polls));
+  const jobs = mergeJobLists(polls);
   return h(
     Page,
     { title: 'Overview', polls: fleet.polls },

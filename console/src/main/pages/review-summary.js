@@ -23,7 +23,9 @@ export function CostCard({ cost }) {
         Takeovers: formatNumber(cost.takeoverCount),
         'To backups': formatBytes(cost.backupBytes),
         'To send': formatBytes(cost.transferBytes),
-        'Transfer time': formatDuration(cost.transferSeconds),
+        ...(cost.linkBytesPerSecond && {
+          [`Time if sent at ${formatBytes(cost.linkBytesPerSecond)}/s`]: formatDuration(cost.transferSeconds),
+        }),
       },
     }),
     h(
@@ -44,7 +46,7 @@ export function CostCard({ cost }) {
       ),
       renderStep(
         `${survivor} sends the changes that ${loser} still lacks.`,
-        `The replicas in ${loser} need space for them. The time assumes the configured link rate and no compression.`,
+        `The replicas in ${loser} need space for them. The transfer time is unknown until it runs: the rate above is the configured ceiling, without compression, and the link may be slower.`,
       ),
     ),
   );

@@ -7,8 +7,8 @@ import { ErrorNotice, Notice, ParentLink } from '../components/basics.js';
 import { ResultTable } from '../components/job-tables.js';
 import { Page } from '../components/page.js';
 import { isSplit } from '../model/fleet.js';
-import { formatCount } from '../model/format.js';
-import { findDecision, findLosingRegion, keepsIdleSide, sumCosts } from '../model/plan.js';
+import { formatCount, formatShortTime } from '../model/format.js';
+import { findDecision, findLosingRegion, isLinkDown, keepsIdleSide, sumCosts } from '../model/plan.js';
 import { formatLink } from '../routes.js';
 import { CostCard, DecisionTable, IdleSideWarning, UnsubmittedPlanNotice } from './review-summary.js';
 
@@ -57,7 +57,7 @@ async function checkChoices({ session, choices }, requestId) {
   const splitGroups = (await readFleet(session)).groups.filter(isSplit);
   const timeMillis = Date.now();
   const decisions = splitGroups.flatMap((group) => choices.findDecision(group) ?? []);
-  const refusals = await checkPlan(
+  const { refusals, takeoverEpochs } = await checkPlan(
     session,
     requestId,
     decisions.map(({ row }) => row),
@@ -67,6 +67,7 @@ async function checkChoices({ session, choices }, requestId) {
     timeMillis,
     accepted: decisions.filter(({ row }) => !refusals.has(row.group)),
     refusals: [...refusals.values()],
+    takeoverEpochs,
     undecidedCount: splitGroups.length - decisions.length,
     unsubmittedCount: choices.countUnsubmitted(splitGroups),
   };
@@ -104,7 +105,7 @@ function CheckedPlan({ session, fleet, choices, check, repeatCheck }) {
 
   async function applyAndShowJob() {
     const plan = decisions.map(({ row }) => row);
-    await choices.applyChoices(decisions, () => applyPlan(session, requestId, plan));
+    await choices.applyChoices(decisions, check.takeoverEpochs, () => applyPlan(session, requestId, plan));
     announceChange(session);
     location.hash = formatLink('jobs', { id: requestId });
   }
@@ -143,7 +144,7 @@ function CheckedPlan({ session, fleet, choices, check, repeatCheck }) {
             key: idleNames.join(),
             requestId,
             groupCount: decisions.length,
-            outdatedCount: refreshed.filter((decision) => decision === null).length,
+            checkNotice: h(CheckNotice, { timeMillis: check.timeMillis, refreshed }),
             isRunning,
             error,
             checkButton,
@@ -155,24 +156,40 @@ function CheckedPlan({ session, fleet, choices, check, repeatCheck }) {
 }
 
 /**
- * @param {{requestId: string, groupCount: number, outdatedCount: number, isRunning: boolean, error: Error | null,
- *   checkButton: import('preact').ComponentChild, onApply: () => void}} props
+ * States the result of the dry run only while the latest answers do not contradict it.
+ * @param {{timeMillis: number, refreshed: ReturnType<typeof refreshDecisions>}} props
  */
-function ApplyForm({ requestId, groupCount, outdatedCount, isRunning, error, checkButton, onApply }) {
+function CheckNotice({ timeMillis, refreshed }) {
+  const outdatedCount = refreshed.filter((decision) => decision === null).length;
+  if (outdatedCount > 0) {
+    return h(
+      Notice,
+      { tone: 'warning', title: `The check is out of date for ${formatCount(outdatedCount, 'group')}.` },
+      'The custody has changed, or a region has not answered. Check again.',
+    );
+  }
+  const cutCount = refreshed.filter((decision) => decision && isLinkDown(decision)).length;
+  if (cutCount > 0) {
+    return h(
+      Notice,
+      { tone: 'warning', title: `The regions cannot reach each other for ${formatCount(cutCount, 'group')}.` },
+      'The plan is refused for those until the link is back.',
+    );
+  }
+  return h(
+    Notice,
+    { tone: 'neutral', title: `Both regions would accept the plan for ${formatCount(refreshed.length, 'group')}.` },
+    `Checked at ${formatShortTime(timeMillis)} UTC. A group whose custody changes from now on is refused, and stays as it is.`,
+  );
+}
+
+/**
+ * @param {{requestId: string, groupCount: number, checkNotice: import('preact').ComponentChild, isRunning: boolean,
+ *   error: Error | null, checkButton: import('preact').ComponentChild, onApply: () => void}} props
+ */
+function ApplyForm({ requestId, groupCount, checkNotice, isRunning, error, checkButton, onApply }) {
   const [isConfirmed, setConfirmed] = useState(false);
   const countText = formatCount(groupCount, 'group');
-  const checkNotice =
-    outdatedCount === 0
-      ? h(
-          Notice,
-          { tone: 'neutral', title: `Both regions would accept the plan for ${countText}.` },
-          'A group whose custody changes from now on is refused, and stays as it is.',
-        )
-      : h(
-          Notice,
-          { tone: 'warning', title: `The check is out of date for ${formatCount(outdatedCount, 'group')}.` },
-          'The custody has changed, or a region has not answered. Check again.',
-        );
   return h(
     'div',
     { class: 'card' },
