@@ -4,6 +4,7 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.BranchReport;
 import dev.custody.mirror.ChunkPayload;
@@ -23,9 +24,14 @@ import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Release 0.1.0 stored the backup of a restore in place with 0 B, which {@code backup delete --empty} would select. */
+/**
+ * Release 0.1.0 stored the backup of a restore in place with 0 B, which {@code backup delete --empty} would select.
+ * Releases before 0.3.0 stored no {@code changeList}.
+ */
 final class ReleasedBackupFiguresTest {
     private static final int DATA_BYTES = 3 * Blocks.BLOCK_BYTES;
     private static final int BACKUP_COUNT = 3;
@@ -33,9 +39,12 @@ final class ReleasedBackupFiguresTest {
 
     private final PairFixture pair = new PairFixture();
     private PeerReport southReport;
+    private Network sender;
+    private UUID emptySnapshotId;
 
-    @Test
-    void showsAllDataOfEachBackupWhileAnotherAwaitsItsComparison() {
+    @BeforeEach
+    void mirrorDataAndAttachSender() {
+        emptySnapshotId = pair.north.awaitStatus(GROUP_NAME).forkSnapshot();
         pair.link.setDropFilter(message -> {
             if (message instanceof MirrorMessage.CustodyAnswer answer
                     && answer.report().record().custody().isStandby()) {
@@ -46,13 +55,20 @@ final class ReleasedBackupFiguresTest {
         pair.writeBytes(pair.north, DATA_BYTES);
         pair.awaitMirrored();
         pair.cutLink();
-        Network sender = pair.link.attachNode(
+        sender = pair.link.attachNode(
                 new NodeId("south-mock", 1),
                 new SimulatedEventLoop(pair.scheduler),
                 pair.north.region().listNodeNames());
+    }
 
+    @Test
+    void showsAllDataOfEachBackupWhileAnotherAwaitsItsComparison() {
         for (int backupIndex = 0; backupIndex < BACKUP_COUNT; backupIndex++) {
-            copyReleasedBackup(sender, backupIndex);
+            copyReleasedBackup(
+                    backupIndex,
+                    Backup.Cause.RESTORE_IN_PLACE,
+                    pair.north.awaitStatus(GROUP_NAME).forkSnapshot(),
+                    0);
         }
 
         assertThat(pair.north.awaitDetail(GROUP_NAME).backups())
@@ -61,8 +77,30 @@ final class ReleasedBackupFiguresTest {
                 .containsOnly((long) DATA_BYTES);
     }
 
+    /** The base of the copy already has the backup's writes, as after a restore of that backup. */
+    @Test
+    @ExpectedToFail(
+            value = "a copy whose label has a null changeList is compared with its base, which can hide its changes",
+            withExceptions = AssertionError.class)
+    void omitsNoChangeInCopyWithoutChangeList() {
+        copyReleasedBackup(0, Backup.Cause.STAND_DOWN, emptySnapshotId, DATA_BYTES);
+
+        Backup label = pair.north.awaitDetail(GROUP_NAME).backups().getFirst();
+        var attach = new GroupRequest.Attach(GroupOracle.DISK_NAMES.getFirst(), null, label.id());
+        var listing = new GroupRequest.ListBackupChanges(
+                pair.north.awaitReply(GROUP_NAME, attach).attachment(), 0);
+        List<GroupReply.ByteRange> ranges =
+                pair.north.awaitReply(GROUP_NAME, listing).dataRanges();
+
+        // For WHOLE_DISKS, the API lists each disk in full and ignores the group's ranges.
+        assertThat(label)
+                .satisfiesAnyOf(
+                        copy -> assertThat(copy.resolveChangeList("north")).isEqualTo(Backup.ChangeList.WHOLE_DISKS),
+                        _ -> assertThat(ranges).contains(new GroupReply.ByteRange(0, DATA_BYTES)));
+    }
+
     /** Stores a backup of the mirrored snapshot in north, with the label that release 0.1.0 gave it. */
-    private void copyReleasedBackup(Network sender, int backupIndex) {
+    private void copyReleasedBackup(int backupIndex, Backup.Cause cause, UUID forkId, long changedBytes) {
         GroupReply.Detail detail = pair.north.awaitDetail(GROUP_NAME);
         UUID baseId = detail.status().forkSnapshot();
         UUID groupId = Names.deriveGroupId(GROUP_NAME);
@@ -73,15 +111,15 @@ final class ReleasedBackupFiguresTest {
                 "south",
                 1,
                 List.of(1L),
-                baseId,
+                forkId,
                 0,
                 0,
                 "restore",
                 "operator",
                 detail.spec(),
-                0,
-                0L,
-                Backup.Cause.RESTORE_IN_PLACE,
+                changedBytes,
+                changedBytes,
+                cause,
                 false);
         String primaryName = pair.findPrimary(pair.north).getName();
 

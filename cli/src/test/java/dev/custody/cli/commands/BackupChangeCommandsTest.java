@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the commands that delete or restore a backup submit. Unless a test changes it, both regions store the backup. */
 @Timeout(120)
@@ -163,6 +164,26 @@ class BackupChangeCommandsTest {
                         1024L));
 
         assertRefusal("backup restore --in-place --yes " + BACKUP_ID, ExitCode.REFUSED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore in place does not check custody again after the copy of its backup",
+            withExceptions = AssertionError.class)
+    void restoresNothingThatIsTakenOverDuringItsCopy() {
+        cluster.south.setHandler("/v1/backups/" + BACKUP_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_BACKUP, "absent"));
+        cluster.north.setHandler("/v1/jobs", _ -> {
+            cluster.setGroups(
+                    List.of(createGroup(CustodyState.ACTIVE, 3)), List.of(createGroup(CustodyState.ACTIVE, 2)));
+            return ApiSamples.createJob("north", JobAction.COPY_BACKUP, null, Map.of(), createRow(BACKUP_ID, null));
+        });
+
+        FakeCluster.Result result = cluster.runCommand("backup restore --in-place --yes " + BACKUP_ID);
+
+        assertThat(listSubmissions())
+                .extracting(request -> request.required("action").asText())
+                .containsExactly("copy_backup");
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.REFUSED);
     }
 
     @Test
