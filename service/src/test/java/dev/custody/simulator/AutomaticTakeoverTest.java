@@ -10,6 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AutomaticTakeoverTest {
     private static final Duration PERIOD = Duration.ofSeconds(30);
@@ -74,6 +75,21 @@ final class AutomaticTakeoverTest {
 
     @Test
     void doublesThePeriodAfterARecentTakeover() {
+        takeOverAndFailBack();
+
+        checkPeriodIsDoubled();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the wall clock gives the age of a takeover", withExceptions = AssertionError.class)
+    void doublesThePeriodAcrossAForwardClockStep() {
+        takeOverAndFailBack();
+        pair.south.region().listNodes().forEach(node -> node.getProcess().loop().stepWallClock(Duration.ofDays(2)));
+
+        checkPeriodIsDoubled();
+    }
+
+    private void takeOverAndFailBack() {
         pair.enableAutomaticTakeover(PERIOD);
         cutLinkFor(PERIOD.multipliedBy(2));
         pair.link.healPartitions();
@@ -82,7 +98,9 @@ final class AutomaticTakeoverTest {
         pair.runJob(pair.south, JobAction.RESYNC);
         pair.awaitMirrored();
         pair.scheduler.runFor(Duration.ofSeconds(2));
+    }
 
+    private void checkPeriodIsDoubled() {
         cutLinkFor(PERIOD.multipliedBy(2).minusSeconds(1));
         assertThat(getSouthState()).isEqualTo(CustodyState.STANDBY);
         pair.scheduler.runFor(Duration.ofSeconds(15));

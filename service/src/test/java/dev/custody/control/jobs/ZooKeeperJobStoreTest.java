@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZooKeeperJobStoreTest {
     private ZooKeeperServer server;
@@ -146,6 +148,22 @@ class ZooKeeperJobStoreTest {
         assertThat(store.listNewestJobs(10)).containsExactly("e");
         assertThat(curator.getChildren().forPath(JobZnodes.RECORDS_PATH)).containsExactly("e");
         assertThat(curator.getChildren().forPath(JobZnodes.PARTS_PATH)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the wall clock gives the age of a job", withExceptions = AssertionError.class)
+    void keepsRecentJobAcrossForwardClockStep() {
+        List.of("finished", "newest").forEach(requestId -> store.createJob(createDefinition(requestId, 1)));
+        cancelJob("finished");
+        var wallClockTime = new AtomicReference<>(Instant.EPOCH.plusSeconds(1));
+        var pruner = new JobPruner(curator, store, wallClockTime::get, 1);
+        pruner.startControlling();
+        pruner.runRound();
+
+        wallClockTime.set(Instant.EPOCH.plus(Duration.ofDays(2)));
+        pruner.runRound();
+
+        assertThat(store.listNewestJobs(10)).containsExactly("newest", "finished");
     }
 
     @Test
