@@ -144,6 +144,8 @@ final class MessageFuzzTest {
                                         true, false, 2, 1, new RateHistory(List.of(1L)), 1, 1, Reprotection.RESYNCING)),
                         new ReplicationMessage.RepairRequest(id, range, 1),
                         new ReplicationMessage.RepairRefusal(id, range),
+                        new ReplicationMessage.CopyQuery(1, List.of(id)),
+                        new ReplicationMessage.CopyAnswer(1, 1, List.of()),
                         new ReplicationMessage.DiscardCopy(id, 1, 1, 1),
                         new ReplicationMessage.RepairBlocks(id, range, 1, blocks, 1, 1),
                         new ServerMessage.ServerDirective(
