@@ -2,6 +2,7 @@ package dev.custody.mirror;
 
 import dev.custody.model.Wire;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -18,4 +19,9 @@ public record BranchReport(
         @Wire(2) List<UUID> sealedSnapshotIds,
         @Wire(3) @Nullable CopyOffer offer,
         @Wire(4) @Nullable CopyProgress progress,
-        @Wire(5) BackupUsage usage) {}
+        @Wire(5) @Nullable BackupUsage usage) {
+    /** A field that a released message lacks must be optional. */
+    public BackupUsage resolveUsage() {
+        return Objects.requireNonNullElse(usage, BackupUsage.NONE);
+    }
+}

@@ -92,7 +92,10 @@ final class MessageFuzzTest {
                     throw new AssertionError("sample=%s, seed=%d".formatted(recordNames, seed), exception);
                 }
             }
-            assertThat(refusalCount).as("refusals of %s", recordNames).isPositive();
+            // A message without fields is too short for ByteMutator to change.
+            if (message.getClass().getRecordComponents().length > 0) {
+                assertThat(refusalCount).as("refusals of %s", recordNames).isPositive();
+            }
         });
     }
 
@@ -126,6 +129,7 @@ final class MessageFuzzTest {
                                         false)),
                         new RelayMessage.Envelope(RawPeer.ID, "a", true, new byte[] {1, 2, 3}),
                         new RelayMessage.RouteProbe(RawPeer.ID, "a", true),
+                        new GroupMessage.LinkAnswer(true, List.of("south-1")),
                         new GroupMessage.ClientsQuery(1, "g"),
                         new GroupMessage.Call(id, 1, new GroupRequest.DetachWriter(1)),
                         new GroupMessage.ClientsAnswer(

@@ -34,7 +34,7 @@ public record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
         deletingIds.add(backupId);
         mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
             BackupUsage peerUsage =
-                    report == null ? BackupUsage.NONE : report.branch().usage();
+                    report == null ? BackupUsage.NONE : report.branch().resolveUsage();
             if (isAllowedWithPeerCopy(run, backupId)
                     && !run.refuseIfPresent(
                             new ChangeRules(context).checkPeerBackupDeletion(backupId, peerUsage), null)) {

@@ -56,7 +56,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
         PeerBranch branch = context.getCommitted().getBranch();
         peerDivergedBytes = report.unmirroredBytes()
                 + (branch.findSnapshot() == null ? 0 : branch.estimateDataBytes(context.getLayers()));
-        context.setPeerBackupUsage(report.branch().usage());
+        context.setPeerBackupUsage(report.branch().resolveUsage());
         copyTarget.handleOffer(report.branch().offer(), report.record().logIndex());
     }
 
