@@ -7,12 +7,14 @@
   they are idempotent.
 - **Fix.** A counter in ZooKeeper counts the requests for a change. The CLI and the console send the count that they have just read, and the
   node increments it by compare-and-set before it acts. Only a client that still waits reads it again. A node can also pause after that, so
-  the act is conditional too: on the count for ZooKeeper's records, on the group's log index for a spec, and on the attempt or the
-  priorities for a job.
-- **Rejected.** An ID for each request does not stop one that was never resent. An expiry time depends on clocks. A job whose creation is
-  conditional on the count could starve, because selecting its groups can take 10 s.
-- **Cost.** One read and up to two ZooKeeper transactions for each change, and retries among concurrent ones. An API client must send the
-  header to be protected. Not covered: a job whose node pauses between the increment and storing it, and whose client never resends;
-  likewise an apply that only an apply without effect follows, and a pairing.
+  the act is conditional too: on the count for ZooKeeper's records, and on the group's log index for a spec.
+- **Second fix.** The first left three windows after the increment. A job's creation, retry, cancellation and priority, and a pairing, are now
+  conditional on the count too. An apply that changes nothing logs `ConfirmSpec`, which fences an earlier apply. A request without the header is
+  refused if its connection has been closed, which is how a paused node finds most abandoned ones.
+- **Rejected.** An ID for each request does not stop one that was never resent. An expiry time depends on clocks. Counting a submission before
+  selecting its groups, which can take 10 s, lets two of them supersede each other in turn for good. It is counted afterwards, and its repeat
+  reuses the selection.
+- **Cost.** One read and up to three ZooKeeper transactions for each change, and retries among concurrent ones. One log entry for each unchanged
+  group of an apply. A client without the header must not half-close its connection, and is not protected behind a proxy that hides the close.
 - **Tests.** `ChangeRequestsTest`; `OutdatedRequestTest.delayedSpec*`; `StoreClientTest`;
-  `ZooKeeperJobStoreTest.delayed*`; `NodeFailoverTest.readsChangeCountAgainAfterConflict`.
+  `ZooKeeperJobStoreTest.delayed*` and `neitherCreatesNorRetries*`; `NodeFailoverTest.readsChangeCountAgainAfterConflict`.

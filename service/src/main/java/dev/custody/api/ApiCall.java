@@ -9,10 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
-import dev.custody.api.model.ApiError;
-import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.Json;
-import dev.custody.control.ChangeRequestCounter;
 import dev.custody.security.Caller;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -37,9 +34,6 @@ final class ApiCall {
 
     private final Context context;
 
-    /** {@code count} includes this request. */
-    private record BegunChange(ChangeRequestCounter counter, int count) {}
-
     private interface BodyParser<T> {
         T parseBytes(byte[] body) throws IOException;
     }
@@ -57,46 +51,23 @@ final class ApiCall {
         return requireNonNull(context.attribute(CALLER_ATTRIBUTE));
     }
 
-    /** Counts the request as a change, unless it has the header {@link ChangeCount#HEADER} and that is outdated. */
-    void beginChange(ChangeRequestCounter counter) {
-        String text = context.header(ChangeCount.HEADER);
-        if (text != null && (!INTEGER.matcher(text).matches() || Long.parseLong(text) >= Integer.MAX_VALUE)) {
-            throw ApiException.createInvalidRequest(
-                    "header %s=\"%s\": expected the change_count of GET /v1/change-count"
-                            .formatted(ChangeCount.HEADER, text));
-        }
-        Integer expectedCount = text == null ? null : Integer.valueOf(text);
-        if (!counter.tryIncrement(expectedCount)) {
-            throw createSupersededError();
-        }
-        if (expectedCount != null) {
-            context.attribute(CHANGE_ATTRIBUTE, new BegunChange(counter, expectedCount + 1));
-        }
+    void setChange(ChangeRequest change) {
+        context.attribute(CHANGE_ATTRIBUTE, change);
     }
 
-    /** Returns the count that this request has set, or null for a dry run and a request without that header. */
+    /** See {@link ChangeRequest#beginChange}. Returns null for a dry run. */
     @Nullable
-    Integer findChangeCount() {
-        BegunChange change = context.attribute(CHANGE_ATTRIBUTE);
-        return change == null ? null : change.count();
+    Integer beginChange() {
+        ChangeRequest change = context.attribute(CHANGE_ATTRIBUTE);
+        return change == null ? null : change.beginChange();
     }
 
-    /**
-     * Throws if another change has begun after this one. The node can be paused at any point, so call it after reading
-     * the state to be changed, and make the change conditional on that state.
-     */
+    /** See {@link ChangeRequest#checkNotSuperseded}. A dry run passes. */
     void checkNotSuperseded() {
-        BegunChange change = context.attribute(CHANGE_ATTRIBUTE);
-        if (change != null && !change.counter().hasCount(change.count())) {
-            throw createSupersededError();
+        ChangeRequest change = context.attribute(CHANGE_ATTRIBUTE);
+        if (change != null) {
+            change.checkNotSuperseded();
         }
-    }
-
-    private static ApiException createSupersededError() {
-        return new ApiException(
-                ApiError.Code.SUPERSEDED,
-                "another change has begun in the region since %s was read; read it again, and repeat the request"
-                        .formatted(ChangeCount.HEADER));
     }
 
     String getPathParameter(String name) {

@@ -229,7 +229,11 @@ public final class ApiServer implements AutoCloseable {
             case ApiException failure -> failure.getCode();
             case RequestIdConflictException _ -> ApiError.Code.REQUEST_ID_CONFLICT;
             case RegionException failure ->
-                failure.getKind() == RegionException.Kind.REFUSED ? ApiError.Code.REFUSED : ApiError.Code.UNAVAILABLE;
+                switch (failure.getKind()) {
+                    case REFUSED -> ApiError.Code.REFUSED;
+                    case SUPERSEDED -> ApiError.Code.SUPERSEDED;
+                    case UNAVAILABLE -> ApiError.Code.UNAVAILABLE;
+                };
             case HttpResponseException failure ->
                 failure.getStatus() == ApiError.Code.NOT_FOUND.getHttpStatus()
                         ? ApiError.Code.NOT_FOUND

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a group file to this region. Every group is checked before any is changed. */
@@ -51,7 +52,7 @@ final class GroupFileApplier {
                 .collect(Collectors.toSet());
         Map<String, GroupReply.Detail> details = calls.readDetails(placedNames, GroupCalls.COMMAND_TIMEOUT);
         Map<String, GroupChange> changes = planChanges(groups, placedNames, details);
-        if (!listPendingGroups(changes).isEmpty()) {
+        if (!listPendingGroups(changes).isEmpty() && !hasRejection(changes)) {
             checkNotSuperseded.run();
         }
         sendSpecs(
@@ -62,8 +63,7 @@ final class GroupFileApplier {
                 details,
                 changes,
                 true);
-        if (changes.values().stream()
-                .anyMatch(change -> change.change() == Change.REFUSED || change.change() == Change.FAILED)) {
+        if (hasRejection(changes)) {
             listPendingGroups(changes)
                     .forEach(name -> changes.put(
                             name,
@@ -79,7 +79,13 @@ final class GroupFileApplier {
             if (!newNames.isEmpty()) {
                 createPlacements(newNames);
             }
-            sendSpecs(pendingNames, groups, details, changes, false);
+            sendSpecs(
+                    Stream.concat(pendingNames.stream(), streamUnchangedActiveGroups(changes, details))
+                            .toList(),
+                    groups,
+                    details,
+                    changes,
+                    false);
         }
         return new ApplyResult(region.getName(), dryRun, List.copyOf(changes.values()));
     }
@@ -211,6 +217,20 @@ final class GroupFileApplier {
                 .filter(change -> change.change() == Change.CREATED || change.change() == Change.UPDATED)
                 .map(GroupChange::group)
                 .toList();
+    }
+
+    /** These get their spec too, so that they refuse another one from an earlier request that a paused node still holds. */
+    private static Stream<String> streamUnchangedActiveGroups(
+            Map<String, GroupChange> changes, Map<String, GroupReply.Detail> details) {
+        return changes.values().stream()
+                .filter(change -> change.change() == Change.UNCHANGED)
+                .map(GroupChange::group)
+                .filter(name -> requireNonNull(details.get(name)).status().state() == CustodyState.ACTIVE);
+    }
+
+    private static boolean hasRejection(Map<String, GroupChange> changes) {
+        return changes.values().stream()
+                .anyMatch(change -> change.change() == Change.REFUSED || change.change() == Change.FAILED);
     }
 
     private static GroupChange createTimeoutFailure(String groupName) {

@@ -3,6 +3,8 @@ package dev.custody.api;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.JobList;
 import dev.custody.api.model.JobPriorityRequest;
@@ -16,6 +18,8 @@ import dev.custody.control.jobs.JobDefinition;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.JobSubmitter;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.model.CustodyState;
 import dev.custody.model.PlannedCustody;
 import java.time.Duration;
 import java.util.Comparator;
@@ -36,6 +40,7 @@ final class JobRoutes {
     private static final int MAX_WAIT_SECONDS = 60;
     private static final int DEFAULT_LIST_LIMIT = 100;
     private static final int MAX_LIST_LIMIT = 10_000;
+    private static final int MAX_CACHED_GROUP_COUNT = 200_000;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     private final Region region;
@@ -45,27 +50,31 @@ final class JobRoutes {
     private final JobSubmitter submitter;
     private final JobDryRun dryRun;
     private final ResyncTransfers transfers;
-    private final ResyncPriorities priorities;
+    private final GroupCalls calls;
+
+    /** Selecting groups can take 10 s. The repeat of a superseded submission skips it, so frequent changes cannot starve a job. */
+    private final Cache<Submission, List<JobDefinition.Group>> unstoredGroups = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_GROUP_COUNT)
+            .weigher((Submission _, List<JobDefinition.Group> groups) -> groups.size() + 1)
+            .expireAfterWrite(Duration.ofSeconds(30))
+            .build();
+
+    private record Submission(JobRequest request, String operator) {}
 
     JobRoutes(Region region, GroupFinder finder, GroupCalls calls, JobStore store) {
         this.region = region;
         this.finder = finder;
         this.store = store;
+        this.calls = calls;
         backups = new BackupFinder(region, finder, calls);
         submitter = new JobSubmitter(store);
         dryRun = new JobDryRun(calls);
         transfers = new ResyncTransfers(calls, new ProgressCache());
-        priorities = new ResyncPriorities(calls, submitter);
     }
 
     List<Route> listRoutes() {
         return List.of(
-                Route.createChange(
-                        JOBS_PATH,
-                        "submit_job",
-                        call -> submitJob(
-                                call.readBody(JobRequest.class),
-                                call.getCaller().name())),
+                Route.createChange(JOBS_PATH, "submit_job", this::submitJob),
                 Route.createGet(
                         "/v1/jobs",
                         call -> listJobs((int) call.getInteger("limit", DEFAULT_LIST_LIMIT, MAX_LIST_LIMIT)),
@@ -76,23 +85,41 @@ final class JobRoutes {
                 Route.createChange("/v1/jobs/{request_id}/cancel", "cancel_job", this::cancelJob));
     }
 
-    private JobView submitJob(JobRequest request, String operator) {
+    private JobView submitJob(ApiCall call) {
+        JobRequest request = call.readBody(JobRequest.class);
         JobRequests.checkRequest(request);
         JobParameters parameters = JobRequests.deriveParameters(request);
+        var submission = new Submission(request, call.getCaller().name());
         Supplier<JobDefinition> resolveDefinition = () -> new JobDefinition(
                 request.requestId(),
                 parameters,
-                operator,
+                submission.operator(),
                 System.currentTimeMillis(),
-                resolveGroups(request),
+                request.dryRun() ? resolveGroups(request) : resolveGroupsOnce(submission),
                 request.plan() == null ? null : request.plan().size());
-        Job job = request.dryRun()
-                ? dryRun.evaluateJob(submitter.previewJob(request.requestId(), parameters, resolveDefinition))
-                : submitter.submitJob(request.requestId(), parameters, request.attempt(), resolveDefinition);
-        if (!request.dryRun()) {
-            priorities.applyAtSubmission(job, request.priority());
+        if (request.dryRun()) {
+            Job preview = submitter.previewJob(request.requestId(), parameters, resolveDefinition);
+            return JobViews.describeJob(region.getName(), dryRun.evaluateJob(preview), true);
         }
-        return JobViews.describeJob(region.getName(), job, request.dryRun());
+        Job job =
+                createSubmitter(call).submitJob(request.requestId(), parameters, request.attempt(), resolveDefinition);
+        unstoredGroups.invalidate(submission);
+        new ResyncPriorities(calls, submitter).applyAtSubmission(job, request.priority());
+        return JobViews.describeJob(region.getName(), job, false);
+    }
+
+    /** Does not use the cache's loader, which would block other submissions while this one waits for a group. */
+    private List<JobDefinition.Group> resolveGroupsOnce(Submission submission) {
+        List<JobDefinition.Group> groups = unstoredGroups.getIfPresent(submission);
+        if (groups == null) {
+            groups = resolveGroups(submission.request());
+            unstoredGroups.put(submission, groups);
+        }
+        return groups;
+    }
+
+    private JobSubmitter createSubmitter(ApiCall call) {
+        return new JobSubmitter(store, call::beginChange);
     }
 
     private JobProgress showProgress(ApiCall call) {
@@ -103,7 +130,8 @@ final class JobRoutes {
 
     private JobProgress setPriority(ApiCall call) {
         JobPriorityRequest request = call.readBody(JobPriorityRequest.class);
-        Job job = priorities.changePriority(getJobForChange(call), request, call.getFlag("dry_run"));
+        Job job = new ResyncPriorities(calls, createSubmitter(call))
+                .changePriority(getJob(call.getPathParameter("request_id")), request, call.getFlag("dry_run"));
         return transfers.readProgress(job, System.currentTimeMillis());
     }
 
@@ -119,7 +147,7 @@ final class JobRoutes {
 
     private JobView cancelJob(ApiCall call) {
         call.checkEmptyBody();
-        Job job = submitter.cancelJob(getJobForChange(call));
+        Job job = createSubmitter(call).cancelJob(getJob(call.getPathParameter("request_id")));
         return JobViews.describeJob(region.getName(), job, false);
     }
 
@@ -167,8 +195,17 @@ final class JobRoutes {
                                 group.status().requestRecordCount(),
                                 preconditions.get(group.getName()),
                                 !group.status().runningServers().isEmpty(),
-                                null))
+                                null,
+                                findNewerPeerEpoch(group.status())))
                 .toList();
+    }
+
+    /** Returns the epoch to which a stand-down would yield now. A report that shows none may predate a takeover. */
+    private static @Nullable Long findNewerPeerEpoch(GroupReply.Status status) {
+        GroupReply.PeerStatus peer = status.peer();
+        return peer != null && peer.reachable() && peer.state() == CustodyState.ACTIVE && peer.epoch() > status.epoch()
+                ? peer.epoch()
+                : null;
     }
 
     private Job awaitJob(String requestId, Duration timeout) {
@@ -182,12 +219,6 @@ final class JobRoutes {
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         }
-        return job;
-    }
-
-    private Job getJobForChange(ApiCall call) {
-        Job job = getJob(call.getPathParameter("request_id"));
-        call.checkNotSuperseded();
         return job;
     }
 

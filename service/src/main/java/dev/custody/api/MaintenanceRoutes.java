@@ -52,7 +52,7 @@ final class MaintenanceRoutes {
     }
 
     private Maintenance restrictToCall(ApiCall call) {
-        return maintenance.restrictToChange(call.findChangeCount());
+        return maintenance.restrictToChange(call.beginChange());
     }
 
     private static Route createNodeRoute(

@@ -64,7 +64,7 @@ final class RegionRoutes {
         return List.of(
                 Route.createGet("/v1/region", _ -> describeRegion(region.findRegionPair())),
                 Route.createChange(
-                        "/v1/region/pair", "pair_region", call -> pairRegion(call.readBody(PairRequest.class))),
+                        "/v1/region/pair", "pair_region", call -> pairRegion(call.readBody(PairRequest.class), call)),
                 Route.createGet("/v1/status", _ -> summarizeRegion()),
                 Route.createGet("/v1/nodes", _ -> listNodes()));
     }
@@ -84,7 +84,7 @@ final class RegionRoutes {
                 ProductVersion.readVersion());
     }
 
-    private RegionView pairRegion(PairRequest peer) {
+    private RegionView pairRegion(PairRequest peer, ApiCall call) {
         checkPairRequest(peer);
         if (peer.replace()) {
             checkPeerIsLost(peer);
@@ -95,8 +95,8 @@ final class RegionRoutes {
                 peer.name(), peer.regionId(), peer.linkAddresses(), requireNonNullElse(peer.apiAddresses(), List.of()));
         return describeRegion(
                 peer.replace()
-                        ? region.replacePeer(identity, issuesOddEpochs)
-                        : region.pairWith(identity, issuesOddEpochs));
+                        ? region.replacePeer(identity, issuesOddEpochs, call.beginChange())
+                        : region.pairWith(identity, issuesOddEpochs, call.beginChange()));
     }
 
     /** The peer may have returned while the operator was asked for confirmation. */

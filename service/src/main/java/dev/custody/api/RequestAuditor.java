@@ -40,9 +40,7 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes) {
             return;
         }
         String requestId = resolveRequestId(context, body);
-        if (!route.servedWhileStarting()) {
-            call.beginChange(changes);
-        }
+        admitChange(route, context);
         var event = new AuditEvent(
                 UUID.randomUUID().toString(),
                 System.currentTimeMillis(),
@@ -64,6 +62,22 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes) {
             throw failure;
         }
         recordOutcome.accept(classifyResponse(context.attribute(Route.RESPONSE_ATTRIBUTE)));
+    }
+
+    private void admitChange(Route route, Context context) {
+        if (route.servedWhileStarting()) {
+            ChangeRequest.checkClientConnected(context);
+            return;
+        }
+        var change = new ChangeRequest(context, changes);
+        new ApiCall(context).setChange(change);
+        if (route.path().equals(JobRoutes.JOBS_PATH)) {
+            // Counted only after its groups are selected. Slow submissions would otherwise supersede each other in
+            // turn.
+            change.checkNotSuperseded();
+        } else {
+            change.beginChange();
+        }
     }
 
     /** A response with status 200 can report groups that were refused or have failed. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.UUID;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the region's own identity, once, and that of its peer. */
 record Pairing(CuratorFramework curator, RegionCaches caches) {
@@ -30,7 +31,7 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
         return state;
     }
 
-    RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs, boolean replace) {
+    RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs, boolean replace, @Nullable Integer changeCount) {
         checkIdentity(peer);
         while (true) {
             Stat stat = new Stat();
@@ -42,8 +43,13 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
             }
             RegionState paired = new RegionState(
                     state.formatVersion(), state.name(), state.id(), peer, issuesOddEpochs, replacedIds);
-            if (StoreClient.tryWrite(
-                    () -> curator.setData().withVersion(stat.getVersion()).forPath(PATH, CBOR.encode(paired)))) {
+            if (new ZooKeeperChangeRequestCounter(curator)
+                    .tryWrite(
+                            changeCount,
+                            () -> curator.transactionOp()
+                                    .setData()
+                                    .withVersion(stat.getVersion())
+                                    .forPath(PATH, CBOR.encode(paired)))) {
                 StoreClient.awaitResult(caches.region().synchronizeValues());
                 return new RegionPair(state.name(), peer.name(), issuesOddEpochs);
             }

@@ -54,11 +54,12 @@ public interface Region {
     /**
      * Pairs this region with {@code peer}, and blocks until that is durable. Repeating it only refreshes the peer's link
      * addresses. It is refused for a peer with this region's name, and for another peer or parity than the stored one.
+     * Unless {@code changeCount} is null, it fails once the {@link ChangeRequestCounter} differs from that.
      */
-    RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs);
+    RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs, @Nullable Integer changeCount);
 
     /** Like {@link #pairWith}, but accepts another region that has the stored peer's name. The old one is then refused. */
-    RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs);
+    RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs, @Nullable Integer changeCount);
 
     /** Returns the started ZooKeeper client. Its operations fail after a few retries while there is no quorum. */
     CuratorFramework getCurator();

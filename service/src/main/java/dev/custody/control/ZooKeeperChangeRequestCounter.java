@@ -67,7 +67,8 @@ public record ZooKeeperChangeRequestCounter(CuratorFramework curator) implements
         return isWritten;
     }
 
-    private CuratorOp createCheck(int expectedCount) throws Exception {
+    /** Returns an operation that fails its transaction with {@code BadVersionException} at any other count. */
+    public CuratorOp createCheck(int expectedCount) throws Exception {
         return curator.transactionOp().check().withVersion(expectedCount).forPath(PATH);
     }
 }

@@ -233,13 +233,13 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     }
 
     @Override
-    public RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs) {
-        return pairing.pairWith(peer, issuesOddEpochs, false);
+    public RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs, @Nullable Integer changeCount) {
+        return pairing.pairWith(peer, issuesOddEpochs, false, changeCount);
     }
 
     @Override
-    public RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs) {
-        return pairing.pairWith(peer, issuesOddEpochs, true);
+    public RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs, @Nullable Integer changeCount) {
+        return pairing.pairWith(peer, issuesOddEpochs, true, changeCount);
     }
 
     @Override

@@ -59,6 +59,10 @@ final class ApiFixture implements AutoCloseable {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     String authorization = "Bearer " + TOKEN;
 
+    ApiFixture() {
+        jobStore.isCurrentChangeCount = changeCounter::hasCount;
+    }
+
     static String formatGroup(String name, String activeRegion, String size) {
         return "{'name': '%s', 'active_region': '%s', 'labels': {'id': '%s'}, 'servers': [{'name': 'db', 'disks': [{'name': 'data', 'size': '%s'}]}]}"
                 .formatted(name, activeRegion, name, size);

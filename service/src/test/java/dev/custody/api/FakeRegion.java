@@ -67,6 +67,7 @@ final class FakeRegion implements Region, GroupClient {
     final List<GroupRequest<?>> changes = new CopyOnWriteArrayList<>();
     volatile RegionPair pair = new RegionPair("north", "south", true);
     RegionIdentity peerIdentity;
+    volatile Integer pairingChangeCount;
 
     Group getGroup(String name) {
         return groups.get(Names.deriveGroupId(name));
@@ -261,16 +262,17 @@ final class FakeRegion implements Region, GroupClient {
     }
 
     @Override
-    public RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs) {
-        return pairWith(peer, issuesOddEpochs);
+    public RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs, Integer changeCount) {
+        return pairWith(peer, issuesOddEpochs, changeCount);
     }
 
     @Override
-    public RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs) {
+    public RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs, Integer changeCount) {
         if (pair != null && !pair.peerRegion().equals(peer.name())) {
             throw RegionException.createRefusal("already paired");
         }
         peerIdentity = peer;
+        pairingChangeCount = changeCount;
         pair = new RegionPair(getName(), peer.name(), issuesOddEpochs);
         return pair;
     }

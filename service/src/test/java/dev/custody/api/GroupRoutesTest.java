@@ -98,7 +98,7 @@ class GroupRoutesTest {
         assertThat(listChanges(api.applyGroups("", groups))).isEqualTo(expectedChanges);
         assertThat(api.region.changes)
                 .extracting(change -> ((GroupRequest.ApplySpec) change).spec().name())
-                .containsExactly("grown", "placed", "new");
+                .containsExactly("grown", "placed", "new", "same");
     }
 
     @Test

@@ -12,13 +12,17 @@ import dev.custody.api.model.JobView;
 import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobDefinition;
 import dev.custody.control.jobs.JobEvent;
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
+import dev.custody.model.CustodyState;
 import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.Reprotection;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -120,6 +124,18 @@ class JobRoutesTest {
         var command = (GroupRequest.StandDown) job.createCommand(0, 1, false);
         assertThat(command.attempt().expectedEpoch()).isEqualTo(5);
         assertThat(command.expectedPeerEpoch()).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2, 2", "false, 2,", "true, 0,"})
+    void recordsNewerEpochOfReachablePeerAtSubmission(boolean isReachable, long peerEpoch, Long expectedEpoch) {
+        api.region.getGroup("a").peer = new GroupReply.PeerStatus(
+                isReachable, CustodyState.ACTIVE, peerEpoch, new UUID(1, 2), Protection.SPLIT);
+
+        api.post("/v1/jobs", RESYNC.formatted("{'names': ['a']}"), JobView.class);
+
+        var command = (GroupRequest.StandDown) api.jobStore.getJob("r1").createCommand(0, 1, false);
+        assertThat(command.expectedPeerEpoch()).isEqualTo(expectedEpoch);
     }
 
     @ParameterizedTest

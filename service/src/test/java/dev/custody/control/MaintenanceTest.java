@@ -150,9 +150,10 @@ class MaintenanceTest {
     @Test
     void neverAdoptsReplacedPeerAgain() throws InterruptedException {
         Region node = region.startPairedNodes(1).getFirst();
-        node.replacePeer(new RegionIdentity("south", new UUID(3, 4), TestRegion.PEER.linkAddresses(), List.of()), true);
+        node.replacePeer(
+                new RegionIdentity("south", new UUID(3, 4), TestRegion.PEER.linkAddresses(), List.of()), true, null);
 
-        assertThatThrownBy(() -> node.replacePeer(TestRegion.PEER, true))
+        assertThatThrownBy(() -> node.replacePeer(TestRegion.PEER, true, null))
                 .hasMessageContaining("never accepts it again");
     }
 

@@ -23,6 +23,7 @@ class StoreClientTest {
     @AutoClose
     private TestRegion region;
 
+    private Region node;
     private CuratorFramework curator;
     private ZooKeeperChangeRequestCounter counter;
 
@@ -30,7 +31,8 @@ class StoreClientTest {
     @Timeout(300)
     void startRegion(@TempDir Path directory) throws IOException, InterruptedException {
         region = new TestRegion(directory);
-        curator = region.startNode("n1").getCurator();
+        node = region.startNode("n1");
+        curator = node.getCurator();
         counter = new ZooKeeperChangeRequestCounter(curator);
     }
 
@@ -60,6 +62,17 @@ class StoreClientTest {
                         count, () -> curator.transactionOp().delete().forPath("/node")))
                 .isInstanceOf(RegionException.class);
         assertThat(curator.checkExists().forPath("/node")).isNotNull();
+    }
+
+    @Test
+    void pairsWithNoRegionAfterLaterRequestHasBegun() {
+        int count = counter.readCount();
+        counter.tryIncrement(count);
+
+        assertThatThrownBy(() -> node.pairWith(TestRegion.PEER, true, count)).isInstanceOf(RegionException.class);
+        assertThat(node.findPeerIdentity()).isNull();
+        node.pairWith(TestRegion.PEER, true, count + 1);
+        assertThat(node.findPeerIdentity()).isEqualTo(TestRegion.PEER);
     }
 
     @Test

@@ -34,6 +34,18 @@ class OutdatedRequestTest {
     }
 
     @Test
+    void delayedSpecDoesNotReplaceOneThatWasAppliedAgain() {
+        GroupReply.Detail detail = pair.north.awaitDetail(GROUP_NAME);
+        assertThat(applySpec(new GroupRequest.ApplySpec(detail.spec(), false, detail.logIndex())))
+                .isEqualTo(Outcome.DONE);
+        pair.restartRegion(pair.north, _ -> {});
+
+        assertThat(applySpec(new GroupRequest.ApplySpec(setPriority(detail.spec(), 1), false, detail.logIndex())))
+                .isEqualTo(Outcome.REFUSED);
+        assertThat(pair.north.awaitDetail(GROUP_NAME).spec()).isEqualTo(detail.spec());
+    }
+
+    @Test
     void delayedSpecDoesNotRecreateDeletedGroup() {
         GroupReply.Detail detail = pair.north.awaitDetail(GROUP_NAME);
         pair.runJob(pair.north, JobAction.DELETE_GROUP);

@@ -29,7 +29,8 @@ public record JobDefinition(
      * @param planned null unless the job applies a plan
      * @param mayRunServers false only if the group was known to have no running managed server
      * @param backupId null unless the job selects backups. It then has one entry for each, and those of one group are adjacent
-     * @param peerEpoch for a stand-down, the peer's epoch that the client had seen, if it gave one
+     * @param peerEpoch for a stand-down, the peer's epoch that the client had seen or, failing that, a newer one that
+     *     this region saw at submission
      */
     public record Group(
             @Stored("name") String name,
@@ -53,7 +54,7 @@ public record JobDefinition(
             this(name, epoch, requestRecordCount, null, true, null);
         }
 
-        /** A null {@code confirmedEpoch} keeps the one read at submission. A group that did not answer stays so. */
+        /** A null epoch keeps the one read at submission. A group that did not answer stays so. */
         public Group withExpectedEpochs(@Nullable Long confirmedEpoch, @Nullable Long newPeerEpoch) {
             return new Group(
                     name,
@@ -62,7 +63,7 @@ public record JobDefinition(
                     planned,
                     mayRunServers,
                     backupId,
-                    newPeerEpoch);
+                    newPeerEpoch == null ? peerEpoch : newPeerEpoch);
         }
     }
 }

@@ -13,7 +13,7 @@ public interface JobStore {
         APPENDED,
         /** The log has grown, possibly by a resent copy of this very event. */
         CONFLICT,
-        /** The event is a {@link JobEvent.Progress}, and a later generation has been claimed; or the job has expired. */
+        /** The event is a {@link JobEvent.Progress}, and a later generation has been claimed; or the job has expired; or a later change has begun. */
         FENCED
     }
 
@@ -25,10 +25,20 @@ public interface JobStore {
     boolean hasExpired(String requestId);
 
     /** Stores the definition unless a job with its request ID exists. */
-    void createJob(JobDefinition definition);
+    default void createJob(JobDefinition definition) {
+        createJob(definition, null);
+    }
+
+    /** Stores nothing once the region's count of change requests differs from {@code changeCount}, unless that is null. */
+    void createJob(JobDefinition definition, @Nullable Integer changeCount);
 
     /** Appends {@code event} if the log still has exactly the events of {@code job}. */
-    AppendResult appendEvent(Job job, JobEvent event);
+    default AppendResult appendEvent(Job job, JobEvent event) {
+        return appendEvent(job, event, null);
+    }
+
+    /** Is fenced once the region's count of change requests differs from {@code changeCount}, unless that is null. */
+    AppendResult appendEvent(Job job, JobEvent event, @Nullable Integer changeCount);
 
     /** Returns a new controller generation, higher than all earlier ones, which are fenced from now on. */
     int claimGeneration();

@@ -18,9 +18,19 @@ public final class JobSubmitter {
     private static final int MAX_APPEND_COUNT = 200;
 
     private final JobStore store;
+    private final Supplier<@Nullable Integer> beginChange;
 
     public JobSubmitter(JobStore store) {
+        this(store, () -> null);
+    }
+
+    /**
+     * @param beginChange counts the request as a change if it has not been counted, and returns the count on which its
+     *     writes are conditional, or null. A submission calls it only after the slow resolution of its definition
+     */
+    public JobSubmitter(JobStore store, Supplier<@Nullable Integer> beginChange) {
         this.store = store;
+        this.beginChange = beginChange;
     }
 
     /**
@@ -128,7 +138,8 @@ public final class JobSubmitter {
 
     private Job createJob(String requestId, JobParameters parameters, Supplier<JobDefinition> resolveDefinition) {
         try {
-            store.createJob(resolveDefinition.get());
+            JobDefinition definition = resolveDefinition.get();
+            store.createJob(definition, beginChange.get());
         } catch (RuntimeException exception) {
             // A concurrent submission may have created the job, and its stand-downs may have emptied the selection.
             Job concurrentJob = findMatchingJob(requestId, parameters);
@@ -137,7 +148,11 @@ public final class JobSubmitter {
             }
             return concurrentJob;
         }
-        return requireNonNull(findMatchingJob(requestId, parameters));
+        Job job = findMatchingJob(requestId, parameters);
+        if (job == null) {
+            throw createSupersededError(requestId);
+        }
+        return job;
     }
 
     private @Nullable Job findMatchingJob(String requestId, JobParameters parameters) {
@@ -152,13 +167,18 @@ public final class JobSubmitter {
     }
 
     private Job appendWhile(Job job, JobEvent event, Predicate<Job> isNeeded) {
+        Integer changeCount = beginChange.get();
         Job current = job;
         for (int appendCount = 0; appendCount < MAX_APPEND_COUNT; appendCount++) {
             if (!isNeeded.test(current)) {
                 return current;
             }
-            if (store.appendEvent(current, event) == JobStore.AppendResult.APPENDED) {
+            JobStore.AppendResult result = store.appendEvent(current, event, changeCount);
+            if (result == JobStore.AppendResult.APPENDED) {
                 return current.applyEvent(event);
+            }
+            if (result == JobStore.AppendResult.FENCED && changeCount != null) {
+                throw createSupersededError(job.getRequestId());
             }
             current = requireNonNull(
                     findMatchingJob(job.getRequestId(), job.definition().parameters()));
@@ -171,6 +191,14 @@ public final class JobSubmitter {
                 RegionException.Kind.UNAVAILABLE,
                 "job \"%s\" changed during each of %d updates; send the request again"
                         .formatted(job.getRequestId(), MAX_APPEND_COUNT),
+                null);
+    }
+
+    private static RegionException createSupersededError(String requestId) {
+        return new RegionException(
+                RegionException.Kind.SUPERSEDED,
+                "another change began in the region before job \"%s\" was written; read the change count again, and repeat the request"
+                        .formatted(requestId),
                 null);
     }
 }

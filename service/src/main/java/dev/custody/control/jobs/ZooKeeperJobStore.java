@@ -12,6 +12,7 @@ import static dev.custody.control.jobs.JobZnodes.getRecordPath;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.custody.control.RegionException;
+import dev.custody.control.ZooKeeperChangeRequestCounter;
 import dev.custody.control.jobs.JobZnodes.DefinitionHeader;
 import dev.custody.control.jobs.JobZnodes.IndexRange;
 import dev.custody.runtime.Failpoint;
@@ -78,13 +79,14 @@ public final class ZooKeeperJobStore implements JobStore {
     }
 
     @Override
-    public void createJob(JobDefinition definition) {
+    public void createJob(JobDefinition definition, @Nullable Integer changeCount) {
         Failpoint.BEFORE_JOB_RECORD.notifyHandler(definition.requestId());
         callZooKeeper(() -> {
             String requestId = definition.requestId();
             TransactionOp operation = curator.transactionOp();
             List<CuratorOp> operations = new ArrayList<>();
-            operations.add(operation.create().forPath(getRecordPath(requestId), writeDefinitionParts(definition)));
+            DefinitionHeader header = writeDefinitionParts(definition);
+            operations.add(operation.create().forPath(getRecordPath(requestId), JobCodec.encode(header)));
             operations.add(operation
                     .create()
                     .withMode(CreateMode.PERSISTENT_SEQUENTIAL)
@@ -92,12 +94,18 @@ public final class ZooKeeperJobStore implements JobStore {
             if (!Job.createInitial(definition).isFinished()) {
                 operations.add(operation.create().forPath(UNFINISHED_PATH + "/" + requestId, NO_DATA));
             }
-            return commitTransaction(operations);
+            AppendResult result = commitTransaction(operations, changeCount);
+            if (result == AppendResult.FENCED) {
+                for (String partPath : header.partPaths()) {
+                    curator.delete().quietly().forPath(partPath);
+                }
+            }
+            return result;
         });
     }
 
     @Override
-    public AppendResult appendEvent(Job job, JobEvent event) {
+    public AppendResult appendEvent(Job job, JobEvent event, @Nullable Integer changeCount) {
         boolean settledAfterEvent = job.applyEvent(event).isSettled();
         JobFailpoints.notifyBeforeWrite(job, event);
         return callZooKeeper(() -> {
@@ -119,7 +127,7 @@ public final class ZooKeeperJobStore implements JobStore {
                                 ? operation.delete().forPath(markerPath)
                                 : operation.create().forPath(markerPath, NO_DATA));
             }
-            return commitTransaction(operations);
+            return commitTransaction(operations, changeCount);
         });
     }
 
@@ -199,7 +207,7 @@ public final class ZooKeeperJobStore implements JobStore {
     }
 
     /** Writes the parts that do not fit into the header, and returns the header, whose creation commits the job. */
-    private byte[] writeDefinitionParts(JobDefinition definition) throws Exception {
+    private DefinitionHeader writeDefinitionParts(JobDefinition definition) throws Exception {
         byte[] bytes = JobCodec.encode(definition);
         List<String> partPaths = new ArrayList<>();
         for (int offset = MAX_PART_BYTES; offset < bytes.length; offset += MAX_PART_BYTES) {
@@ -207,7 +215,7 @@ public final class ZooKeeperJobStore implements JobStore {
                     .idempotent()
                     .forPath(PARTS_PATH + "/" + UUID.randomUUID(), copyPart(bytes, offset)));
         }
-        return JobCodec.encode(new DefinitionHeader(copyPart(bytes, 0), partPaths));
+        return new DefinitionHeader(copyPart(bytes, 0), partPaths);
     }
 
     private JobDefinition readDefinition(DefinitionHeader header) throws Exception {
@@ -219,7 +227,11 @@ public final class ZooKeeperJobStore implements JobStore {
         return JobCodec.decode(bytes.toByteArray(), JobDefinition.class);
     }
 
-    private AppendResult commitTransaction(List<CuratorOp> operations) throws Exception {
+    /** The count is checked last, so a transaction that is resent after it has committed is a conflict, and is not fenced. */
+    private AppendResult commitTransaction(List<CuratorOp> operations, @Nullable Integer changeCount) throws Exception {
+        if (changeCount != null) {
+            operations.add(new ZooKeeperChangeRequestCounter(curator).createCheck(changeCount));
+        }
         try {
             curator.transaction().forOperations(operations);
             return AppendResult.APPENDED;

@@ -144,6 +144,9 @@ public final class SpecChanges {
         }
         Layout layout = requireNonNull(context.getProposed().getChain().getLayout(), "an active group has a spec");
         if (layout.spec().equals(spec)) {
+            if (!dryRun && request.readLogIndex() != null) {
+                context.propose(new GroupCommand.ConfirmSpec());
+            }
             return CommandResults.createDone("unchanged", epoch);
         }
         refusal = checkDisksKept(layout.spec(), spec);

@@ -71,7 +71,10 @@ public record AuditedChange(
                                 describeTransition(before, after),
                                 AuditEvent.DONE);
             // The trail has the API request for these.
-            case GroupCommand.Create _, GroupCommand.SetResyncPriority _, GroupCommand.ChangeSpec _ -> null;
+            case GroupCommand.Create _,
+                    GroupCommand.SetResyncPriority _,
+                    GroupCommand.ChangeSpec _,
+                    GroupCommand.ConfirmSpec _ -> null;
             case GroupCommand.WriteBlocks _,
                     GroupCommand.ReplaceWriter _,
                     GroupCommand.AssignDisks _,

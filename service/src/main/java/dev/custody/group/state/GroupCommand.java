@@ -234,6 +234,10 @@ public sealed interface GroupCommand {
             @Stored("spec") GroupSpec spec,
             @Stored("timeMillis") long timeMillis) implements GroupCommand {}
 
+    /** An operator has applied the present spec again, which fences the changes that were decided before it. */
+    @Stored("ConfirmSpec")
+    record ConfirmSpec() implements GroupCommand {}
+
     /**
      * {@code recoveryBackupId} is null if the region has a snapshot, and in entries of releases before 0.3.0.
      * {@code keepsEnforcement} marks a handover from a peer that answers, which is no split and so does not end the bound.

@@ -324,7 +324,9 @@ public final class GroupState {
         if (custody.activeSinceEpoch() != previousActiveSinceEpoch) {
             owners.removeOwners();
         }
-        if (command instanceof GroupCommand.ChangeSpec || !before.equals(custody.current())) {
+        if (command instanceof GroupCommand.ChangeSpec
+                || command instanceof GroupCommand.ConfirmSpec
+                || !before.equals(custody.current())) {
             definitionIndex = index;
         }
         AuditedChange change = AuditedChange.describeCommand(command, before, custody.current());
@@ -410,6 +412,7 @@ public final class GroupState {
                 paused = isPaused;
             }
             case GroupCommand.ChangeSpec(GroupSpec spec, long timeMillis) -> chain.changeSpec(spec, timeMillis);
+            case GroupCommand.ConfirmSpec _ -> {}
             case GroupCommand.TakeOver takeOver -> {
                 if (custody.current().isStandby()) {
                     lastWriteMillis = SnapshotChain.NEVER;

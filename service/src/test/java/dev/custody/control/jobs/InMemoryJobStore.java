@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /** A {@link JobStore} without ZooKeeper, whose writes can fail before or after they take effect. */
 public final class InMemoryJobStore implements JobStore {
@@ -12,6 +13,9 @@ public final class InMemoryJobStore implements JobStore {
     private BooleanSupplier shouldFail = () -> false;
     private int generation;
     private Runnable changeListener = () -> {};
+
+    /** Tests the count of a conditional write. */
+    public volatile IntPredicate isCurrentChangeCount = _ -> true;
 
     /** {@code shouldFail} is consulted before every operation, and again after every write. */
     public synchronized void injectFailures(BooleanSupplier shouldFail) {
@@ -40,16 +44,22 @@ public final class InMemoryJobStore implements JobStore {
     }
 
     @Override
-    public synchronized void createJob(JobDefinition definition) {
+    public synchronized void createJob(JobDefinition definition, Integer changeCount) {
         checkAvailable();
+        if (isSuperseded(changeCount)) {
+            return;
+        }
         jobs.putIfAbsent(definition.requestId(), Job.createInitial(definition));
         changeListener.run();
         checkAvailable();
     }
 
     @Override
-    public synchronized AppendResult appendEvent(Job job, JobEvent event) {
+    public synchronized AppendResult appendEvent(Job job, JobEvent event, Integer changeCount) {
         checkAvailable();
+        if (isSuperseded(changeCount)) {
+            return AppendResult.FENCED;
+        }
         if (event instanceof JobEvent.Progress progress && progress.generation() != generation) {
             return AppendResult.FENCED;
         }
@@ -92,5 +102,9 @@ public final class InMemoryJobStore implements JobStore {
         if (shouldFail.getAsBoolean()) {
             throw new RegionException(RegionException.Kind.UNAVAILABLE, "injected failure", null);
         }
+    }
+
+    private boolean isSuperseded(Integer changeCount) {
+        return changeCount != null && !isCurrentChangeCount.test(changeCount);
     }
 }

@@ -3,6 +3,8 @@ package dev.custody.control.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.custody.control.RegionException;
+import dev.custody.control.ZooKeeperChangeRequestCounter;
 import dev.custody.control.jobs.JobStore.AppendResult;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
@@ -235,5 +237,24 @@ class ZooKeeperJobStoreTest {
         assertThatThrownBy(() -> submitter.setPriority(initial, new JobEvent.SetPriority(1, null)))
                 .hasMessageContaining("meanwhile");
         assertThat(store.findJob("job").priorities().jobPriority()).isEqualTo(2);
+    }
+
+    @Test
+    void neitherCreatesNorRetriesJobAfterLaterChangeHasBegun() throws Exception {
+        store.createJob(createDefinition("job", 1));
+        store.appendEvent(store.findJob("job"), createInterruption(store.claimGeneration()));
+        var counter = new ZooKeeperChangeRequestCounter(curator);
+        int count = counter.readCount();
+        counter.tryIncrement(count);
+        JobSubmitter submitter = new JobSubmitter(store, () -> count);
+
+        for (String requestId : List.of("job", "large")) {
+            assertThatThrownBy(() -> submitter.submitJob(
+                            requestId, JobSimulation.PARAMETERS, 2, () -> createDefinition(requestId, 40_000)))
+                    .hasFieldOrPropertyWithValue("kind", RegionException.Kind.SUPERSEDED);
+        }
+
+        assertThat(store.listUnfinishedJobs()).isEmpty();
+        assertThat(curator.getChildren().forPath(JobZnodes.PARTS_PATH)).isEmpty();
     }
 }

@@ -1,0 +1,98 @@
+package dev.custody.api;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ChangeCount;
+import dev.custody.control.ChangeRequestCounter;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.regex.Pattern;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.util.BufferUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a request that its client has abandoned from undoing a later one. The header {@link ChangeCount#HEADER} proves
+ * that no other change lies in between. Without it, only a closed connection shows that the client has left.
+ */
+final class ChangeRequest {
+    private static final Pattern COUNT = Pattern.compile("\\d{1,18}");
+
+    private final Context context;
+    private final ChangeRequestCounter counter;
+
+    /** Includes this request once it has begun. Null without the header. */
+    private @Nullable Integer expectedCount;
+
+    private boolean hasBegun;
+
+    /** The request's body must have been read. */
+    ChangeRequest(Context context, ChangeRequestCounter counter) {
+        this.context = context;
+        this.counter = counter;
+        String text = context.header(ChangeCount.HEADER);
+        if (text != null && (!COUNT.matcher(text).matches() || Long.parseLong(text) >= Integer.MAX_VALUE)) {
+            throw ApiException.createInvalidRequest(
+                    "header %s=\"%s\": expected the change_count of GET /v1/change-count"
+                            .formatted(ChangeCount.HEADER, text));
+        }
+        expectedCount = text == null ? null : Integer.valueOf(text);
+    }
+
+    /** Counts the request, once. Returns the count on which its writes must be conditional, or null without the header. */
+    @Nullable
+    Integer beginChange() {
+        if (!hasBegun) {
+            if (!counter.tryIncrement(expectedCount)) {
+                throw createSupersededError();
+            }
+            hasBegun = true;
+            expectedCount = expectedCount == null ? null : expectedCount + 1;
+        }
+        if (expectedCount == null) {
+            checkClientConnected(context);
+        }
+        return expectedCount;
+    }
+
+    /**
+     * Throws if a later change may have begun. The node can be paused at any point, so call it after reading the state
+     * to be changed, and make the change conditional on that state.
+     */
+    void checkNotSuperseded() {
+        if (expectedCount == null) {
+            checkClientConnected(context);
+        } else if (!counter.hasCount(expectedCount)) {
+            throw createSupersededError();
+        }
+    }
+
+    /** Reads beyond the request's body, without blocking. */
+    static void checkClientConnected(Context context) {
+        int byteCount;
+        try {
+            byteCount = ServletContextRequest.getServletContextRequest(context.req())
+                    .getConnectionMetaData()
+                    .getConnection()
+                    .getEndPoint()
+                    .fill(BufferUtil.allocate(1));
+        } catch (IOException _) {
+            byteCount = -1;
+        }
+        if (byteCount < 0) {
+            throw new ApiException(
+                    ApiError.Code.SUPERSEDED,
+                    "the client closed its connection before the change began; keep it open until the response arrives");
+        }
+        if (byteCount > 0) {
+            // The byte belongs to a pipelined request, which its client resends on a new connection.
+            context.header("Connection", "close");
+        }
+    }
+
+    private static ApiException createSupersededError() {
+        return new ApiException(
+                ApiError.Code.SUPERSEDED,
+                "another change has begun in the region since %s was read; read it again, and repeat the request"
+                        .formatted(ChangeCount.HEADER));
+    }
+}
