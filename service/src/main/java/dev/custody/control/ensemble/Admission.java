@@ -74,7 +74,12 @@ sealed interface Admission {
         } else if (!awaitedNames.isEmpty()) {
             return createWait(ensemble, awaitedNames);
         } else if (nonEmptyCount == 0) {
-            return new Bootstrap(newest);
+            // A new region would replace the databases that were set aside, and the nodes would refuse it.
+            return groupByRegion(reports).isEmpty()
+                    ? new Bootstrap(newest)
+                    : new Wait(
+                            "no member has a usable database, although %s hold the region's data; each member's log names the cause, and zookeeper/previous has the database that it set aside"
+                                    .formatted(groupByRegion(reports).values().iterator().next()));
         }
         return new Wait(
                 "only %d of %d members have data, which may lack commits; run `custody region recover --region %s`"

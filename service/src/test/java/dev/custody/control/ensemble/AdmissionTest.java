@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AdmissionTest {
     /**
      * A member is down (-), serving (S), synchronizing (Y), or electing with the given zxid. It may also have another region's
-     * data (F), or run release 0.2.0 and serve (s) or elect (e).
+     * data (F), be new (N), or run release 0.2.0 and serve (s) or elect (e).
      */
     @ParameterizedTest
     @CsvSource(textBlock = """
@@ -24,7 +24,10 @@ class AdmissionTest {
             5 9 -,     , Wait
             5 9 Y,     , Wait
             5 9 0,     , Elect
-            0 0 0,     , Bootstrap
+            N N N,     , Bootstrap
+            N N -,     , Wait
+            N N 0,     , Wait
+            0 0 0,     , Wait
             0 0 -,     , Wait
             9 0 0,     , Wait
             5 9 -,   m2, Recover
@@ -70,6 +73,7 @@ class AdmissionTest {
                 case "s" -> reports.add(new MemberReport(ensemble, name, Phase.SERVING, null, null, null, 0));
                 case "e" ->
                     reports.add(new MemberReport(ensemble, name, Phase.ELECTING, new History(1, 9), null, null, 0));
+                case "N" -> reports.add(new MemberReport(ensemble, name, Phase.ELECTING, History.NONE, null, null, PROTOCOL_VERSION));
                 case "F" ->
                     reports.add(new MemberReport(
                             ensemble, name, Phase.ELECTING, new History(7, 9), null, new UUID(0, 2), PROTOCOL_VERSION));

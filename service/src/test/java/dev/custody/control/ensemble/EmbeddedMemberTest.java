@@ -122,10 +122,10 @@ class EmbeddedMemberTest extends EnsembleFixture {
         ensemble.copyDirectory("a", "old");
         for (String name : List.of("a", "b", "c")) {
             ensemble.wipeDirectory(name);
-            ensemble.setRegionId(name, new UUID(0, 2));
         }
         ensemble.startMembers("a", "b", "c");
         ensemble.awaitServing();
+        List.of("a", "b", "c").forEach(name -> ensemble.setRegionId(name, new UUID(0, 2)));
         createZnode("b", "replacement");
         assertAllMembersHold("replacement");
         ensemble.stopMembers("a", "b", "c");
