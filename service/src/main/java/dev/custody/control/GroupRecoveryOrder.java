@@ -24,6 +24,7 @@ record GroupRecoveryOrder(
         CopySurveyor surveyor,
         Set<String> lostNodes,
         boolean acceptDataLoss,
+        @Nullable Map<String, String> confirmedRisks,
         boolean dryRun,
         @Nullable Integer changeCount) {
     private static final Logger LOG = LoggerFactory.getLogger(GroupRecoveryOrder.class);
@@ -38,7 +39,7 @@ record GroupRecoveryOrder(
             pendingNames = new ArrayList<>();
             for (Attempt attempt : attempts) {
                 String name = attempt.groupName();
-                switch (attempt.recovery().planRecovery(attempt.reports().join(), acceptDataLoss)) {
+                switch (planRecovery(attempt)) {
                     case Plan.Refused(String message) ->
                         results.put(name, new GroupRecoveryResult(name, Outcome.REFUSED, true, message));
                     case Plan.Accepted(Placement proposal, boolean risksDataLoss, String message) -> {
@@ -55,6 +56,16 @@ record GroupRecoveryOrder(
                 .filter(results::containsKey)
                 .map(results::get)
                 .toList();
+    }
+
+    private Plan planRecovery(Attempt attempt) {
+        Plan plan = attempt.recovery().planRecovery(attempt.reports().join(), acceptDataLoss);
+        return plan instanceof Plan.Accepted accepted
+                        && accepted.risksDataLoss()
+                        && confirmedRisks != null
+                        && !accepted.message().equals(confirmedRisks.get(attempt.groupName()))
+                ? new Plan.Refused("the risk has changed since it was confirmed; repeat the command to confirm this one: " + accepted.message())
+                : plan;
     }
 
     private List<Attempt> startAttempts(List<String> groupNames) {

@@ -1,5 +1,6 @@
 package dev.custody.control;
 
+import java.util.Map;
 import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
 import java.util.List;
@@ -39,9 +40,13 @@ public interface Maintenance {
      */
     List<String> listEmptiedMembers(List<Placement> placements);
 
-    /** Stops groups from waiting for {@code lostNodes}. The result omits the groups that wait for none of them. */
+    /**
+     * Stops groups from waiting for {@code lostNodes}. The result omits the groups that wait for none of them.
+     *
+     * @param confirmedRisks unless null, restricts {@code acceptDataLoss} to these groups, each with this message
+     */
     List<GroupRecoveryResult> recoverGroups(
-            List<String> groupNames, Set<String> lostNodes, boolean acceptDataLoss, boolean dryRun);
+            List<String> groupNames, Set<String> lostNodes, boolean acceptDataLoss, @Nullable Map<String, String> confirmedRisks, boolean dryRun);
 
     /**
      * Lets ZooKeeper form a quorum from the members that answer. It needs no quorum, but this node must be a member.

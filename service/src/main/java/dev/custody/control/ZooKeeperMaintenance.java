@@ -1,5 +1,6 @@
 package dev.custody.control;
 
+import java.util.Map;
 import static dev.custody.control.RegionException.createRefusal;
 
 import dev.custody.control.ensemble.EmbeddedMember;
@@ -112,7 +113,7 @@ record ZooKeeperMaintenance(
 
     @Override
     public List<GroupRecoveryResult> recoverGroups(
-            List<String> groupNames, Set<String> lostNodes, boolean acceptDataLoss, boolean dryRun) {
+            List<String> groupNames, Set<String> lostNodes, boolean acceptDataLoss, @Nullable Map<String, String> confirmedRisks, boolean dryRun) {
         caches.synchronizeAll();
         for (String nodeName : lostNodes) {
             if (!caches.nodes().getValues().containsKey(nodeName)
@@ -121,7 +122,7 @@ record ZooKeeperMaintenance(
                 throw createRefusal("node %s is not known in this region; see `custody node list`".formatted(nodeName));
             }
         }
-        return new GroupRecoveryOrder(curator, caches, surveyor, lostNodes, acceptDataLoss, dryRun, changeCount)
+        return new GroupRecoveryOrder(curator, caches, surveyor, lostNodes, acceptDataLoss, confirmedRisks, dryRun, changeCount)
                 .recoverGroups(groupNames);
     }
 

@@ -1142,6 +1142,12 @@ components:
         groups: {type: array, items: {$ref: '#/components/schemas/Name'}}
         lost_nodes: {type: array, minItems: 1, items: {$ref: '#/components/schemas/Name'}}
         accept_data_loss: {type: boolean, default: false}
+        confirmed_risks:
+          description: >-
+            The message of each group, as a dry run gave it. With this key, a group that risks data loss is refused
+            unless it is listed with its present message
+          type: [object, 'null']
+          additionalProperties: {type: string}
     GroupRecoveryView:
       type: object
       properties:

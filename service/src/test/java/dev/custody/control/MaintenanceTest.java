@@ -142,9 +142,24 @@ class MaintenanceTest {
             return CompletableFuture.completedFuture(reports);
         });
 
-        assertThat(maintenance.recoverGroups(List.of(GROUP_NAME), lostNodes, false, false))
+        assertThat(maintenance.recoverGroups(List.of(GROUP_NAME), lostNodes, false, null, false))
                 .extracting(GroupRecoveryResult::outcome)
                 .containsExactly(Outcome.DONE);
+    }
+
+    @Test
+    void acceptsOnlyDataLossThatWasConfirmedForGroup() throws InterruptedException {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        createLedGroup(node);
+        Set<String> lostNodes = Set.of("n2", "n3");
+        Maintenance maintenance = createMaintenance(node);
+        String risk = maintenance.recoverGroups(List.of(GROUP_NAME), lostNodes, true, null, true).getFirst().message();
+        Function<Map<String, String>, Outcome> recoverGroup = confirmedRisks -> maintenance
+                .recoverGroups(List.of(GROUP_NAME), lostNodes, true, confirmedRisks, false).getFirst().outcome();
+
+        assertThat(recoverGroup.apply(Map.of("other", risk))).isEqualTo(Outcome.REFUSED);
+        assertThat(recoverGroup.apply(Map.of(GROUP_NAME, "a smaller risk"))).isEqualTo(Outcome.REFUSED);
+        assertThat(recoverGroup.apply(Map.of(GROUP_NAME, risk))).isEqualTo(Outcome.DONE);
     }
 
     @Test
@@ -185,7 +200,7 @@ class MaintenanceTest {
 
         assertThatThrownBy(() -> maintenance.removeNode("n3", false, false)).hasMessageContaining("keeps copies");
         maintenance.removeNode("n3", true, false);
-        maintenance.recoverGroups(List.of(GROUP_NAME), Set.of("n3"), true, false);
+        maintenance.recoverGroups(List.of(GROUP_NAME), Set.of("n3"), true, null, false);
 
         await().atMost(TestEnsemble.TIMEOUT)
                 .untilAsserted(() -> assertThat(

@@ -1,5 +1,6 @@
 package dev.custody.cli.commands;
 
+import java.util.stream.Collectors;
 import dev.custody.api.model.GroupRecoveryRequest;
 import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.cli.CommandException;
@@ -45,16 +46,19 @@ final class GroupRecoverCommand extends MaintenanceCommand {
             throw new CommandException(ExitCode.USAGE, "pass either group names or --all");
         }
         GroupRecoveryView plan =
-                client.recoverGroups(new GroupRecoveryRequest(groupNames, lostNodes, acceptDataLoss), true);
+                client.recoverGroups(new GroupRecoveryRequest(groupNames, lostNodes, acceptDataLoss, null), true);
         if (changeOptions.dryRun || plan.results().stream().noneMatch(result -> result.outcome() == Outcome.DONE)) {
             return printResults(new GroupRecoveryView(changeOptions.dryRun, plan.results()));
         }
         confirmChange(formatResults(plan), "Recover these groups in region %s?".formatted(regionName));
-        // The request covers only what was shown: no further group, and no loss of data unless one was announced.
+        // The request covers only what was shown: no further group, and in each group no other loss of data.
         GroupRecoveryRequest confirmed = new GroupRecoveryRequest(
                 plan.results().stream().map(GroupRecoveryView.Result::group).toList(),
                 lostNodes,
-                acceptDataLoss && plan.results().stream().anyMatch(GroupRecoveryView.Result::risksDataLoss));
+                acceptDataLoss,
+                plan.results().stream()
+                        .filter(result -> result.outcome() == Outcome.DONE && result.risksDataLoss())
+                        .collect(Collectors.toMap(GroupRecoveryView.Result::group, GroupRecoveryView.Result::message)));
         return printResults(client.recoverGroups(confirmed, false));
     }
 

@@ -1,5 +1,7 @@
 package dev.custody.cli.commands;
 
+import dev.custody.model.Outcome;
+import dev.custody.api.model.GroupRecoveryView;
 import static dev.custody.cli.ApiSamples.createView;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -219,6 +221,19 @@ class GroupCommandsTest {
         assertThat(cluster.runCommand("group wait --split --for split --timeout 1m")
                         .exitCode())
                 .isEqualTo(ExitCode.DONE);
+    }
+
+    @Test
+    void confirmsOnlyRisksThatRecoveryHasShown() {
+        cluster.north.setHandler("/v1/groups/recover", _ -> new GroupRecoveryView(true, List.of(
+                new GroupRecoveryView.Result("lossy", Outcome.DONE, true, "one copy"),
+                new GroupRecoveryView.Result("intact", Outcome.DONE, false, "loses nothing"),
+                new GroupRecoveryView.Result("silent", Outcome.REFUSED, true, "did not answer"))));
+
+        cluster.runCommand("group recover --all --region north --lost north-1 --accept-data-loss --yes");
+
+        assertThat(cluster.north.listRequests("/v1/groups/recover").getLast().body().path("confirmed_risks"))
+                .hasToString("{\"lossy\":\"one copy\"}");
     }
 
     @Test

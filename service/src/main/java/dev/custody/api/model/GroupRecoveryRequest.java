@@ -1,5 +1,7 @@
 package dev.custody.api.model;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
 import java.util.List;
 
 /**
@@ -8,5 +10,6 @@ import java.util.List;
  * @param groups empty for all groups
  * @param lostNodes the nodes that are dead or have lost their disks
  * @param acceptDataLoss allows a group to continue from fewer than two in-sync copies
+ * @param confirmedRisks unless null, a group may lose data only if its result's message equals the one given for it here
  */
-public record GroupRecoveryRequest(List<String> groups, List<String> lostNodes, boolean acceptDataLoss) {}
+public record GroupRecoveryRequest(List<String> groups, List<String> lostNodes, boolean acceptDataLoss, @Nullable Map<String, String> confirmedRisks) {}
