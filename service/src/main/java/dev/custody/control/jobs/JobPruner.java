@@ -1,5 +1,9 @@
 package dev.custody.control.jobs;
 
+import java.util.function.LongSupplier;
+import java.util.Optional;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.custody.control.ControllerListener;
@@ -23,18 +27,27 @@ public final class JobPruner implements ControllerListener {
 
     private final CuratorFramework curator;
     private final JobStore store;
-    private final InstantSource clock;
+    private final LongSupplier monotonicNanos;
     private final int retainedJobCount;
     private volatile boolean controlling;
 
+    /** Jobs' ages come from these, because a wall clock can be wrong. A new controller starts over, which only delays a deletion. */
+    private final Deque<Observation> observations = new ArrayDeque<>();
+
+    /** The jobs up to this transaction are known to be older than {@link #MIN_RETENTION}. */
+    private long expiredZxid;
+
+    /** Every job up to {@code zxid} existed at {@code timeNanos}. */
+    private record Observation(long timeNanos, long zxid) {}
+
     public JobPruner(CuratorFramework curator, JobStore store) {
-        this(curator, store, InstantSource.system(), DEFAULT_RETAINED_JOB_COUNT);
+        this(curator, store, System::nanoTime, DEFAULT_RETAINED_JOB_COUNT);
     }
 
-    JobPruner(CuratorFramework curator, JobStore store, InstantSource clock, int retainedJobCount) {
+    JobPruner(CuratorFramework curator, JobStore store, LongSupplier monotonicNanos, int retainedJobCount) {
         this.curator = curator;
         this.store = store;
-        this.clock = clock;
+        this.monotonicNanos = monotonicNanos;
         this.retainedJobCount = retainedJobCount;
     }
 
@@ -50,9 +63,21 @@ public final class JobPruner implements ControllerListener {
 
     /** Blocks on ZooKeeper. Throws {@link RegionException} if that does not answer, or a concurrent change wins. */
     public void runRound() {
+        if (controlling) {
+            updateExpiredZxid();
+        }
         boolean hasDeleted = true;
         while (controlling && hasDeleted) {
             hasDeleted = ZooKeeperJobStore.translateFailure(this::tryDeleteOldestJob);
+        }
+    }
+
+    private void updateExpiredZxid() {
+        Stat indexStat = ZooKeeperJobStore.translateFailure(() -> Optional.ofNullable(curator.checkExists().forPath(JobZnodes.INDEX_PATH))).orElseGet(Stat::new);
+        long nowNanos = monotonicNanos.getAsLong();
+        observations.addLast(new Observation(nowNanos, indexStat.getPzxid()));
+        while (nowNanos - observations.getFirst().timeNanos() > MIN_RETENTION.toNanos()) {
+            expiredZxid = observations.removeFirst().zxid();
         }
     }
 
@@ -65,10 +90,11 @@ public final class JobPruner implements ControllerListener {
                 JobZnodes.getIndexEntryPath(IndexRange.deriveRange(indexStat).firstNumber());
         String requestId = new String(curator.getData().forPath(indexEntryPath), UTF_8);
         String recordPath = JobZnodes.getRecordPath(requestId);
-        byte[] header = curator.getData().forPath(recordPath);
+        Stat recordStat = new Stat();
+        byte[] header = curator.getData().storingStatIn(recordStat).forPath(recordPath);
         Job job = store.findJob(requestId);
         if (job != null) {
-            if (!job.isSettled() || clock.millis() - job.definition().submitTimeMillis() < MIN_RETENTION.toMillis()) {
+            if (!job.isSettled() || recordStat.getCzxid() > expiredZxid) {
                 return false;
             }
             expireJob(job, header);

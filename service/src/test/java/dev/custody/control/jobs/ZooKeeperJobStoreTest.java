@@ -1,5 +1,6 @@
 package dev.custody.control.jobs;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,6 +40,8 @@ class ZooKeeperJobStoreTest {
     private ServerCnxnFactory connections;
     private CuratorFramework curator;
     private JobStore store;
+    private JobPruner pruner;
+    private final AtomicLong monotonicNanos = new AtomicLong();
 
     @BeforeEach
     void startZooKeeper(@TempDir Path directory) throws Exception {
@@ -48,6 +51,8 @@ class ZooKeeperJobStoreTest {
         curator = CuratorFrameworkFactory.newClient("127.0.0.1:" + connections.getLocalPort(), new RetryOneTime(10));
         curator.start();
         store = new ZooKeeperJobStore(curator);
+        pruner = new JobPruner(curator, store, monotonicNanos::get, 1);
+        pruner.startControlling();
     }
 
     @AfterEach
@@ -153,17 +158,17 @@ class ZooKeeperJobStoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the wall clock gives the age of a job", withExceptions = AssertionError.class)
     void keepsRecentJobAcrossForwardClockStep() {
-        List.of("finished", "newest").forEach(requestId -> store.createJob(createDefinition(requestId, 1)));
-        cancelJob("finished");
-        var wallClockTime = new AtomicReference<>(Instant.EPOCH.plusSeconds(1));
-        var pruner = new JobPruner(curator, store, wallClockTime::get, 1);
-        pruner.startControlling();
-        pruner.runRound();
+        // By the wall clock, every job of this class was submitted in 1970.
+        List.of("old", "finished").forEach(requestId -> {
+            pruner.runRound();
+            monotonicNanos.addAndGet(JobPruner.MIN_RETENTION.toNanos());
+            store.createJob(createDefinition(requestId, 1));
+            cancelJob(requestId);
+        });
+        store.createJob(createDefinition("newest", 1));
 
-        wallClockTime.set(Instant.EPOCH.plus(Duration.ofDays(2)));
-        pruner.runRound();
+        pruneJobs(Duration.ofSeconds(1));
 
         assertThat(store.listNewestJobs(10)).containsExactly("newest", "finished");
     }
@@ -191,9 +196,10 @@ class ZooKeeperJobStoreTest {
         store.appendEvent(store.findJob(requestId), new JobEvent.Cancel());
     }
 
-    private void pruneJobs(Duration timeSinceEpoch) {
-        var pruner = new JobPruner(curator, store, InstantSource.fixed(Instant.EPOCH.plus(timeSinceEpoch)), 1);
-        pruner.startControlling();
+    /** Runs a round before and after {@code elapsedTime}. */
+    private void pruneJobs(Duration elapsedTime) {
+        pruner.runRound();
+        monotonicNanos.addAndGet(elapsedTime.toNanos());
         pruner.runRound();
     }
 
