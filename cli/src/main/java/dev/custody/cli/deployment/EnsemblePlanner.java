@@ -22,6 +22,7 @@ import java.util.Set;
  */
 record EnsemblePlanner(DeploymentFile.Region region, List<ZooKeeperMember> previousMembers, Path regionDirectory) {
     private static final int FIRST_PORT = 7110;
+    private static final int MIN_MEMBER_COUNT = 3;
 
     List<ZooKeeperMember> planMembers() {
         return selectNodes().stream()
@@ -57,8 +58,19 @@ record EnsemblePlanner(DeploymentFile.Region region, List<ZooKeeperMember> previ
                 : selectDefaultNodes();
     }
 
-    /** Prefers storage nodes, then the rack with the fewest members, then the order of the file. */
+    /** Takes three members instead of five if only those survive the loss of any rack. */
     private List<Node> selectDefaultNodes() {
+        List<Node> nodes = selectPreferredNodes();
+        List<Node> firstNodes = nodes.subList(0, MIN_MEMBER_COUNT);
+        return hasMajorityInOneRack(nodes) && !hasMajorityInOneRack(firstNodes) ? firstNodes : nodes;
+    }
+
+    private static boolean hasMajorityInOneRack(List<Node> members) {
+        return members.stream().anyMatch(member -> countInSameRack(members, member) > members.size() / 2);
+    }
+
+    /** Prefers storage nodes, then the rack with the fewest members, then the order of the file. */
+    private List<Node> selectPreferredNodes() {
         List<Node> candidates = new ArrayList<>(region.nodes());
         int storageNodeCount =
                 (int) candidates.stream().filter(node -> !isGateway(node)).count();

@@ -105,7 +105,8 @@ class DeploymentGeneratorTest {
             # keys of the nodes x0, x1, ... that precede the example's | expected members
             rack: a                             | x0 north-2 north-3
             rack: a; settings: {storage: false} | x0 north-2 north-3
-            rack: a; rack: a                    | x0 x1 north-1 north-2 north-3
+            rack: a; rack: a                    | x0 north-2 north-3
+            rack: a; rack: b                    | x0 x1 north-1 north-2 north-3
             rack: a; rack: a; rack: a; rack: b  | x0 x1 x3 north-2 north-3
             """)
     void spreadsDefaultMembersOverRacksOfStorageNodes(String nodeKeys, String expectedMembers) throws IOException {
