@@ -119,9 +119,14 @@ record PlanReport(PlanEstimate estimate, List<Choice> choices) {
                     Formats.formatEnum(status.state()) + ", epoch " + status.epoch(),
                     Formats.formatDivergence(status.divergedBytes(), status.divergedDataBytes()),
                     formatTime(status.lastWriteTimeMillis()),
-                    Integer.toString(status.runningServers().size())));
+                    formatServerCount(status)));
         }
         return cells;
+    }
+
+    private static String formatServerCount(GroupView.Status status) {
+        int unknownCount = SplitGroup.listUnknownServers(status).size();
+        return status.runningServers().size() + (unknownCount == 0 ? "" : " + %d unknown".formatted(unknownCount));
     }
 
     private static String formatSurvivor(Choice choice) {

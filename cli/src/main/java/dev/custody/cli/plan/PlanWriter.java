@@ -1,5 +1,6 @@
 package dev.custody.cli.plan;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -73,7 +74,8 @@ public final class PlanWriter {
         cells.put(prefix + "last_write", formatTime(status.lastWriteTimeMillis()));
         cells.put(
                 prefix + "running_servers",
-                status.runningServers().stream().map(NameCells::formatName).collect(joining(" ")));
+                Stream.concat(status.runningServers().stream(), SplitGroup.listUnknownServers(status).stream().map(name -> name + "?"))
+ .map(NameCells::formatName).collect(joining(" ")));
     }
 
     private void addCost(Map<String, String> cells, SplitGroup group, String survivor) {

@@ -1,5 +1,6 @@
 package dev.custody.cli.plan;
 
+import dev.custody.model.ServerCondition;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.GroupList;
@@ -76,5 +77,14 @@ public record SplitGroup(String name, SortedMap<String, GroupView.Status> region
         SortedMap<String, PlannedCustody.Side> sides = new TreeMap<>();
         regions.forEach((region, status) -> sides.put(region, new PlannedCustody.Side(status.state(), status.epoch())));
         return sides;
+    }
+
+    /** Lists the managed servers that may be running, but whose hosts have not said so. */
+    public static List<String> listUnknownServers(GroupView.Status status) {
+        return status.serversNotRunning().stream()
+                .filter(server -> server.state() == ServerCondition.State.UNKNOWN || server.mayStillStart())
+                .map(ServerCondition::name)
+                .filter(name -> !status.runningServers().contains(name))
+                .toList();
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.cli.commands;
 
+import dev.custody.model.ServerCondition;
 import static dev.custody.cli.ApiSamples.createJob;
 import static dev.custody.cli.ApiSamples.createResult;
 import static dev.custody.cli.ApiSamples.createView;
@@ -65,6 +66,19 @@ final class PlanCommandsTest {
         assertThat(plan.requiredAt("/totals/south/takeover_count").asInt()).isZero();
         assertThat(plan.required("estimated_seconds").asDouble()).isEqualTo(4096 / 1024.0);
         assertThat(result.stderr()).contains("left out, because not split: d");
+    }
+
+    @Test
+    void showsServerOfSilentHostAsUnknown() throws IOException {
+        var server = new ServerCondition("db", "north-1", ServerCondition.State.UNKNOWN, "the host does not answer");
+        cluster.setGroups(
+                List.of(replaceStatusField(createSplit("a", 1), "servers_not_running", List.of(server))),
+                List.of(createSplit("a", 2)));
+
+        FakeCluster.Result result = cluster.runCommand("resync plan --all --keep south --output", file);
+
+        assertThat(result.stdout()).contains("0 + 1 unknown", "north stops 1 managed server");
+        assertThat(Files.readString(file)).contains(",db?,");
     }
 
     @Test
