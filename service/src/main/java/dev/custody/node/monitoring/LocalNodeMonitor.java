@@ -59,6 +59,7 @@ public final class LocalNodeMonitor implements NodeMonitor {
         return started
                 && !stopping
                 && node.region().isConnected()
+                && !node.instruments().hasStalledShard()
                 && !node.instruments().hasIsolatedShard()
                 && !node.instruments().hasHungDisk();
     }

@@ -17,6 +17,8 @@ import java.util.function.BooleanSupplier;
 
 /** The measurements that are taken on the shards' event loops. Thread-safe. */
 public final class ShardInstruments {
+    private static final Duration MAX_READY_LOOP_DELAY = Duration.ofSeconds(10);
+
     private final List<LoopProbe> probes = new CopyOnWriteArrayList<>();
     private final List<IsolationDetector> isolationDetectors = new CopyOnWriteArrayList<>();
     private final List<BooleanSupplier> hungDiskDetectors = new CopyOnWriteArrayList<>();
@@ -28,6 +30,11 @@ public final class ShardInstruments {
     /** Call it on {@code loop} after the shard's recovery, which blocks the loop for as long as it takes. */
     public void probeLoop(EventLoop loop) {
         probes.add(new LoopProbe(loop));
+    }
+
+    /** Requests for a stalled shard's groups get no answer through this node, although they do through the others. */
+    boolean hasStalledShard() {
+        return findMaxLoopDelay().compareTo(MAX_READY_LOOP_DELAY) >= 0;
     }
 
     public void addIsolationDetector(IsolationDetector detector) {
