@@ -79,7 +79,7 @@ public final class ApiClient {
         this.endpoints = new EndpointPool(
                 regionName,
                 endpointUrls.stream().map(url -> new NodeEndpoint(url, access)).toList(),
-                pairingCheck);
+                pairingCheck, commandDeadline);
     }
 
     public String getRegionName() {

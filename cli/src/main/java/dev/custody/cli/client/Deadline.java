@@ -27,6 +27,10 @@ public final class Deadline {
         return getElapsed().compareTo(timeout) >= 0;
     }
 
+    boolean hasExpiredFor(Duration duration) {
+        return getElapsed().minus(duration).compareTo(timeout) >= 0;
+    }
+
     /** Returns a deadline that starts now, and expires after {@code duration} or with this one. */
     public Deadline limitTo(Duration duration) {
         return new Deadline(limitDuration(duration));

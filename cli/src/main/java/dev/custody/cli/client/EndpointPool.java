@@ -35,12 +35,17 @@ final class EndpointPool {
     private static final Duration PROBE_STAGGER = Duration.ofMillis(200);
     private static final Duration LIVENESS_INTERVAL = Duration.ofSeconds(1);
 
+    /** Lets a command that has timed out read the state that it prints. Selecting groups can take 10 s. */
+    private static final Duration TIMEOUT_GRACE = Duration.ofSeconds(15);
+
     private final String regionName;
     private final List<NodeEndpoint> endpoints;
     private final PairingCheck pairingCheck;
+    private final Deadline commandDeadline;
     private volatile @Nullable NodeEndpoint currentEndpoint;
 
-    EndpointPool(String regionName, List<NodeEndpoint> endpoints, PairingCheck pairingCheck) {
+    EndpointPool(String regionName, List<NodeEndpoint> endpoints, PairingCheck pairingCheck, Deadline commandDeadline) {
+        this.commandDeadline = commandDeadline;
         this.pairingCheck = pairingCheck;
         this.regionName = regionName;
         this.endpoints = endpoints;
@@ -177,13 +182,16 @@ final class EndpointPool {
         pairingCheck.checkNode(endpoint, view);
     }
 
-    /** A slow response is awaited for as long as the node answers probes, so no timeout has to suit every request. */
+    /** A slow response is awaited while the node answers probes and the command has time, so no timeout has to suit every request. */
     private <T> T runWhileAlive(NodeEndpoint endpoint, Exchange<T> exchange) throws IOException {
         Future<T> response = BackgroundTasks.EXECUTOR.submit(() -> exchange.runExchange(endpoint));
         while (true) {
             try {
                 return response.get(LIVENESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
             } catch (TimeoutException exception) {
+                if (commandDeadline.hasExpiredFor(TIMEOUT_GRACE)) {
+                    throw new IncompleteException("timeout: %s has not answered the last request".formatted(endpoint));
+                }
                 if (endpoint.probeHealth() == Health.DOWN && !response.isDone()) {
                     throw new IOException("the node stopped responding", exception);
                 }

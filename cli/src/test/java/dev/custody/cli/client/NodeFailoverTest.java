@@ -1,5 +1,8 @@
 package dev.custody.cli.client;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import static dev.custody.cli.ApiSamples.REQUEST_ID;
 import static dev.custody.cli.ApiSamples.createJob;
 import static dev.custody.cli.ApiSamples.createResult;
@@ -62,6 +65,21 @@ class NodeFailoverTest {
 
         assertThat(listSubmittedAttempts(firstNode)).containsExactly(1);
         assertThat(listSubmittedAttempts(secondNode)).containsExactly(1);
+    }
+
+    @Test
+    void abandonsCallThatOutlastsCommandTimeout() {
+        var response = new CompletableFuture<Object>().completeOnTimeout(INTERRUPTED_JOB, 30, TimeUnit.SECONDS);
+        firstNode.setHandler("/v1/jobs/" + REQUEST_ID, _ -> response.join());
+        var expiredClient = new ApiClient(
+                "north",
+                List.of(firstNode.getUrl()),
+                new RegionAccess(FakeNode.TOKEN, null, null, null),
+                new Deadline(Duration.ofMinutes(-1)),
+                new PairingCheck());
+
+        assertThatThrownBy(() -> expiredClient.findJob(REQUEST_ID)).isInstanceOf(IncompleteException.class);
+        response.complete(INTERRUPTED_JOB);
     }
 
     @Test
