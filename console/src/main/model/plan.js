@@ -67,6 +67,13 @@ export function countUnsentBytes(side) {
   return side.peer_branch?.remaining_bytes ?? side.diverged_data_bytes;
 }
 
+/** Counts the managed servers that may be running, but whose hosts have not said so. @param {Status} side */
+export function countUnknownServers(side) {
+  return side.servers_not_running.filter(
+    ({ name, state }) => ['unknown', 'pending'].includes(state) && !side.running_servers.includes(name),
+  ).length;
+}
+
 /**
  * Returns the totals for each region that survives in at least one group.
  * @param {Decision[]} decisions @param {Fleet['polls']} polls
@@ -83,7 +90,7 @@ export function sumCosts(decisions, polls) {
       losingRegion: findLosingRegion(kept[0].row),
       groupCount: kept.length,
       takeoverCount: kept.filter(({ row }) => needsTakeover(row)).length,
-      stoppedServerCount: sumBy(kept, ({ loser }) => loser.running_servers.length),
+      stoppedServerCount: sumBy(kept, ({ loser }) => loser.running_servers.length + countUnknownServers(loser)),
       backupBytes: sumBy(kept, ({ loser }) => loser.diverged_data_bytes),
       transferBytes,
       linkBytesPerSecond: data?.link_bytes_per_second ?? null,

@@ -1,7 +1,7 @@
 import { h } from 'preact';
 import { createCustodyColumn, GROUP_COLUMNS } from '../components/group-columns.js';
 import { formatBytes, formatShortTime } from '../model/format.js';
-import { canChooseSurvivor, countUnsentBytes, needsTakeover } from '../model/plan.js';
+import { canChooseSurvivor, countUnknownServers, countUnsentBytes, needsTakeover } from '../model/plan.js';
 
 /** @import { GroupColumn } from '../components/group-columns.js' */
 /** @import { Choices } from '../model/choices.js' */
@@ -74,6 +74,11 @@ function listSideColumns(region) {
       title: 'Servers',
       layout: 'numeric',
       getValue: (group) => group.sides.get(region)?.running_servers.length,
+      renderCell: (group) => {
+        const side = group.sides.get(region);
+        const unknownCount = side ? countUnknownServers(side) : 0;
+        return `${side?.running_servers.length ?? '?'}${unknownCount ? ` + ${unknownCount} unknown` : ''}`;
+      },
     },
   ];
 }

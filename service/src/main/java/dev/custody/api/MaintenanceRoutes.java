@@ -92,7 +92,12 @@ final class MaintenanceRoutes {
         return new GroupRecoveryView(
                 dryRun,
                 restrictToCall(call)
-                        .recoverGroups(groupNames, Set.copyOf(request.lostNodes()), request.acceptDataLoss(), request.confirmedRisks(), dryRun)
+                        .recoverGroups(
+                                groupNames,
+                                Set.copyOf(request.lostNodes()),
+                                request.acceptDataLoss(),
+                                request.confirmedRisks(),
+                                dryRun)
                         .stream()
                         .map(result -> new GroupRecoveryView.Result(
                                 result.group(), result.outcome(), result.risksDataLoss(), result.message()))

@@ -64,7 +64,9 @@ record GroupRecoveryOrder(
                         && accepted.risksDataLoss()
                         && confirmedRisks != null
                         && !accepted.message().equals(confirmedRisks.get(attempt.groupName()))
-                ? new Plan.Refused("the risk has changed since it was confirmed; repeat the command to confirm this one: " + accepted.message())
+                ? new Plan.Refused(
+                        "the risk has changed since it was confirmed; repeat the command to confirm this one: "
+                                + accepted.message())
                 : plan;
     }
 

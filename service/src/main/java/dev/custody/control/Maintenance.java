@@ -1,9 +1,9 @@
 package dev.custody.control;
 
-import java.util.Map;
 import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,11 @@ public interface Maintenance {
      * @param confirmedRisks unless null, restricts {@code acceptDataLoss} to these groups, each with this message
      */
     List<GroupRecoveryResult> recoverGroups(
-            List<String> groupNames, Set<String> lostNodes, boolean acceptDataLoss, @Nullable Map<String, String> confirmedRisks, boolean dryRun);
+            List<String> groupNames,
+            Set<String> lostNodes,
+            boolean acceptDataLoss,
+            @Nullable Map<String, String> confirmedRisks,
+            boolean dryRun);
 
     /**
      * Lets ZooKeeper form a quorum from the members that answer. It needs no quorum, but this node must be a member.

@@ -1,6 +1,5 @@
 package dev.custody.control;
 
-import java.util.Map;
 import static dev.custody.control.RegionException.createRefusal;
 
 import dev.custody.control.ensemble.EmbeddedMember;
@@ -14,6 +13,7 @@ import dev.custody.model.Placement;
 import dev.custody.replication.GroupRecovery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -113,7 +113,11 @@ record ZooKeeperMaintenance(
 
     @Override
     public List<GroupRecoveryResult> recoverGroups(
-            List<String> groupNames, Set<String> lostNodes, boolean acceptDataLoss, @Nullable Map<String, String> confirmedRisks, boolean dryRun) {
+            List<String> groupNames,
+            Set<String> lostNodes,
+            boolean acceptDataLoss,
+            @Nullable Map<String, String> confirmedRisks,
+            boolean dryRun) {
         caches.synchronizeAll();
         for (String nodeName : lostNodes) {
             if (!caches.nodes().getValues().containsKey(nodeName)
@@ -122,7 +126,8 @@ record ZooKeeperMaintenance(
                 throw createRefusal("node %s is not known in this region; see `custody node list`".formatted(nodeName));
             }
         }
-        return new GroupRecoveryOrder(curator, caches, surveyor, lostNodes, acceptDataLoss, confirmedRisks, dryRun, changeCount)
+        return new GroupRecoveryOrder(
+                        curator, caches, surveyor, lostNodes, acceptDataLoss, confirmedRisks, dryRun, changeCount)
                 .recoverGroups(groupNames);
     }
 

@@ -153,9 +153,14 @@ class MaintenanceTest {
         createLedGroup(node);
         Set<String> lostNodes = Set.of("n2", "n3");
         Maintenance maintenance = createMaintenance(node);
-        String risk = maintenance.recoverGroups(List.of(GROUP_NAME), lostNodes, true, null, true).getFirst().message();
+        String risk = maintenance
+                .recoverGroups(List.of(GROUP_NAME), lostNodes, true, null, true)
+                .getFirst()
+                .message();
         Function<Map<String, String>, Outcome> recoverGroup = confirmedRisks -> maintenance
-                .recoverGroups(List.of(GROUP_NAME), lostNodes, true, confirmedRisks, false).getFirst().outcome();
+                .recoverGroups(List.of(GROUP_NAME), lostNodes, true, confirmedRisks, false)
+                .getFirst()
+                .outcome();
 
         assertThat(recoverGroup.apply(Map.of("other", risk))).isEqualTo(Outcome.REFUSED);
         assertThat(recoverGroup.apply(Map.of(GROUP_NAME, "a smaller risk"))).isEqualTo(Outcome.REFUSED);

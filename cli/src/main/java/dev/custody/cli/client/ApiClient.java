@@ -79,7 +79,8 @@ public final class ApiClient {
         this.endpoints = new EndpointPool(
                 regionName,
                 endpointUrls.stream().map(url -> new NodeEndpoint(url, access)).toList(),
-                pairingCheck, commandDeadline);
+                pairingCheck,
+                commandDeadline);
     }
 
     public String getRegionName() {

@@ -1,6 +1,5 @@
 package dev.custody.cli.commands;
 
-import java.util.stream.Collectors;
 import dev.custody.api.model.GroupRecoveryRequest;
 import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.cli.CommandException;
@@ -12,6 +11,7 @@ import dev.custody.cli.client.MaintenanceClient;
 import dev.custody.model.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -69,7 +69,8 @@ public record PlanEstimate(Map<String, Long> linkBytesPerSecondByRegion) {
         return new Cost(
                 1,
                 row.needsTakeover() ? 1 : 0,
-                loser.runningServers().size() + SplitGroup.listUnknownServers(loser).size(),
+                loser.runningServers().size()
+                        + SplitGroup.listUnknownServers(loser).size(),
                 loser.divergedDataBytes(),
                 kept.divergedDataBytes(),
                 remainingBytes,

@@ -1,6 +1,5 @@
 package dev.custody.cli.plan;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,8 +74,11 @@ public final class PlanWriter {
         cells.put(prefix + "last_write", formatTime(status.lastWriteTimeMillis()));
         cells.put(
                 prefix + "running_servers",
-                Stream.concat(status.runningServers().stream(), SplitGroup.listUnknownServers(status).stream().map(name -> name + "?"))
- .map(NameCells::formatName).collect(joining(" ")));
+                Stream.concat(
+                                status.runningServers().stream(),
+                                SplitGroup.listUnknownServers(status).stream().map(name -> name + "?"))
+                        .map(NameCells::formatName)
+                        .collect(joining(" ")));
     }
 
     private void addCost(Map<String, String> cells, SplitGroup group, String survivor) {

@@ -1,6 +1,5 @@
 package dev.custody.cli.plan;
 
-import dev.custody.model.ServerCondition;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.GroupList;
@@ -10,6 +9,7 @@ import dev.custody.api.model.PlanRow;
 import dev.custody.cli.client.ClusterClient.GroupListing;
 import dev.custody.model.PlannedCustody;
 import dev.custody.model.Protection;
+import dev.custody.model.ServerCondition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,5 @@
 package dev.custody.cli.client;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import static dev.custody.cli.ApiSamples.REQUEST_ID;
 import static dev.custody.cli.ApiSamples.createJob;
 import static dev.custody.cli.ApiSamples.createResult;
@@ -19,7 +16,10 @@ import dev.custody.cli.FakeNode;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,5 @@
 package dev.custody.cli.commands;
 
-import dev.custody.model.Outcome;
-import dev.custody.api.model.GroupRecoveryView;
 import static dev.custody.cli.ApiSamples.createView;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,7 @@ import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ApplyResult.Change;
 import dev.custody.api.model.ApplyResult.GroupChange;
 import dev.custody.api.model.GroupList;
+import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.PinnedSnapshot;
 import dev.custody.api.model.RangeDigest;
@@ -17,6 +16,7 @@ import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
 import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
+import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import java.io.IOException;
@@ -225,14 +225,22 @@ class GroupCommandsTest {
 
     @Test
     void confirmsOnlyRisksThatRecoveryHasShown() {
-        cluster.north.setHandler("/v1/groups/recover", _ -> new GroupRecoveryView(true, List.of(
-                new GroupRecoveryView.Result("lossy", Outcome.DONE, true, "one copy"),
-                new GroupRecoveryView.Result("intact", Outcome.DONE, false, "loses nothing"),
-                new GroupRecoveryView.Result("silent", Outcome.REFUSED, true, "did not answer"))));
+        cluster.north.setHandler(
+                "/v1/groups/recover",
+                _ -> new GroupRecoveryView(
+                        true,
+                        List.of(
+                                new GroupRecoveryView.Result("lossy", Outcome.DONE, true, "one copy"),
+                                new GroupRecoveryView.Result("intact", Outcome.DONE, false, "loses nothing"),
+                                new GroupRecoveryView.Result("silent", Outcome.REFUSED, true, "did not answer"))));
 
         cluster.runCommand("group recover --all --region north --lost north-1 --accept-data-loss --yes");
 
-        assertThat(cluster.north.listRequests("/v1/groups/recover").getLast().body().path("confirmed_risks"))
+        assertThat(cluster.north
+                        .listRequests("/v1/groups/recover")
+                        .getLast()
+                        .body()
+                        .path("confirmed_risks"))
                 .hasToString("{\"lossy\":\"one copy\"}");
     }
 

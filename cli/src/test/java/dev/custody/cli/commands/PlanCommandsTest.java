@@ -1,6 +1,5 @@
 package dev.custody.cli.commands;
 
-import dev.custody.model.ServerCondition;
 import static dev.custody.cli.ApiSamples.createJob;
 import static dev.custody.cli.ApiSamples.createResult;
 import static dev.custody.cli.ApiSamples.createView;
@@ -19,6 +18,7 @@ import dev.custody.cli.ExitCode;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
+import dev.custody.model.ServerCondition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 class StalledShardIT {
     @RegisterExtension
-    final TestCluster cluster = new TestCluster(ClusterOptions.DEFAULT.withNodeJvmOptions(FileFailpointHandler.JVM_OPTIONS));
+    final TestCluster cluster =
+            new TestCluster(ClusterOptions.DEFAULT.withNodeJvmOptions(FileFailpointHandler.JVM_OPTIONS));
 
     private final Scenario scenario = new Scenario(cluster);
 
@@ -24,12 +25,18 @@ class StalledShardIT {
         URI url = cluster.getLocalCluster().readState().getNode(nodeName).apiUrl();
 
         try (var hold = new FailpointHold(
-                cluster.getLocalCluster(), List.of(nodeName), Failpoint.BEFORE_LOG_APPEND, FileFailpointHandler.ANY_SUBJECT, 0)) {
+                cluster.getLocalCluster(),
+                List.of(nodeName),
+                Failpoint.BEFORE_LOG_APPEND,
+                FileFailpointHandler.ANY_SUBJECT,
+                0)) {
             group.appendWrites("north", 1, 4096);
             hold.waitForHit();
-            Scenario.waitUntilAsserted(() -> assertThat(scenario.createNodeApi(nodeName).isReady(url)).isFalse());
+            Scenario.waitUntilAsserted(() ->
+                    assertThat(scenario.createNodeApi(nodeName).isReady(url)).isFalse());
         }
 
-        Scenario.waitUntilAsserted(() -> assertThat(scenario.createNodeApi(nodeName).isReady(url)).isTrue());
+        Scenario.waitUntilAsserted(
+                () -> assertThat(scenario.createNodeApi(nodeName).isReady(url)).isTrue());
     }
 }

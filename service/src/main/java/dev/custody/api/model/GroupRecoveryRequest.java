@@ -1,8 +1,8 @@
 package dev.custody.api.model;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code POST /v1/groups/recover}.
@@ -12,4 +12,8 @@ import java.util.List;
  * @param acceptDataLoss allows a group to continue from fewer than two in-sync copies
  * @param confirmedRisks unless null, a group may lose data only if its result's message equals the one given for it here
  */
-public record GroupRecoveryRequest(List<String> groups, List<String> lostNodes, boolean acceptDataLoss, @Nullable Map<String, String> confirmedRisks) {}
+public record GroupRecoveryRequest(
+        List<String> groups,
+        List<String> lostNodes,
+        boolean acceptDataLoss,
+        @Nullable Map<String, String> confirmedRisks) {}

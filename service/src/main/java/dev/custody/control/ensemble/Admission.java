@@ -79,7 +79,10 @@ sealed interface Admission {
                     ? new Bootstrap(newest)
                     : new Wait(
                             "no member has a usable database, although %s hold the region's data; each member's log names the cause, and zookeeper/previous has the database that it set aside"
-                                    .formatted(groupByRegion(reports).values().iterator().next()));
+                                    .formatted(groupByRegion(reports)
+                                            .values()
+                                            .iterator()
+                                            .next()));
         }
         return new Wait(
                 "only %d of %d members have data, which may lack commits; run `custody region recover --region %s`"

@@ -1,9 +1,5 @@
 package dev.custody.control.jobs;
 
-import java.util.function.LongSupplier;
-import java.util.Optional;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.custody.control.ControllerListener;
@@ -11,7 +7,10 @@ import dev.custody.control.RegionException;
 import dev.custody.control.jobs.JobZnodes.DefinitionHeader;
 import dev.custody.control.jobs.JobZnodes.IndexRange;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.TransactionOp;
 import org.apache.zookeeper.data.Stat;
@@ -73,7 +72,9 @@ public final class JobPruner implements ControllerListener {
     }
 
     private void updateExpiredZxid() {
-        Stat indexStat = ZooKeeperJobStore.translateFailure(() -> Optional.ofNullable(curator.checkExists().forPath(JobZnodes.INDEX_PATH))).orElseGet(Stat::new);
+        Stat indexStat = ZooKeeperJobStore.translateFailure(
+                        () -> Optional.ofNullable(curator.checkExists().forPath(JobZnodes.INDEX_PATH)))
+                .orElseGet(Stat::new);
         long nowNanos = monotonicNanos.getAsLong();
         observations.addLast(new Observation(nowNanos, indexStat.getPzxid()));
         while (nowNanos - observations.getFirst().timeNanos() > MIN_RETENTION.toNanos()) {

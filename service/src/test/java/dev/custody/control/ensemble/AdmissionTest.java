@@ -73,7 +73,9 @@ class AdmissionTest {
                 case "s" -> reports.add(new MemberReport(ensemble, name, Phase.SERVING, null, null, null, 0));
                 case "e" ->
                     reports.add(new MemberReport(ensemble, name, Phase.ELECTING, new History(1, 9), null, null, 0));
-                case "N" -> reports.add(new MemberReport(ensemble, name, Phase.ELECTING, History.NONE, null, null, PROTOCOL_VERSION));
+                case "N" ->
+                    reports.add(new MemberReport(
+                            ensemble, name, Phase.ELECTING, History.NONE, null, null, PROTOCOL_VERSION));
                 case "F" ->
                     reports.add(new MemberReport(
                             ensemble, name, Phase.ELECTING, new History(7, 9), null, new UUID(0, 2), PROTOCOL_VERSION));
