@@ -4,7 +4,7 @@ import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.lab.check.faults.FaultSchedule;
-import dev.custody.lab.check.faults.NodeIsolation;
+import dev.custody.lab.check.faults.NetworkPartition;
 import dev.custody.lab.check.faults.RpoAudits;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.HistoryFile;
@@ -42,7 +42,7 @@ final class CheckCommand {
                             split = ",",
                             defaultValue = "kill,pause,wipe,rollback,region_kill",
                             description =
-                                    "Node faults, each injected once per mention. Default: ${DEFAULT-VALUE}. Also: isolate.")
+                                    "Node faults, each injected once per mention. Default: ${DEFAULT-VALUE}. Also: isolate, pair_cut, unlink, slow_disk.")
                     List<FaultKind> faults,
             @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
                     int nodeCount,
@@ -60,8 +60,8 @@ final class CheckCommand {
         if (auditsRpo && workload.usesAllOperations) {
             throw new IllegalArgumentException("--audit-rpo has no random operator, so it excludes --operations");
         }
-        if (faults.contains(FaultKind.ISOLATE)) {
-            NodeIsolation.checkNamespace();
+        if (faults.stream().anyMatch(FaultKind::isPartition)) {
+            NetworkPartition.checkNamespace();
         }
         HistoryFile history = workload.createHistory(true);
         long rateFactor = workload.diskBytes

@@ -96,9 +96,7 @@ public final class FaultSchedule {
                 : LocalCluster.REGIONS.stream()
                         .map(region -> chooseElement(cluster.listNodes(region)))
                         .toList();
-        // A killed node may return before its absence is noticed. The other faults outlast the failure detector.
-        boolean keepsRunning = kind == FaultKind.PAUSE || kind == FaultKind.ISOLATE;
-        Duration duration = Duration.ofMillis(random.nextInt(keepsRunning ? 8000 : 0, 12_000));
+        Duration duration = chooseDuration(kind);
         if (kind == FaultKind.ROLLBACK) {
             ParallelTasks.runForEach(nodes, nodes.size(), nodeFaults::saveDataDirectory);
             awaitRepair();
@@ -119,6 +117,16 @@ public final class FaultSchedule {
                     listGroups(groups, Protection.RESYNCING)));
         }
         awaitRepair();
+    }
+
+    /** A killed node may return before its absence is noticed. A partial fault also outlasts the timeouts that end enforcement. */
+    private Duration chooseDuration(FaultKind kind) {
+        return Duration.ofMillis(
+                switch (kind) {
+                    case PAUSE, ISOLATE -> random.nextInt(8000, 12_000);
+                    case PAIR_CUT, UNLINK, SLOW_DISK -> random.nextInt(25_000, 35_000);
+                    case KILL, WIPE, ROLLBACK, REGION_KILL, LINK_CUT -> random.nextInt(0, 12_000);
+                });
     }
 
     private void awaitRepair() throws IOException {

@@ -13,6 +13,8 @@ import java.util.List;
 
 /** Applies one fault to nodes of a local cluster, and brings them back. */
 final class NodeFaults {
+    private static final Duration SYNC_DELAY = Duration.ofSeconds(3);
+
     private final LocalCluster cluster;
 
     NodeFaults(LocalCluster cluster) {
@@ -35,9 +37,14 @@ final class NodeFaults {
     }
 
     void injectFault(FaultKind kind, List<LocalNode> nodes, Duration duration) throws IOException {
-        if (kind == FaultKind.ISOLATE) {
-            ParallelTasks.runForEach(
-                    nodes, nodes.size(), node -> new NodeIsolation(cluster, node).isolateNode(duration));
+        if (kind.isPartition()) {
+            var partition = new NetworkPartition(cluster);
+            nodes.forEach(node -> partition.addCuts(node, listUnreachableNodes(kind, node)));
+            partition.dropTraffic(duration);
+            return;
+        }
+        if (kind == FaultKind.SLOW_DISK) {
+            ParallelTasks.runForEach(nodes, nodes.size(), node -> delaySyncs(node, duration));
             return;
         }
         if (kind == FaultKind.PAUSE) {
@@ -61,6 +68,39 @@ final class NodeFaults {
         // Only the chosen nodes are started, so that one which exited by itself is noticed.
         for (LocalNode node : nodes) {
             cluster.startNode(node.name());
+        }
+    }
+
+    private List<LocalNode> listUnreachableNodes(FaultKind kind, LocalNode node) {
+        if (kind == FaultKind.UNLINK) {
+            return cluster.listNodes(LocalCluster.getPeerRegion(node.region()));
+        }
+        List<LocalNode> regionNodes = cluster.listNodes(node.region());
+        return kind == FaultKind.ISOLATE
+                ? regionNodes
+                : List.of(regionNodes.get((regionNodes.indexOf(node) + 1) % regionNodes.size()));
+    }
+
+    private static void delaySyncs(LocalNode node, Duration duration) throws IOException {
+        Process tracer = new ProcessBuilder(
+                        "strace",
+                        "--follow-forks",
+                        "--quiet=all",
+                        "--output=/dev/null",
+                        "--trace=fsync,fdatasync",
+                        "--inject=fsync,fdatasync:delay_exit=%dms".formatted(SYNC_DELAY.toMillis()),
+                        "--attach=" + node.pid())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        try {
+            Polling.sleepFor(duration);
+            if (!tracer.isAlive()) {
+                throw new IOException("strace of node=%s ended early with exitCode=%d"
+                        .formatted(node.name(), tracer.exitValue()));
+            }
+        } finally {
+            tracer.destroy();
+            tracer.onExit().join();
         }
     }
 

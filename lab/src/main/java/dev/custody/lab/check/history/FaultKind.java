@@ -12,7 +12,21 @@ public enum FaultKind {
     ROLLBACK,
     /** One node is cut off from its region, but not from clients or the peer region. */
     ISOLATE,
+    /** One node is cut off from the next node of its region, and from nothing else. */
+    PAIR_CUT,
+    /** One node is cut off from the peer region, and from nothing else. */
+    UNLINK,
+    /** Each sync of one node is delayed. */
+    SLOW_DISK,
     /** SIGKILL of all the nodes of a region. */
     REGION_KILL,
-    LINK_CUT
+    LINK_CUT;
+
+    public boolean isPartition() {
+        return this == ISOLATE || this == PAIR_CUT || this == UNLINK;
+    }
+
+    public boolean keepsProcessRunning() {
+        return this == PAUSE || this == SLOW_DISK || isPartition();
+    }
 }

@@ -4,7 +4,6 @@ import dev.custody.lab.check.history.Event.AttachedRestore;
 import dev.custody.lab.check.history.Event.ConnectionFailure;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.Event.JobAnswer;
-import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.Interval;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,7 +35,7 @@ final class ConnectionCheck {
     /** A fault of the gateway may have ended the attachment, unless the node kept running. */
     static void checkAttachedRestores(GroupRecord record, List<Fault> faults) {
         List<Fault> kills = faults.stream()
-                .filter(fault -> fault.kind() != FaultKind.PAUSE && fault.kind() != FaultKind.ISOLATE)
+                .filter(fault -> !fault.kind().keepsProcessRunning())
                 .toList();
         record.listEvents(AttachedRestore.class).stream()
                 .filter(restore -> restore.restored() && !hasFault(kills, restore.gateway(), restore.time()))

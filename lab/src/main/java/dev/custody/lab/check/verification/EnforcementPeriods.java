@@ -65,7 +65,7 @@ final class EnforcementPeriods {
     }
 
     private static boolean mayEndEnforcement(JobAnswer answer) {
-        return GroupRecord.isFencing(answer)
+        return GroupRecord.isStandDown(answer)
                 || answer.action() == JobAction.TAKEOVER
                 || answer.action() == JobAction.PAUSE_MIRROR;
     }
