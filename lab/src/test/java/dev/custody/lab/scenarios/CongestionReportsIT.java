@@ -20,8 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.assertj.core.groups.Tuple;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reports 9, 10 and 12 of docs/field-reports.md: a resync on a link that is too slow. */
 class CongestionReportsIT {
@@ -37,12 +38,14 @@ class CongestionReportsIT {
 
     private final Scenario scenario = new Scenario(cluster);
 
-    @Test
-    void finishesResyncUnderWritesAndReportsOrSlowsWritersThatOutrunLink() throws IOException {
-        scenario.disableSplitMirroring();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void finishesResyncUnderWritesAndReportsOrSlowsWritersThatOutrunLink(boolean splitMirroring) throws IOException {
+        scenario.setSplitMirroring(splitMirroring);
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         scenario.takeOver(SOUTH, List.of(group));
         applyPolicy(GroupSpec.RpoPolicy.REPORT);
+        scenario.slowPeerBranches();
         group.appendWrites(SOUTH, 8, MIB);
         scenario.limitLink(LINK_BYTES_PER_SECOND);
 
@@ -64,9 +67,10 @@ class CongestionReportsIT {
         scenario.assertConverged(SOUTH, List.of(group));
     }
 
-    @Test
-    void resyncTrafficCausesNoFailoverAndLeavesHealthyGroupsProtected() throws IOException {
-        scenario.disableSplitMirroring();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void resyncTrafficCausesNoFailoverAndLeavesHealthyGroupsProtected(boolean splitMirroring) throws IOException {
+        scenario.setSplitMirroring(splitMirroring);
         List<GroupModel> splitGroups = scenario.createGroups(Scenario.formatNames("split", 600));
         List<GroupModel> healthyGroups = scenario.createGroups(Scenario.formatNames("healthy", 12));
         List<String> splitNames = Scenario.listNames(splitGroups);
@@ -74,6 +78,7 @@ class CongestionReportsIT {
         // The healthy groups send in the direction that the resync fills.
         scenario.takeOver(SOUTH, splitGroups);
         scenario.raiseEpochs(NORTH, splitNames);
+        scenario.slowPeerBranches();
         Scenario.runForEach(splitGroups, group -> group.appendWrites(NORTH, 2, 48 * KIB * BACKLOG_SECONDS / 14));
         scenario.limitLink(2L * LINK_BYTES_PER_SECOND);
         List<Tuple> initialTerms = scenario.listTermsAfterHandovers();
@@ -97,12 +102,14 @@ class CongestionReportsIT {
                 Stream.concat(splitGroups.stream(), healthyGroups.stream()).toList());
     }
 
-    @Test
-    void reportsNoProtectionAndNoShorterLagUntilPeerHoldsNewEpoch() throws IOException {
-        scenario.disableSplitMirroring();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reportsNoProtectionAndNoShorterLagUntilPeerHoldsNewEpoch(boolean splitMirroring) throws IOException {
+        scenario.setSplitMirroring(splitMirroring);
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         scenario.takeOver(SOUTH, List.of(group));
         assertThat(scenario.readStatus(SOUTH, GROUP_NAME).protection()).isNotEqualTo(Protection.PROTECTED);
+        scenario.slowPeerBranches();
         group.appendWrites(SOUTH, 1, 1_000);
         long firstAcknowledgedNanos = System.nanoTime();
         group.appendWrites(SOUTH, 24, MIB);
@@ -153,7 +160,7 @@ class CongestionReportsIT {
                         null,
                         null,
                         null,
-                        false)));
+                        scenario.usesSplitMirroring())));
     }
 
     private static WriteLoad startLoad(GroupModel group, int linkPercent) {

@@ -63,6 +63,15 @@ class CrashedResyncIT {
     }
 
     private record KillPoint(ResyncStep step, Victim victim) {
+        /** A complete peer branch leaves the reverse delta without data to stage, but it is still committed. */
+        List<Boolean> listSplitMirroringSettings() {
+            return switch (step) {
+                case BEFORE_STAGING, AFTER_STAGING -> List.of(false);
+                case BEFORE_DELTA_COMMIT, AFTER_DELTA_COMMIT -> List.of(false, true);
+                default -> List.of(true);
+            };
+        }
+
         /** Returns whether the kill destroys the only copy of the command, or the term that it names. */
         boolean isAttemptLost() {
             return switch (step) {
@@ -103,11 +112,12 @@ class CrashedResyncIT {
                 .forEach(index -> models.add(queuedGroups.get(index)));
 
         for (KillPoint killPoint : listKillPoints()) {
-            System.out.println("starting " + killPoint);
-            // A peer branch would leave the reverse delta without data to stage.
-            splitGroups(killPoint.step().isBefore(ResyncStep.BEFORE_STAGING));
-            assertEarlierRequestsDoNotAct();
-            crashAndFinishResync(killPoint);
+            for (boolean splitMirroring : killPoint.listSplitMirroringSettings()) {
+                System.out.printf("starting %s with splitMirroring=%b%n", killPoint, splitMirroring);
+                splitGroups(splitMirroring);
+                assertEarlierRequestsDoNotAct();
+                crashAndFinishResync(killPoint);
+            }
         }
 
         splitGroups(true);

@@ -91,9 +91,7 @@ class FlappingLinkIT {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void keepsEveryWriteThroughRacingTakeovers(boolean splitMirroring) throws IOException {
-        if (!splitMirroring) {
-            scenario.disableSplitMirroring();
-        }
+        scenario.setSplitMirroring(splitMirroring);
         groups = scenario.createGroups(groupNames);
         Scenario.runForEach(groups, group -> group.appendWrites(NORTH, WriteHistory.DISK_COUNT, BASE_BYTES_PER_DISK));
         scenario.waitUntilMirrored(NORTH, groupNames);

@@ -268,6 +268,7 @@ final class GroupModel {
                 if (!clientsByDiskIndex.containsKey(write.diskIndex())) {
                     clientsByDiskIndex.put(write.diskIndex(), connectDisk(region, name, write.diskIndex()));
                 }
+                history.recordTransmission(write);
                 clientsByDiskIndex.get(write.diskIndex()).write(write.offset(), write.generateData());
                 history.acknowledgeWrite();
             } catch (IOException failure) {

@@ -11,8 +11,9 @@ import dev.custody.cli.ExitCode;
 import dev.custody.lab.harness.TestCluster;
 import java.io.IOException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two resyncs compete for a slow link. Only their order and byte counts are asserted. */
 class ResyncPriorityIT {
@@ -23,12 +24,14 @@ class ResyncPriorityIT {
 
     private final Scenario scenario = new Scenario(cluster);
 
-    @Test
-    void followsPriorityGivenAtSubmissionAndChangedLater() throws IOException {
-        scenario.disableSplitMirroring();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void followsPriorityGivenAtSubmissionAndChangedLater(boolean splitMirroring) throws IOException {
+        scenario.setSplitMirroring(splitMirroring);
         List<GroupModel> groups = scenario.createGroups(List.of("large", "small"));
         scenario.takeOver(SOUTH, groups);
         scenario.raiseEpochs(SOUTH, Scenario.listNames(groups));
+        scenario.slowPeerBranches();
         groups.get(0).appendWrites(SOUTH, 30, MIB);
         groups.get(1).appendWrites(SOUTH, 24, MIB);
         scenario.limitLink(MIB);

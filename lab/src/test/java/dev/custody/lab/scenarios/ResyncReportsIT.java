@@ -30,6 +30,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reports 6, 7, 8, 11 and 14 of docs/field-reports.md. */
 class ResyncReportsIT {
@@ -48,14 +50,16 @@ class ResyncReportsIT {
 
     private final Scenario scenario = new Scenario(cluster);
 
-    @Test
-    void repeatedRequestsDoNotRestartResync() throws IOException {
-        scenario.disableSplitMirroring();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void repeatedRequestsDoNotRestartResync(boolean splitMirroring) throws IOException {
+        scenario.setSplitMirroring(splitMirroring);
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
+        scenario.slowPeerBranches();
+        long initialBytes = scenario.readSentBytes(SOUTH);
         splitGroup(group);
         long loserEpoch = scenario.readStatus(NORTH, GROUP_NAME).epoch();
         scenario.limitLink(SLOW_LINK_BYTES_PER_SECOND);
-        long initialBytes = scenario.readSentBytes(SOUTH);
         JobRequest request = scenario.createRequest(JobAction.RESYNC, GROUP_NAMES, false);
         JobView job = scenario.runJob(NORTH, request);
         assertThat(job.results()).extracting(JobView.Result::outcome).containsExactly(Outcome.DONE);
@@ -70,11 +74,13 @@ class ResyncReportsIT {
         scenario.assertConverged(SOUTH, List.of(group));
     }
 
-    @Test
-    void servesForkOrRefusesWhenSourceIsLostMidResync() throws IOException {
-        scenario.disableSplitMirroring();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void servesForkOrRefusesWhenSourceIsLostMidResync(boolean splitMirroring) throws IOException {
+        scenario.setSplitMirroring(splitMirroring);
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         List<Write> forkWrites = group.getHistory(NORTH).listWrites();
+        scenario.slowPeerBranches();
         splitGroup(group);
         resyncUntilStep(group, ResyncStep.AFTER_STAGING, () -> {
             scenario.getLink().cutLink();
@@ -87,9 +93,10 @@ class ResyncReportsIT {
         group.assertBackups(NORTH);
     }
 
-    @Test
-    void convergesQuietlyWhenFinalAcknowledgementIsLost() throws IOException {
-        scenario.disableSplitMirroring();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void convergesQuietlyWhenFinalAcknowledgementIsLost(boolean splitMirroring) throws IOException {
+        scenario.setSplitMirroring(splitMirroring);
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         splitGroup(group);
         resyncUntilStep(
@@ -163,21 +170,23 @@ class ResyncReportsIT {
         scenario.waitUntilMirrored(SOUTH, groupNames);
     }
 
-    @Test
-    void keepsForkAndOlderBackupsThroughLongSplitAndSlowResync() throws IOException {
-        scenario.disableSplitMirroring();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsForkAndOlderBackupsThroughLongSplitAndSlowResync(boolean splitMirroring) throws IOException {
+        scenario.setSplitMirroring(splitMirroring);
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         scenario.takeOver(SOUTH, List.of(group));
         group.appendWrites(SOUTH, 4, 100_000);
         scenario.standDown(SOUTH, List.of(group));
         scenario.waitUntilMirrored(NORTH, GROUP_NAMES);
 
+        scenario.slowPeerBranches();
+        long initialBytes = scenario.readSentBytes(SOUTH);
         splitGroup(group);
         // Nothing expires by age; what drops old data is a checkpoint, which this much log starts at once.
         group.appendWrites(NORTH, Math.toIntExact(StorageOptions.DEFAULT.checkpointBytes() / MIB), MIB);
         scenario.restartRegions(REGIONS);
         scenario.limitLink(SLOW_LINK_BYTES_PER_SECOND);
-        long initialBytes = scenario.readSentBytes(SOUTH);
         scenario.standDown(NORTH, List.of(group));
         scenario.waitForSentBytes(SOUTH, initialBytes + DELTA_BYTES / 2);
         scenario.restartRegions(REGIONS);

@@ -69,9 +69,20 @@ final class Scenario {
         this.cluster = cluster;
     }
 
-    /** The groups that are created afterwards leave all of the survivor's data for the resync to send. */
-    void disableSplitMirroring() {
-        splitMirroring = false;
+    /** Applies to the groups that are created afterwards. Without it, a resync has all of the survivor's data to send. */
+    void setSplitMirroring(boolean enabled) {
+        splitMirroring = enabled;
+    }
+
+    boolean usesSplitMirroring() {
+        return splitMirroring;
+    }
+
+    /** Call it before a survivor's writes, so that its peer branch leaves most of them for the resync to send. */
+    void slowPeerBranches() throws IOException {
+        if (splitMirroring) {
+            limitLink(100 * KIB);
+        }
     }
 
     LocalCluster getLocalCluster() {

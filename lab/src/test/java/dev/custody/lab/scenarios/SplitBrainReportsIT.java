@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reports 1 to 5 of docs/field-reports.md. */
 class SplitBrainReportsIT {
@@ -78,11 +80,13 @@ class SplitBrainReportsIT {
         scenario.assertConverged(SOUTH, List.of(group));
     }
 
-    @Test
-    void refusesFailbackDuringResyncAndNeverLeavesBothRegionsStandby() throws IOException {
-        scenario.disableSplitMirroring();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesFailbackDuringResyncAndNeverLeavesBothRegionsStandby(boolean splitMirroring) throws IOException {
+        scenario.setSplitMirroring(splitMirroring);
         GroupModel group = scenario.createMirroredGroup(GROUP_NAME);
         takeOverAndWrite(group, SOUTH);
+        scenario.slowPeerBranches();
         group.appendWrites(SOUTH, 16, MIB);
         scenario.limitLink(100 * KIB);
         scenario.standDown(NORTH, List.of(group));

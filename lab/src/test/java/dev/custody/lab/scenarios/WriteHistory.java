@@ -41,6 +41,8 @@ final class WriteHistory {
     /** All writes but the last, which may be in flight or have an unknown outcome. */
     private int acknowledgedCount;
 
+    private Write lastSentWrite;
+
     WriteHistory(List<Write> acknowledgedWrites) {
         writes = new ArrayList<>(acknowledgedWrites);
         acknowledgedCount = writes.size();
@@ -53,10 +55,16 @@ final class WriteHistory {
                     ? 0
                     : writes.get(writes.size() - DISK_COUNT).getEndOffset();
             writes.add(new Write(writes.size() % DISK_COUNT, offset, length, seed));
-        } else {
-            repeatedWrites.add(writes.getLast());
         }
         return writes.getLast();
+    }
+
+    /** Call it once there is a connection for {@code write}. */
+    synchronized void recordTransmission(Write write) {
+        if (write.equals(lastSentWrite)) {
+            repeatedWrites.add(write);
+        }
+        lastSentWrite = write;
     }
 
     /**

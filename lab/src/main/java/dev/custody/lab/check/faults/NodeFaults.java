@@ -95,8 +95,8 @@ final class NodeFaults {
         try {
             Polling.sleepFor(duration);
             if (!tracer.isAlive()) {
-                throw new IOException("strace of node=%s ended early with exitCode=%d"
-                        .formatted(node.name(), tracer.exitValue()));
+                throw new IOException(
+                        "strace of node=%s ended early with exitCode=%d".formatted(node.name(), tracer.exitValue()));
             }
         } finally {
             tracer.destroy();

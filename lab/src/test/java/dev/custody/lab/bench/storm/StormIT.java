@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StormIT {
     @Test
@@ -84,8 +85,9 @@ class StormIT {
         assertThat(score.required("north_to_south_bytes").asLong()).isBetween(32L << 20, 40L << 20);
     }
 
-    @Test
-    void killsANodeThatHasDataToTransfer() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void killsANodeThatHasDataToTransfer(boolean splitMirroring) throws IOException {
         // The link needs 7 s for the divergence, so the resync outlasts the delay.
         JsonNode score = CommandOutput.runCustody(
                         "bench",
@@ -96,7 +98,7 @@ class StormIT {
                         "--loser-bytes=1MiB",
                         "--link-rate=40mbit",
                         "--kill-after=2s",
-                        "--no-split-mirroring",
+                        "--no-split-mirroring=" + !splitMirroring,
                         "--timeout=5m",
                         "--json")
                 .assertSuccess()
