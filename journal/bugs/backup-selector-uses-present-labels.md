@@ -9,8 +9,12 @@ Found by an independent, model-run test of backups. `--selector env=test` erased
 simpler, but erases the backups of a group that was relabelled from `test` to `prod`. A deletion leaves a backup whose copies do not both match, or whose group's
 labels match in only one region. The other commands then do not exit with 0.
 
-**Cost and limits.** A selector reads every group's backups. A name that was reused before 0.3.0 has no record: a deletion's backup, and one that is
-older than a creation in its region's history, then use their own spec. With `--region`, only that region's labels count.
+A name that was reused before 0.3.0 has no record, so the region's history decides. A first version took every later creation for a reuse, also that of a twin,
+and an independent, model-run test erased a relabelled twin's last copy with it. A creation now counts as a twin's if it is the region's first event after
+the backup's epoch, and precedes the seal. After a reuse, the backup's own spec estimates the labels, and a deletion never relies on that estimate.
 
-**Tests.** `BackupLifecycleTest.recordsLabelsOfDeletedGroupInBothRegions`, `BackupRoutesTest.selectsBackupOf*`,
+**Cost and limits.** A selector reads every group's backups. With `--region`, only that region's labels count. A region that was standby through both a
+deletion and a reuse before 0.3.0 has no trace of them, and matches the present labels.
+
+**Tests.** `BackupLifecycleTest.recordsLabelsOfDeletedGroupInBothRegions`, `BackupRoutesTest.selects*` and `deletesNoBackupOfReusedNameBySelector`,
 `BackupChangeCommandsTest.doesNotTrustLabelsThatStandbyHasNotReceived`.

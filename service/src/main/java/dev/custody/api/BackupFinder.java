@@ -11,6 +11,7 @@ import dev.custody.control.Region;
 import dev.custody.control.jobs.JobDefinition;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.model.Backup;
+import dev.custody.model.JobAction;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +24,14 @@ import java.util.stream.Stream;
 /** Resolves selections to the backups that this region stores. */
 record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
     BackupList listBackups(List<GroupFinder.FoundGroup> groups, Predicate<BackupView> filter, Duration timeout) {
+        return listBackups(groups, filter, timeout, true);
+    }
+
+    private BackupList listBackups(
+            List<GroupFinder.FoundGroup> groups,
+            Predicate<BackupView> filter,
+            Duration timeout,
+            boolean estimatesLabels) {
         Map<String, GroupReply.Detail> details = calls.readDetails(
                 groups.stream()
                         .filter(group ->
@@ -37,8 +46,9 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
         List<BackupView> backups = groupNames.stream()
                 .map(details::get)
                 .filter(Objects::nonNull)
-                .flatMap(detail -> describeBackups(calls.joinAllPages(detail), region.getName()).stream()
-                        .sorted(Comparator.comparingLong(BackupView::epoch)))
+                .flatMap(detail ->
+                        describeBackups(calls.joinAllPages(detail), region.getName(), estimatesLabels).stream()
+                                .sorted(Comparator.comparingLong(BackupView::epoch)))
                 .filter(filter)
                 .toList();
         return new BackupList(
@@ -51,7 +61,7 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
      * Returns a job's row for each selected backup, and a failed one for each group that did not answer and each match that is
      * not confirmed. There may be none, because a client sends one selection to both regions. The empty job then keeps a retry from acting on later backups.
      */
-    List<JobDefinition.Group> resolveJobRows(BackupSelection selection) {
+    List<JobDefinition.Group> resolveJobRows(JobAction action, BackupSelection selection) {
         Set<String> confirmedIds = selection.confirmedIds();
         List<GroupFinder.FoundGroup> groups = finder.selectBackupOwnersForJob(omitSelector(selection.selectGroups()));
         Map<String, GroupFinder.FoundGroup> groupsByName =
@@ -60,7 +70,8 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
                 groups,
                 backup ->
                         selection.matchesBackup(backup) || (confirmedIds != null && confirmedIds.contains(backup.id())),
-                GroupCalls.COMMAND_TIMEOUT);
+                GroupCalls.COMMAND_TIMEOUT,
+                action != JobAction.DELETE_BACKUP);
         return Stream.concat(
                         list.backups().stream()
                                 .map(backup -> confirmedIds != null && !confirmedIds.contains(backup.id())
@@ -82,22 +93,29 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
 
     /** {@code detail} must have all its pages. */
     static List<BackupView> describeBackups(GroupReply.Detail detail, String regionName) {
+        return describeBackups(detail, regionName, true);
+    }
+
+    /** Unless {@code estimatesLabels}, no selector matches a backup whose group's last labels were not recorded. */
+    private static List<BackupView> describeBackups(
+            GroupReply.Detail detail, String regionName, boolean estimatesLabels) {
         return detail.backups().stream()
-                .map(backup -> BackupView.describeBackup(backup, regionName, findGroupLabels(backup, detail)))
+                .map(backup -> BackupView.describeBackup(
+                        backup, regionName, findGroupLabels(backup, detail, regionName, estimatesLabels)))
                 .toList();
     }
 
-    private static Map<String, String> findGroupLabels(Backup backup, GroupReply.Detail detail) {
+    private static Map<String, String> findGroupLabels(
+            Backup backup, GroupReply.Detail detail, String regionName, boolean estimatesLabels) {
         if (backup.deletedGroup() != null) {
             return backup.deletedGroup().labels();
         }
         // Releases before 0.3.0 recorded no labels at a deletion.
-        boolean isOfEarlierGroup = backup.cause() == Backup.Cause.DELETE_GROUP
-                || (backup.changeList() == null
-                        && detail.history().stream()
-                                .anyMatch(event -> event.action().equals("create") && event.epoch() > backup.epoch()));
-        if (isOfEarlierGroup) {
+        if (backup.cause() == Backup.Cause.DELETE_GROUP) {
             return backup.spec().labels();
+        }
+        if (isNameReused(backup, detail, regionName)) {
+            return estimatesLabels ? backup.spec().labels() : Map.of();
         }
         if (detail.spec() != null) {
             return detail.spec().labels();
@@ -108,6 +126,22 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
                 .orElseThrow()
                 .spec()
                 .labels();
+    }
+
+    /** Returns whether this region's history shows that the backup's group was deleted, and its name created again. */
+    private static boolean isNameReused(Backup backup, GroupReply.Detail detail, String regionName) {
+        List<GroupReply.HistoryEvent> laterEvents = detail.history().stream()
+                .filter(event -> event.epoch() > backup.epoch())
+                .toList();
+        // A first event can be the creation of a twin, the other side of the split that the backup has lost.
+        boolean mayStartWithTwin = !laterEvents.isEmpty()
+                && (laterEvents.getFirst().timeMillis() <= backup.sealTimeMillis()
+                        || (backup.changeList() != null && !backup.region().equals(regionName)));
+        return laterEvents.stream()
+                .skip(mayStartWithTwin ? 1 : 0)
+                .anyMatch(event -> event.action().equals("create")
+                        || (event.action().equals("delete_group")
+                                && !detail.status().deleted()));
     }
 
     private static JobDefinition.Group createRow(BackupView backup, GroupReply.Status status) {

@@ -153,7 +153,7 @@ final class JobRoutes {
 
     private List<JobDefinition.Group> resolveGroups(JobRequest request) {
         if (request.backups() != null) {
-            return backups.resolveJobRows(request.backups());
+            return backups.resolveJobRows(request.action(), request.backups());
         }
         List<PlanRow> plan = request.plan();
         if (plan == null) {

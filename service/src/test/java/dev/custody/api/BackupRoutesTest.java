@@ -26,13 +26,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupRoutesTest {
     private static final String BACKUP_ID = "orders.v2.e1-0000002a";
@@ -154,9 +154,6 @@ class BackupRoutesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an earlier release's label does not say whether its group was deleted or had a twin",
-            withExceptions = AssertionError.class)
     void selectsEarlierReleasesBackupOfTwinByThePresentLabels() {
         checkSelectionOfRelabelledTwin(group.backups.getFirst().withChangeList(null));
     }
@@ -177,6 +174,20 @@ class BackupRoutesTest {
 
         assertThat(countSelectedBackups("orders.v2")).containsOnly(0);
         assertThat(countSelectedBackups("relabelled")).containsOnly(1);
+    }
+
+    /** The group was deleted before 0.3.0, so its last labels are unknown. */
+    @ParameterizedTest
+    @ValueSource(strings = {"create", "takeover create", "takeover delete_group"})
+    void deletesNoBackupOfReusedNameBySelector(String laterActions) {
+        long timeMillis = group.backups.getFirst().sealTimeMillis() + 1;
+        group.history = Stream.of(laterActions.split(" "))
+                .map(action -> new GroupReply.HistoryEvent(action, 2, timeMillis, "", ""))
+                .toList();
+        String request = BULK_JOB.formatted("delete_backup", "{'selector': {'id': 'orders.v2'}}");
+
+        assertThat(api.post("/v1/jobs", request, JobView.class).results()).isEmpty();
+        assertThat(countSelectedBackups("orders.v2")).containsOnly(1);
     }
 
     @Test
