@@ -2,6 +2,7 @@
 
 - **Found by** an independent, model-run test of that fix: the superseded side was restored, and rose above the other's epoch.
 - **Cause.** `backup restore --in-place` checked custody only before its prompt.
-- **Fix.** It checks again after the answer, and requires the same region.
-- **Limit.** A takeover in the other region after that second check, as during the copy of the backup, is not noticed.
-- **Test.** `BackupChangeCommandsTest.restoresNothingThatIsTakenOverAfterItsFirstCheck`.
+- **Fix.** It checks again after the answer and after the backup's copy, and requires the same region and epoch, which the job carries too. The region
+  refuses the restore if it learns of a takeover before it logs it. A first version checked once more, and compared only the region.
+- **Limit.** During a cut, a region cannot learn of a takeover while its servers stop. Both sides keep their data. The command checks after the job, warns and exits with 1.
+- **Tests.** `BackupChangeCommandsTest.restoresNothing*` and `reportsTakeoverThatOverlapsItsJob`, `BackupRetentionTest.refusesRestoreThatPeerTakesOverWhileServersStop`.

@@ -11,6 +11,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -45,12 +46,15 @@ abstract class BackupJobCommand extends JobCommand {
 
     /** A repeated request goes where it went before, even if the backup has been deleted or copied since. */
     final ApiClient chooseRegion(ClusterClient cluster, Supplier<ApiClient> chooseForNewRequest) {
+        return findRegionOfRequest(cluster).orElseGet(chooseForNewRequest);
+    }
+
+    final Optional<ApiClient> findRegionOfRequest(ClusterClient cluster) {
         return listRegions(
                         cluster,
                         region -> region.findJob(changeOptions.getRequestId()).isPresent())
                 .stream()
-                .findFirst()
-                .orElseGet(chooseForNewRequest);
+                .findFirst();
     }
 
     /** Returns the regions that answer, and for which {@code query} is true. */

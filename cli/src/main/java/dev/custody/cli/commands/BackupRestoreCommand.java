@@ -1,29 +1,22 @@
 package dev.custody.cli.commands;
 
 import dev.custody.api.model.BackupView;
-import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupSelection;
-import dev.custody.api.model.GroupView;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.JobRunner;
-import dev.custody.cli.client.RegionResponses;
-import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.LostRange;
 import dev.custody.model.RefusalReason;
 import java.nio.charset.StandardCharsets;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -99,28 +92,53 @@ final class BackupRestoreCommand extends BackupJobCommand {
                 GroupSelection.selectNames(List.of(getGroupName())),
                 force,
                 JobTarget.selectBackup(backupId));
-        ApiClient region = chooseRegion(candidates, () -> findActiveRegion(candidates));
-        boolean isNewRequest = region.findJob(order.requestId()).isEmpty();
+        Optional<ApiClient> earlierRegion = findRegionOfRequest(candidates);
+        if (earlierRegion.isPresent()) {
+            confirmRestore(earlierRegion.get());
+            return runRestore(earlierRegion.get(), order);
+        }
+        RestoreSide side = RestoreSide.chooseSide(candidates, getGroupName());
+        ApiClient region =
+                side.regionName() == null ? findBestHolder(candidates) : cluster.getRegion(side.regionName());
         Optional<BackupView> localCopy = region.findBackup(backupId);
-        if (isNewRequest && candidates.listRegions().size() > 1) {
+        if (candidates.listRegions().size() > 1) {
             localCopy.ifPresent(copy -> checkNoBetterCopy(cluster, copy));
         }
+        confirmRestore(region);
+        side.checkUnchanged(candidates);
+        IntSupplier restore = () -> restoreSide(candidates, side, region, order);
+        return localCopy.isPresent()
+                ? restore.getAsInt()
+                : reportErrors(
+                        List.of(region),
+                        order,
+                        () -> copyAndRestore(findBestHolder(cluster), region, order, () -> {
+                            side.checkUnchanged(candidates);
+                            return restore.getAsInt();
+                        }));
+    }
+
+    private void confirmRestore(ApiClient region) {
         confirmChange("Stop the servers of %s in %s, and replace its disks with backup %s?"
                 .formatted(getGroupName(), region.getRegionName(), backupId));
-        // Custody can move while the prompt waits.
-        if (isNewRequest && !findActiveRegion(candidates).getRegionName().equals(region.getRegionName())) {
-            throw new CommandException(
-                    ExitCode.REFUSED,
-                    "nothing was changed: %s is no longer active in %s. Next: repeat this command"
-                            .formatted(getGroupName(), region.getRegionName()));
+    }
+
+    /** While the link is down, the region cannot learn of a takeover that overlaps the job, but this command can. */
+    private int restoreSide(ClusterClient candidates, RestoreSide side, ApiClient region, JobRunner.Order order) {
+        int exitCode = runRestore(region, side.restrictOrder(order));
+        boolean hasRestored = !order.dryRun() && (exitCode == ExitCode.DONE || exitCode == ExitCode.ERROR);
+        if (hasRestored && side.hasPeerTakenOver(candidates)) {
+            String peerName = candidates.getPeerOf(region.getRegionName()).getRegionName();
+            output.printWarning(
+                    "%1$s took %2$s over during the restore, and may now have the lower epoch. Next: custody group show %2$s; to keep that side, custody takeover %2$s --region %1$s before the resync"
+                            .formatted(peerName, getGroupName()));
+            return ExitCode.ERROR;
         }
-        return isNewRequest && localCopy.isEmpty()
-                ? reportErrors(List.of(region), order, () -> copyAndRestore(findBestHolder(cluster), region, order))
-                : runRestore(region, order);
+        return exitCode;
     }
 
     /** The restore is checked first, so that its refusal leaves no copy behind. */
-    private int copyAndRestore(ApiClient holder, ApiClient region, JobRunner.Order order) {
+    private int copyAndRestore(ApiClient holder, ApiClient region, JobRunner.Order order, IntSupplier restore) {
         JobView preview = new JobRunner(region, getDeadline(), output::printWarning)
                 .submitJob(new JobRunner.Order(
                         order.requestId(),
@@ -139,7 +157,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
             return printReport(copy);
         }
         if (!order.dryRun()) {
-            return runRestore(region, order);
+            return restore.getAsInt();
         }
         printReport(preview);
         return reportLosses(holder.findBackup(backupId));
@@ -201,52 +219,5 @@ final class BackupRestoreCommand extends BackupJobCommand {
                 changeOptions.dryRun,
                 JobTarget.selectBackupForRestore(backupId, requestId));
         return runner.awaitJob(runner.submitJob(order), JobReport.createProgressListener(output));
-    }
-
-    /** Without one, a region that stores the backup gets the job, and says why it refuses. */
-    private ApiClient findActiveRegion(ClusterClient cluster) {
-        RegionResponses<GroupList> lists = cluster.queryGroups(GroupSelection.selectNames(List.of(getGroupName())))
-                .source();
-        Map<String, GroupView.Status> statuses = new LinkedHashMap<>();
-        lists.responses()
-                .forEach((regionName, list) -> list.groups().stream()
-                        .map(GroupView::status)
-                        .filter(Objects::nonNull)
-                        .forEach(status -> statuses.put(regionName, status)));
-        Optional<Map.Entry<String, GroupView.Status>> active = statuses.entrySet().stream()
-                .filter(side -> side.getValue().state() == CustodyState.ACTIVE)
-                .min(Comparator.comparingLong(side -> side.getValue().epoch()));
-        if (active.isEmpty()) {
-            return findBestHolder(cluster);
-        }
-        String regionName = active.get().getKey();
-        if (cluster.listRegions().size() > 1) {
-            String peerName = cluster.getPeerOf(regionName).getRegionName();
-            checkNotSuperseded(regionName, active.get().getValue(), peerName, statuses.get(peerName));
-        }
-        return cluster.getRegion(regionName);
-    }
-
-    /** A restore raises the epoch, which would make a superseded side the survivor of the next resync. */
-    private void checkNotSuperseded(
-            String regionName, GroupView.Status status, String peerName, GroupView.@Nullable Status peerStatus) {
-        GroupView.Peer lastKnownPeer = status.peer();
-        if (peerStatus != null && peerStatus.epoch() > status.epoch()) {
-            throw new CommandException(
-                    ExitCode.REFUSED,
-                    "nothing was changed: %s is active in %s at epoch %d, and %s has taken it over at epoch %d. Next: resync it, or choose the side to restore with --region"
-                            .formatted(getGroupName(), regionName, status.epoch(), peerName, peerStatus.epoch()));
-        }
-        // A side that has taken over from a silent peer is the one that the operator has chosen.
-        boolean hasNewestKnownCustody = lastKnownPeer != null
-                && lastKnownPeer.epoch() < status.epoch()
-                && (status.splitBrainRisk() || lastKnownPeer.state() != CustodyState.STANDBY);
-        boolean isPeerHeard = lastKnownPeer != null && lastKnownPeer.reachable();
-        if (peerStatus == null && !hasNewestKnownCustody && !isPeerHeard) {
-            throw new CommandException(
-                    ExitCode.INCOMPLETE,
-                    "nothing was changed: %s did not answer, and may have taken %s over. Next: repeat this command once it answers, or with --region %s"
-                            .formatted(peerName, getGroupName(), regionName));
-        }
     }
 }

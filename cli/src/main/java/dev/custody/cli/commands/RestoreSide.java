@@ -1,0 +1,101 @@
+package dev.custody.cli.commands;
+
+import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.GroupView;
+import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.JobRunner;
+import dev.custody.model.CustodyState;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The custody that a restore in place acts on. It can move during the prompt, the backup's copy and the job.
+ *
+ * @param regionName null if no region is active; one that stores the backup then gets the job, and says why it refuses
+ */
+record RestoreSide(String groupName, @Nullable String regionName, long epoch) {
+    /** Throws if the active side may have been superseded. */
+    static RestoreSide chooseSide(ClusterClient cluster, String groupName) {
+        Map<String, GroupView.Status> statuses = readStatuses(cluster, groupName);
+        Optional<Map.Entry<String, GroupView.Status>> active = statuses.entrySet().stream()
+                .filter(side -> side.getValue().state() == CustodyState.ACTIVE)
+                .min(Comparator.comparingLong(side -> side.getValue().epoch()));
+        if (active.isEmpty()) {
+            return new RestoreSide(groupName, null, 0);
+        }
+        String regionName = active.get().getKey();
+        if (cluster.listRegions().size() > 1) {
+            String peerName = cluster.getPeerOf(regionName).getRegionName();
+            checkNotSuperseded(groupName, regionName, active.get().getValue(), peerName, statuses.get(peerName));
+        }
+        return new RestoreSide(groupName, regionName, active.get().getValue().epoch());
+    }
+
+    void checkUnchanged(ClusterClient cluster) {
+        if (!equals(chooseSide(cluster, groupName))) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    "nothing was restored: the custody of %1$s changed after it was checked. Next: custody group show %1$s, and repeat this command"
+                            .formatted(groupName));
+        }
+    }
+
+    /** Returns {@code order}, which the region refuses at any other epoch. */
+    JobRunner.Order restrictOrder(JobRunner.Order order) {
+        return regionName == null ? order : order.withConfirmedGroups(Map.of(regionName, Map.of(groupName, epoch)));
+    }
+
+    boolean hasPeerTakenOver(ClusterClient cluster) {
+        return regionName != null
+                && readStatuses(cluster, groupName).entrySet().stream()
+                        .anyMatch(side -> !side.getKey().equals(regionName)
+                                && side.getValue().state() != CustodyState.STANDBY
+                                && side.getValue().epoch() > epoch);
+    }
+
+    private static Map<String, GroupView.Status> readStatuses(ClusterClient cluster, String groupName) {
+        Map<String, GroupView.Status> statuses = new LinkedHashMap<>();
+        cluster.queryGroups(GroupSelection.selectNames(List.of(groupName)))
+                .source()
+                .responses()
+                .forEach((regionName, list) -> list.groups().stream()
+                        .map(GroupView::status)
+                        .filter(Objects::nonNull)
+                        .forEach(status -> statuses.put(regionName, status)));
+        return statuses;
+    }
+
+    /** A restore raises the epoch, which would make a superseded side the survivor of the next resync. */
+    private static void checkNotSuperseded(
+            String groupName,
+            String regionName,
+            GroupView.Status status,
+            String peerName,
+            GroupView.@Nullable Status peerStatus) {
+        GroupView.Peer lastKnownPeer = status.peer();
+        if (peerStatus != null && peerStatus.epoch() > status.epoch()) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    "nothing was changed: %s is active in %s at epoch %d, and %s has taken it over at epoch %d. Next: resync it, or choose the side to restore with --region"
+                            .formatted(groupName, regionName, status.epoch(), peerName, peerStatus.epoch()));
+        }
+        // A side that has taken over from a silent peer is the one that the operator has chosen.
+        boolean hasNewestKnownCustody = lastKnownPeer != null
+                && lastKnownPeer.epoch() < status.epoch()
+                && (status.splitBrainRisk() || lastKnownPeer.state() != CustodyState.STANDBY);
+        boolean isPeerHeard = lastKnownPeer != null && lastKnownPeer.reachable();
+        if (peerStatus == null && !hasNewestKnownCustody && !isPeerHeard) {
+            throw new CommandException(
+                    ExitCode.INCOMPLETE,
+                    "nothing was changed: %s did not answer, and may have taken %s over. Next: repeat this command once it answers, or with --region %s"
+                            .formatted(peerName, groupName, regionName));
+        }
+    }
+}
