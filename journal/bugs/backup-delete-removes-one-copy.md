@@ -10,7 +10,10 @@ dialog, one region deleted its copy and the other did not.
 
 A first version refused a restore that already had a pin, for the moment in which a refused deletion was still announced.
 
-**Cost and limits.** With a region lost, deletion needs `--region`, and the console's bulk actions are refused. While the link is down only the dry runs check,
-so a hold in the milliseconds after them keeps one copy, with exit code 3. Requiring the link would prevent freeing space during a cut.
+It also deleted without the peer's answer, so that a cut did not prevent freeing space. A hold just after the dry runs then kept only one copy, which a
+reading of the code found. A deletion of all copies is now refused without that answer.
 
-**Tests.** `BackupCopiesTest.deletesBothCopiesOrNoneDuringConcurrentHold`, `BackupChangeCommandsTest.deletesNothing*`, `bulk-backups.test.js`.
+**Cost and limits.** With a region lost or the link down, deletion needs `--region`, and the console's bulk deletion is refused. A cut or a crash between the two
+regions' deletions leaves one copy until the command is repeated.
+
+**Tests.** `BackupCopiesTest.deletesBothCopiesOrNoneDuringConcurrentHold` and `deletesNoCopyWhilePeerCannotReportItsHold`, `BackupChangeCommandsTest.deletesNothing*`, `bulk-backups.test.js`.

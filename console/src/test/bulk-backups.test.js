@@ -87,7 +87,7 @@ testPage('deletes nothing after a copy is held under the dialog during a cut', '
   await cluster.runLocalCommand('link', 'cut');
   await cluster.runCommand('backup', 'hold', backupId, '--region=north');
   await submitAction(page, 'Delete');
-  await waitForText(page.getByRole('dialog'), 'Nothing is deleted while only one copy');
+  await waitForText(page.getByRole('dialog'), 'did not answer, and may hold a copy');
   assert.deepEqual(await listBackups(), ['billing north', 'billing south held', 'idle north held', 'idle south']);
 });
 

@@ -64,7 +64,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         start_servers: false,
         require_peer_copy: proposal.requiresPeerCopy ?? false,
         purge: false,
-        all_copies: deletesAllCopies,
+        all_copies: 'backups' in proposal && proposal.action !== 'copy_backup',
         restore_request_id: null,
         backup_in_peer: false,
       },

@@ -29,6 +29,8 @@ final class JobRequests {
     private static final int MAX_ATTEMPT = 1_000_000;
     private static final Set<JobAction> BULK_BACKUP_ACTIONS =
             Set.of(JobAction.HOLD_BACKUP, JobAction.UNHOLD_BACKUP, JobAction.COPY_BACKUP, JobAction.DELETE_BACKUP);
+    private static final Set<JobAction> ALL_COPIES_ACTIONS =
+            Set.of(JobAction.HOLD_BACKUP, JobAction.UNHOLD_BACKUP, JobAction.DELETE_BACKUP);
 
     private JobRequests() {}
 
@@ -150,9 +152,9 @@ final class JobRequests {
         if (target.requirePeerCopy() && action != JobAction.DELETE_BACKUP) {
             throw ApiException.createInvalidRequest("target.require_peer_copy applies only to action delete_backup");
         }
-        if (target.allCopies() && (action != JobAction.DELETE_BACKUP || target.requirePeerCopy())) {
+        if (target.allCopies() && (!ALL_COPIES_ACTIONS.contains(action) || target.requirePeerCopy())) {
             throw ApiException.createInvalidRequest(
-                    "target.all_copies applies only to action delete_backup, without target.require_peer_copy");
+                    "target.all_copies applies only to actions hold_backup, unhold_backup and delete_backup, without target.require_peer_copy");
         }
         if (target.restoreRequestId() != null) {
             if (action != JobAction.COPY_BACKUP || backupId == null) {

@@ -2,6 +2,7 @@ package dev.custody.mirror;
 
 import dev.custody.model.Stored;
 import dev.custody.model.Wire;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,11 @@ public record Snapshot(
         @Wire(5) @Stored("layout") @Nullable Layout layout) {
     /** The empty state from which every group starts in both regions. Seeding is an ordinary delta from it. */
     public static final Snapshot INITIAL = new Snapshot(new UUID(0, 0), null, 0, 0, null);
+
+    /** Returns this snapshot's disks by number, or null if {@code otherLayout} numbers them in the same way. */
+    public @Nullable List<String> findOtherDiskOrder(Layout otherLayout) {
+        return layout == null || layout.hasSameDiskNumbers(otherLayout) ? null : layout.diskNames();
+    }
 
     public boolean isInitial() {
         return id.equals(INITIAL.id);

@@ -194,9 +194,9 @@ public record Backup(
         return copyLabel(spec, divergedBytes, differingBytes, held, lostRanges, deletedGroup, newChangeList);
     }
 
-    /** Returns {@link #changeList}, or for an earlier release's label the likeliest value in {@code storingRegion}. */
-    public ChangeList resolveChangeList(String storingRegion) {
-        boolean isOriginal = cause != Cause.PEER_BRANCH && storingRegion.equals(region);
-        return Objects.requireNonNullElse(changeList, isOriginal ? ChangeList.EXACT : ChangeList.SUPERSET);
+    /** Returns {@link #changeList}, or for an earlier release's label what holds for any copy. A deletion's lists all its data. */
+    public ChangeList resolveChangeList() {
+        return Objects.requireNonNullElse(
+                changeList, cause == Cause.DELETE_GROUP ? ChangeList.EXACT : ChangeList.WHOLE_DISKS);
     }
 }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param startServers whether a restored group or drill keeps its drivers; otherwise its servers are managed externally
  * @param requirePeerCopy whether a backup may be deleted only while the peer region keeps a complete copy
  * @param purge whether a group is deleted without a backup of its final state
- * @param allCopies whether the deletion of a backup is one of two that delete it in both regions, so that whatever
- *     protects the peer's copy refuses it too
+ * @param allCopies whether the request is sent to both regions. Whatever protects the peer's copy then refuses a
+ *     deletion, and a hold or unhold also reaches a copy that the peer's job has missed
  * @param restoreRequestId the restore in place, in the peer region, for which a backup is copied
  * @param backupInPeer whether the dry run of a restore in place assumes that the backup is first copied from the peer
  */

@@ -632,8 +632,9 @@ components:
           type: boolean
         all_copies:
           description: >-
-            For a delete_backup that is sent to both regions. It is refused while the backup is being copied, or the peer
-            answers that its copy is held or in use
+            For a request that is sent to both regions. A delete_backup is refused while the backup is being copied, and
+            unless the peer answers that its copy is neither held nor in use. A hold_backup or unhold_backup also reaches
+            a copy in the peer region that no request has held or unheld there
           type: boolean
         restore_request_id:
           description: For copy_backup, the peer's restore_in_place that will follow. Both regions keep the backup for it

@@ -20,6 +20,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.transport.Message;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +59,64 @@ final class BackupCopiesTest {
         completeJob(fixture.south, JobAction.HOLD_BACKUP, fixture.selectBackup());
 
         assertThat(tryDeletingAllCopies(fixture.north, fixture.backupId)).isEqualTo(RefusalReason.BACKUP_HELD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletesNoCopyWhilePeerCannotReportItsHold(boolean isCutDetected) {
+        var fixture = new BackupFixture(1, true);
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        if (isCutDetected) {
+            fixture.pair.cutLink();
+            fixture.pair.scheduler.runFor(Duration.ofMinutes(1));
+        } else {
+            fixture.pair.link.setDropFilter(MirrorMessage.class::isInstance);
+        }
+        completeJob(fixture.south, JobAction.HOLD_BACKUP, fixture.selectBackup());
+
+        assertThat(tryDeletingAllCopies(fixture.north, fixture.backupId)).isEqualTo(RefusalReason.PEER_UNREACHABLE);
+        completeJob(fixture.north, JobAction.DELETE_BACKUP, fixture.selectBackup());
+    }
+
+    /** South's job was submitted before the copy arrived, so only north's has a row. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesHoldOfAllCopiesToConfirmedCopy(boolean isLinkCut) {
+        var fixture = new BackupFixture(1, true);
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+
+        for (JobAction action : List.of(JobAction.HOLD_BACKUP, JobAction.UNHOLD_BACKUP)) {
+            if (isLinkCut) {
+                fixture.pair.cutLink();
+            }
+            completeJob(fixture.north, action, JobTarget.ALL_COPIES.withBackup(fixture.backupId));
+            if (isLinkCut) {
+                fixture.pair.restartRegion(fixture.north, _ -> {});
+                fixture.pair.restartRegion(fixture.south, _ -> {});
+                fixture.pair.link.healPartitions();
+                fixture.pair.scheduler.runFor(Duration.ofSeconds(20));
+            }
+            assertThat(findLabel(fixture.south, fixture.backupId).held()).isEqualTo(action == JobAction.HOLD_BACKUP);
+        }
+    }
+
+    @Test
+    void appliesHoldOfOneCopyToNoOther() {
+        var fixture = new BackupFixture(1, true);
+        JobTarget allCopies = JobTarget.ALL_COPIES.withBackup(fixture.backupId);
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        completeJob(fixture.north, JobAction.HOLD_BACKUP, allCopies);
+
+        completeJob(fixture.north, JobAction.UNHOLD_BACKUP, fixture.selectBackup());
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(findLabel(fixture.south, fixture.backupId).held()).isTrue();
+
+        fixture.pair.cutLink();
+        completeJob(fixture.north, JobAction.UNHOLD_BACKUP, allCopies);
+        completeJob(fixture.south, JobAction.HOLD_BACKUP, fixture.selectBackup());
+        fixture.pair.link.healPartitions();
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(findLabel(fixture.south, fixture.backupId).held()).isTrue();
     }
 
     @Test

@@ -90,14 +90,7 @@ final class BackupRetentionTest {
             loop.skipTime(Duration.ofHours(25));
             loop.stepWallClock(Duration.ofHours(-25));
         });
-        var server = new ServerSpec("db", 1, "process", Map.of(), Map.of(), spec.listDisks());
-        BackupFixture.applySpec(south, spec.withServers(GROUP_NAME, List.of(server)));
-        fixture.pair.awaitMirrored(south, GROUP_NAME);
-        south.region()
-                .listNodes()
-                .forEach(node -> node.getProcess().loop().delayTimers(SimulatedServers.class, Duration.ofSeconds(60)));
-        String requestId = startJob(south, JobAction.RESTORE_IN_PLACE, backup);
-        fixture.pair.scheduler.runFor(Duration.ofSeconds(2));
+        String requestId = startRestoreWithSlowServer();
 
         fixture.changeClocks(loop -> loop.stepWallClock(Duration.ofHours(25)));
         assertDeletionRefused(south, backup);
@@ -116,6 +109,30 @@ final class BackupRetentionTest {
 
         fixture.skipTime(Duration.ofHours(1));
         assertThat(findLabel(south, backupId)).isNull();
+    }
+
+    @Test
+    void refusesRestoreThatPeerTakesOverWhileServersStop() {
+        String requestId = startRestoreWithSlowServer();
+
+        long takeoverEpoch = north.runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE)
+                .epoch();
+
+        assertThat(awaitResult(south, requestId).reason()).isEqualTo(RefusalReason.SPLIT_BRAIN_RISK);
+        assertThat(south.awaitStatus(GROUP_NAME).epoch()).isLessThan(takeoverEpoch);
+    }
+
+    /** Returns the request ID, while the restore waits for the server to stop. */
+    private String startRestoreWithSlowServer() {
+        var server = new ServerSpec("db", 1, "process", Map.of(), Map.of(), spec.listDisks());
+        BackupFixture.applySpec(south, spec.withServers(GROUP_NAME, List.of(server)));
+        fixture.pair.awaitMirrored(south, GROUP_NAME);
+        south.region()
+                .listNodes()
+                .forEach(node -> node.getProcess().loop().delayTimers(SimulatedServers.class, Duration.ofSeconds(60)));
+        String requestId = startJob(south, JobAction.RESTORE_IN_PLACE, backup);
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(2));
+        return requestId;
     }
 
     private static void assertDeletionRefused(Site site, JobTarget target) {

@@ -7,35 +7,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
+import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** South has staged the first chunk of a backup's copy when the link is cut for a minute. */
 final class IdleCopyTest {
-    @Test
-    void resumesAfterShortCut() {
-        checkCopyResumes(Duration.ZERO);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void resumesAfterShortCut(int wallClockStepDays) {
+        assertThat(listChunkAddressesAfterCut(loop -> loop.stepWallClock(Duration.ofDays(wallClockStepDays))))
+                .isNotEmpty()
+                .doesNotContain(0L);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the wall clock gives the idle time of an incoming copy",
-            withExceptions = AssertionError.class)
-    void resumesAfterShortCutWithForwardClockStep() {
-        checkCopyResumes(Duration.ofDays(2));
+    void startsAgainAfterLongCut() {
+        assertThat(listChunkAddressesAfterCut(loop -> loop.skipTime(Duration.ofDays(2))))
+                .contains(0L);
     }
 
-    private static void checkCopyResumes(Duration wallClockStep) {
+    private static List<Long> listChunkAddressesAfterCut(Consumer<SimulatedEventLoop> changeClock) {
         var fixture = new BackupFixture(1);
         PairFixture pair = fixture.pair;
         pair.link.setDropFilter(message -> message instanceof DeltaChunk chunk && chunk.startAddress() > 0);
         String requestId = startJob(pair.north, JobAction.COPY_BACKUP, fixture.selectBackup());
         pair.scheduler.runFor(Duration.ofSeconds(5));
         pair.cutLink();
-        pair.south.region().listNodes().forEach(node -> node.getProcess().loop().stepWallClock(wallClockStep));
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        pair.south
+                .region()
+                .listNodes()
+                .forEach(node -> changeClock.accept(node.getProcess().loop()));
         pair.scheduler.runFor(Duration.ofMinutes(1));
 
         List<Long> startAddresses = new ArrayList<>();
@@ -48,6 +56,6 @@ final class IdleCopyTest {
         pair.link.healPartitions();
 
         assertThat(awaitResult(pair.north, requestId).outcome()).isEqualTo(Outcome.DONE);
-        assertThat(startAddresses).isNotEmpty().doesNotContain(0L);
+        return startAddresses;
     }
 }

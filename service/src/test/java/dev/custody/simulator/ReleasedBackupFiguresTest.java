@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Release 0.1.0 stored the backup of a restore in place with 0 B, which {@code backup delete --empty} would select.
@@ -79,9 +78,6 @@ final class ReleasedBackupFiguresTest {
 
     /** The base of the copy already has the backup's writes, as after a restore of that backup. */
     @Test
-    @ExpectedToFail(
-            value = "a copy whose label has a null changeList is compared with its base, which can hide its changes",
-            withExceptions = AssertionError.class)
     void omitsNoChangeInCopyWithoutChangeList() {
         copyReleasedBackup(0, Backup.Cause.STAND_DOWN, emptySnapshotId, DATA_BYTES);
 
@@ -95,7 +91,7 @@ final class ReleasedBackupFiguresTest {
         // For WHOLE_DISKS, the API lists each disk in full and ignores the group's ranges.
         assertThat(label)
                 .satisfiesAnyOf(
-                        copy -> assertThat(copy.resolveChangeList("north")).isEqualTo(Backup.ChangeList.WHOLE_DISKS),
+                        copy -> assertThat(copy.resolveChangeList()).isEqualTo(Backup.ChangeList.WHOLE_DISKS),
                         _ -> assertThat(ranges).contains(new GroupReply.ByteRange(0, DATA_BYTES)));
     }
 

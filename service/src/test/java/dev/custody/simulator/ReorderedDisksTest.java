@@ -5,6 +5,7 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * After the fork, the losing side deletes its group and creates it with the disks in reverse order. The fork and the
@@ -27,6 +27,8 @@ final class ReorderedDisksTest {
     private static final int DISK_BYTES = 1 << 20;
 
     private Backup backup;
+    private Backup copy;
+    private GroupReply.Diff diff;
 
     @BeforeEach
     void standDownWithReorderedDisks() {
@@ -51,19 +53,19 @@ final class ReorderedDisksTest {
 
         pair.runJob(pair.south, JobAction.TAKEOVER);
         pair.awaitStatus(pair.north, GroupReply.Status::splitBrainRisk);
+        diff = pair.north.awaitReply(GROUP_NAME, new GroupRequest.DiffWithFork());
         pair.link.setDropFilter(_ -> false);
         String backupId = BackupFixture.completeJob(pair.north, JobAction.RESYNC, JobTarget.NONE)
                 .backupId();
         pair.scheduler.runFor(Duration.ofSeconds(30));
         backup = BackupFixture.findLabel(pair.north, backupId);
-        assertThat(backup.differingBytes()).isNotNull();
+        copy = BackupFixture.findLabel(pair.south, backupId);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a stand-down's comparison pairs its disks with the fork's by number, not by name",
-            withExceptions = AssertionError.class)
     void countsBlockThatMovedToAnotherDisk() {
-        assertThat(backup.differingBytes()).isGreaterThanOrEqualTo(BLOCK_BYTES);
+        assertThat(backup.differingBytes()).isEqualTo(2 * BLOCK_BYTES);
+        assertThat(copy.differingBytes()).isEqualTo(2 * BLOCK_BYTES);
+        assertThat(diff.disks()).extracting(GroupReply.DiskDiff::differingBytes).containsOnly((long) BLOCK_BYTES);
     }
 }

@@ -34,7 +34,7 @@ final class BackupChangesCommand extends ClusterCommand {
                 .toList();
         boolean isExact = backup.changeList() == Backup.ChangeList.EXACT;
         if (!isExact) {
-            output.printWarning("the copy in %s lacks the backup's fork, so the list %s"
+            output.printWarning("the copy in %s is not known to have the backup's fork, so the list %s"
                     .formatted(
                             backup.storedIn(),
                             backup.changeList() == Backup.ChangeList.SUPERSET

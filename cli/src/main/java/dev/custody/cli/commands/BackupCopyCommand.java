@@ -25,7 +25,7 @@ final class BackupCopyCommand extends BulkBackupCommand {
                         ExitCode.USAGE, "the client configuration names no region other than " + targetRegion));
         if (!selectionOptions.isSingleId()) {
             return runOnSelection(
-                    cluster.restrictToRegion(source.getRegionName()), JobAction.COPY_BACKUP, FollowUp.NONE);
+                    cluster.restrictToRegion(source.getRegionName()), JobAction.COPY_BACKUP, JobTarget.NONE);
         }
         return runJob(source, createOrder(JobAction.COPY_BACKUP, JobTarget.selectBackup(getBackupId())), FollowUp.NONE);
     }

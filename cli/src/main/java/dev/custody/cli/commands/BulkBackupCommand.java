@@ -23,17 +23,17 @@ abstract class BulkBackupCommand extends BackupJobCommand {
     }
 
     /** Sends the selection to each of {@code regions}, after a dry run, so that an unknown ID or an empty match changes nothing. */
-    final int runOnSelection(ClusterClient regions, JobAction action, FollowUp followUp) {
+    final int runOnSelection(ClusterClient regions, JobAction action, JobTarget target) {
         BackupSelection selection = selectionOptions.requireSelection();
-        JobRunner.Order order = createOrder(action, selection.selectGroups(), false, JobTarget.NONE)
-                .withBackups(selection);
+        JobRunner.Order order =
+                createOrder(action, selection.selectGroups(), false, target).withBackups(selection);
         return reportErrors(regions.listRegions(), order, () -> {
             RegionResponses<JobView> previews = previewJobs(regions, order);
             reportGaps(previews);
             ClusterClient answeredRegions = regions.restrictToAnsweredRegions(previews);
             selectionOptions.reportDisputedGroups(answeredRegions, this::reportIncomplete);
             selectionOptions.checkMatches(listBackupIds(previews), previews);
-            return runAndReport(answeredRegions.listRegions(), order, getDeadline(), followUp);
+            return runAndReport(answeredRegions.listRegions(), order, getDeadline(), FollowUp.NONE);
         });
     }
 

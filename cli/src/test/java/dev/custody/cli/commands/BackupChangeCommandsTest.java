@@ -31,8 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the commands that delete or restore a backup submit. Unless a test changes it, both regions store the backup. */
 @Timeout(120)
@@ -167,9 +167,6 @@ class BackupChangeCommandsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore in place does not check custody again after the copy of its backup",
-            withExceptions = AssertionError.class)
     void restoresNothingThatIsTakenOverDuringItsCopy() {
         cluster.south.setHandler("/v1/backups/" + BACKUP_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_BACKUP, "absent"));
         cluster.north.setHandler("/v1/jobs", _ -> {
@@ -184,6 +181,51 @@ class BackupChangeCommandsTest {
                 .extracting(request -> request.required("action").asText())
                 .containsExactly("copy_backup");
         assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.REFUSED);
+    }
+
+    @Test
+    void restoresNothingWhoseEpochRisesAfterItsFirstCheck() {
+        var queryCount = new AtomicInteger();
+        cluster.south.setHandler(
+                "/v1/groups/query",
+                _ -> new GroupList(
+                        "south",
+                        List.of(createGroup(CustodyState.ACTIVE, queryCount.getAndIncrement() == 0 ? 2 : 4)),
+                        1024L));
+
+        assertRefusal("backup restore --in-place --yes " + BACKUP_ID, ExitCode.REFUSED);
+    }
+
+    @Test
+    void reportsTakeoverThatOverlapsItsJob() {
+        cluster.south.setHandler("/v1/jobs", _ -> {
+            cluster.setGroups(
+                    List.of(createGroup(CustodyState.ACTIVE, 3)), List.of(createGroup(CustodyState.ACTIVE, 4)));
+            return ApiSamples.createJob(
+                    "south", JobAction.RESTORE_IN_PLACE, null, Map.of(), createRow(BACKUP_ID, null));
+        });
+
+        FakeCluster.Result result = cluster.runCommand("backup restore --in-place --yes " + BACKUP_ID);
+
+        assertThat(listSubmissions().getFirst().at("/confirmed_groups/orders").asLong())
+                .isEqualTo(2);
+        assertThat(result.stderr()).contains("north took orders over during the restore");
+        assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "hold --created-by incident --no-wait, true",
+        "unhold --created-by incident, true",
+        "hold orders.e1-00000001, true",
+        "hold orders.e1-00000001 --region south, false"
+    })
+    void holdsAllCopiesUnlessRegionIsChosen(String arguments, boolean expectsAllCopies) {
+        assertThat(cluster.runCommand("backup " + arguments).exitCode()).isEqualTo(ExitCode.DONE);
+
+        assertThat(listSubmissions())
+                .extracting(request -> request.at("/target/all_copies").asBoolean())
+                .containsOnly(expectsAllCopies);
     }
 
     @Test

@@ -2,12 +2,9 @@ package dev.custody.cli.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.JobView;
-import dev.custody.api.model.Json;
 import dev.custody.api.model.SparseStreamWriter;
 import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
@@ -136,30 +133,6 @@ class BulkBackupCommandsTest {
             assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.DONE);
             assertThat(directory.resolve(selection.equals(DAMAGED_ID) ? "" : DAMAGED_ID, "data.raw"))
                     .hasBinaryContent(block);
-        }
-    }
-
-    @Test
-    void holdsACopyThatArrivedDuringTheJob() throws IOException {
-        ObjectNode label = Json.MAPPER.valueToTree(serveBackup(GOOD_ID));
-        BackupView original = Json.MAPPER.convertValue(label.deepCopy().put("held", true), BackupView.class);
-        BackupView copy = Json.MAPPER.convertValue(label.put("stored_in", "south"), BackupView.class);
-        var result = new JobView.Result("good", Outcome.DONE, null, GOOD_ID, 1L, "held");
-        try (var pair = new FakeCluster(Files.createDirectory(directory.resolve("pair")))) {
-            pair.north.setHandler("/v1/backups/query", _ -> new BackupList("north", List.of(original), List.of()));
-            pair.south.setHandler("/v1/backups/query", _ -> new BackupList("south", List.of(copy), List.of()));
-            pair.north.setHandler(
-                    "/v1/jobs", _ -> ApiSamples.createJob("north", JobAction.HOLD_BACKUP, null, Map.of(), result));
-            pair.south.setHandler(
-                    "/v1/jobs", _ -> ApiSamples.createJob("south", JobAction.HOLD_BACKUP, null, Map.of()));
-
-            assertThat(pair.runCommand("backup hold --created-by incident").exitCode())
-                    .isEqualTo(ExitCode.DONE);
-
-            JsonNode lastRequest = pair.south.listRequests("/v1/jobs").getLast().body();
-            assertThat(lastRequest.at("/backups/ids/0").asText()).isEqualTo(GOOD_ID);
-            assertThat(lastRequest.required("action").asText()).isEqualTo("hold_backup");
-            assertThat(lastRequest.required("dry_run").asBoolean()).isFalse();
         }
     }
 

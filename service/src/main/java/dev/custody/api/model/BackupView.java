@@ -101,6 +101,6 @@ public record BackupView(
                 backup.lostRanges(),
                 backup.equalsFork(),
                 groupLabels,
-                backup.resolveChangeList(regionName));
+                backup.resolveChangeList());
     }
 }

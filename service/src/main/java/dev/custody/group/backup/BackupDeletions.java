@@ -6,8 +6,8 @@ import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.RequestTable;
 import dev.custody.group.state.StoredBackup;
-import dev.custody.mirror.BackupUsage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,25 +19,21 @@ public record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
 
     /**
      * Deletes this region's copy as part of a deletion in both regions. The query tells the peer of the deletion, so a
-     * hold or a restore there is either in the answer or refused. Without an answer, the client's dry run in the peer
-     * region is the only check, so that a cut does not prevent freeing space.
+     * hold or a restore there is either in the answer or refused.
      */
     public void deleteWithPeerCopy(AttemptRun run, String backupId) {
         if (!isAllowedWithPeerCopy(run, backupId)) {
             return;
         }
         if (!mirror.mayLinkBeUp()) {
-            logDeletion(run, backupId, "");
+            run.refuseIfPresent(new ChangeRules(context).checkPeerBackupDeletion(backupId, null), null);
             return;
         }
         List<String> deletingIds = run.attempt().dryRun() ? new ArrayList<>() : context.getAllCopiesDeletionIds();
         deletingIds.add(backupId);
         mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
-            BackupUsage peerUsage =
-                    report == null ? BackupUsage.NONE : report.branch().resolveUsage();
             if (isAllowedWithPeerCopy(run, backupId)
-                    && !run.refuseIfPresent(
-                            new ChangeRules(context).checkPeerBackupDeletion(backupId, peerUsage), null)) {
+                    && !run.refuseIfPresent(new ChangeRules(context).checkPeerBackupDeletion(backupId, report), null)) {
                 logDeletion(run, backupId, "");
                 context.getLoop().schedule(PEER_DELETION_TIMEOUT, () -> deletingIds.remove(backupId));
             } else {
@@ -91,7 +87,7 @@ public record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
         }
         run.finish(
                 CommandResults.createDone(
-                        "backup " + backupId + " is deleted" + messageSuffix,
+                        RequestTable.formatBackupDeletion(backupId) + messageSuffix,
                         context.getProposed().getCustody().current().epoch()),
                 entry -> new GroupCommand.DeleteBackup(entry, backupId));
     }

@@ -91,7 +91,9 @@ public final class Divergence {
     }
 
     public Backup describeBackup(StoredBackup storedBackup) {
-        StoredBackup backup = storedBackup.withValidComparison();
+        StoredBackup backup = storedBackup
+                .withValidComparison()
+                .withKnownChangeList(context.getCommitted().getRequests());
         Long differingBytes = backup.label().differingBytes();
         // Earlier releases logged the whole length of an erasure.
         long divergedBytes = differingBytes != null
@@ -139,7 +141,8 @@ public final class Divergence {
                 respond.accept(new GroupReply.Diff(null, null, List.of()));
                 return;
             }
-            LayerComparison comparison = new LayerComparison(context.getLayers(), layout, fork.layerId());
+            LayerComparison comparison = new LayerComparison(
+                    context.getLayers(), layout, fork.layerId(), fork.snapshot().findOtherDiskOrder(layout));
             context.startScan(() -> {
                 if (!fork.equals(state.findLikelyFork())) {
                     diffWithFork(respond);
@@ -164,8 +167,8 @@ public final class Divergence {
 
     private void compareBackup(StoredBackup backup) {
         isComparingBackup = true;
-        LayerComparison comparison =
-                new LayerComparison(context.getLayersWithLostBlocks(), backup.layout(), backup.forkLayerId());
+        LayerComparison comparison = new LayerComparison(
+                context.getLayersWithLostBlocks(), backup.layout(), backup.forkLayerId(), backup.forkDiskNames());
         Runnable logResult = () -> {
             List<GroupReply.DiskDiff> disks = comparison.listResults();
             context.propose(new GroupCommand.RecordComparison(

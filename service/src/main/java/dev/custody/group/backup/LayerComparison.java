@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares, in bounded steps, the blocks written since a fork with the fork's content, disk by disk. */
 final class LayerComparison {
@@ -27,6 +29,7 @@ final class LayerComparison {
 
     private final Layers layers;
     private final List<String> diskNames;
+    private final List<String> forkDiskNames;
     private final long[] diskEndAddresses;
     private final long forkLayerId;
     private final List<DiskDiff> results = new ArrayList<>();
@@ -38,7 +41,9 @@ final class LayerComparison {
     private long divergedBlockCount;
     private long differingBlockCount;
 
-    LayerComparison(Layers layers, Layout layout, long forkLayerId) {
+    /** {@code forkDiskNames} is null unless the group was created again with other disk numbers, which changed every block. */
+    LayerComparison(Layers layers, Layout layout, long forkLayerId, @Nullable List<String> forkDiskNames) {
+        this.forkDiskNames = Objects.requireNonNullElse(forkDiskNames, layout.diskNames());
         this.layers = layers;
         this.diskNames = layout.diskNames();
         this.diskEndAddresses = layout.listEndAddresses();
@@ -56,13 +61,14 @@ final class LayerComparison {
         }
         long diskEndAddress = diskEndAddresses[results.size()];
         ExtentSlice changes = layers.listChanges(forkLayerId, layerId, address, diskEndAddress, STEP_EXTENT_COUNT);
+        boolean isNewDisk = forkLayerId == Layers.EMPTY || !forkDiskNames.contains(diskNames.get(results.size()));
         int readCount = 0;
         long readBlockCount = 0;
         for (Extent extent : changes.extents()) {
-            if (forkLayerId == Layers.EMPTY) {
-                // A block of zeroes is never stored as data, so every listed block differs.
+            if (isNewDisk) {
+                // A block of zeroes is never stored as data, so every block of data differs.
                 divergedBlockCount += extent.countBlocks();
-                differingBlockCount += extent.countBlocks();
+                differingBlockCount += extent.zero() ? 0 : extent.countBlocks();
                 continue;
             }
             if (extent.zero() && extent.endAddress() <= forkHoleEndAddress) {
@@ -99,10 +105,19 @@ final class LayerComparison {
             forkHoleEndAddress = diskEndAddress;
             return;
         }
-        ExtentSlice data = layers.listChanges(Layers.EMPTY, forkLayerId, address, diskEndAddress, 1);
-        forkHoleEndAddress = data.extents().isEmpty()
-                ? data.endAddress()
-                : data.extents().getFirst().startAddress();
+        long shift = computeForkShift();
+        ExtentSlice data = layers.listChanges(Layers.EMPTY, forkLayerId, address + shift, diskEndAddress + shift, 1);
+        forkHoleEndAddress = (data.extents().isEmpty()
+                        ? data.endAddress()
+                        : data.extents().getFirst().startAddress())
+                - shift;
+    }
+
+    /** Returns the distance from the current disk to the fork's disk of that name. */
+    private long computeForkShift() {
+        int diskNumber = results.size();
+        int forkDiskNumber = forkDiskNames.indexOf(diskNames.get(diskNumber));
+        return Blocks.toAddress(forkDiskNumber, 0) - Blocks.toAddress(diskNumber, 0);
     }
 
     /** Compares as much of the extent as one read of each side covers, and returns where that ends. */
@@ -110,25 +125,29 @@ final class LayerComparison {
         long startAddress = extent.startAddress();
         BlockSlice current =
                 layers.readChanges(Layers.EMPTY, layerId, startAddress, extent.endAddress(), STEP_BLOCK_COUNT);
-        BlockSlice fork =
-                layers.readChanges(Layers.EMPTY, forkLayerId, startAddress, current.endAddress(), STEP_BLOCK_COUNT);
-        Map<Long, ByteBuffer> currentBlocks = indexBlocks(current.blocks(), fork.endAddress());
-        Map<Long, ByteBuffer> forkBlocks = indexBlocks(fork.blocks(), fork.endAddress());
+        long shift = computeForkShift();
+        BlockSlice fork = layers.readChanges(
+                Layers.EMPTY, forkLayerId, startAddress + shift, current.endAddress() + shift, STEP_BLOCK_COUNT);
+        long endAddress = fork.endAddress() - shift;
+        Map<Long, ByteBuffer> currentBlocks = indexBlocks(current.blocks(), endAddress, shift);
+        Map<Long, ByteBuffer> forkBlocks = indexBlocks(fork.blocks(), fork.endAddress(), 0);
         differingBlockCount += Stream.concat(currentBlocks.keySet().stream(), forkBlocks.keySet().stream())
                 .distinct()
                 .filter(key ->
                         !currentBlocks.getOrDefault(key, ZERO_BLOCK).equals(forkBlocks.getOrDefault(key, ZERO_BLOCK)))
                 .count();
-        divergedBlockCount += fork.endAddress() - startAddress;
-        return fork.endAddress();
+        divergedBlockCount += endAddress - startAddress;
+        return endAddress;
     }
 
-    /** Maps each address below {@code endAddress} to its block. The batch has no zero extents. */
-    private static Map<Long, ByteBuffer> indexBlocks(BlockBatch batch, long endAddress) {
+    /** Maps each address below {@code endAddress}, plus {@code shift}, to its block. The batch has no zero extents. */
+    private static Map<Long, ByteBuffer> indexBlocks(BlockBatch batch, long endAddress, long shift) {
         Map<Long, ByteBuffer> blocks = new HashMap<>();
         for (Extent extent : batch.listExtents()) {
             for (long key = extent.startAddress(); key < Math.min(extent.endAddress(), endAddress); key++) {
-                blocks.put(key, ByteBuffer.wrap(batch.getBytes(), batch.getDataOffset(blocks.size()), BLOCK_BYTES));
+                blocks.put(
+                        key + shift,
+                        ByteBuffer.wrap(batch.getBytes(), batch.getDataOffset(blocks.size()), BLOCK_BYTES));
             }
         }
         return blocks;

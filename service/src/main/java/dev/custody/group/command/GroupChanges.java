@@ -74,8 +74,8 @@ public final class GroupChanges {
             case DELETE_GROUP, STOP_DRILL ->
                 deleteGroup(run, target.purge() || Names.isDrillName(context.getGroupName()));
             case START_DRILL -> clones.startDrill(run, target);
-            case HOLD_BACKUP -> setHold(run, getBackup(target), true);
-            case UNHOLD_BACKUP -> setHold(run, getBackup(target), false);
+            case HOLD_BACKUP -> setHold(run, getBackup(target), true, target.allCopies());
+            case UNHOLD_BACKUP -> setHold(run, getBackup(target), false, target.allCopies());
             case DELETE_BACKUP -> deleteBackup(run, requireNonNull(backupId), target);
             case KEEP_BRANCH -> keepBranch(run);
             case COPY_BACKUP -> copyBackup(run, requireNonNull(backupId), target.restoreRequestId());
@@ -83,11 +83,12 @@ public final class GroupChanges {
                 StoredBackup backup = getBackup(target);
                 new BackupRetention(context)
                         .pinForAttempt(run.attempt(), backup.label().id());
+                Supplier<@Nullable Refusal> check = createRestoreCheck(run, backup);
                 // The first check avoids stopping the managed servers for a restore that will be refused.
                 runUnlessSplit(
                         run,
                         () -> runWithoutUnmanagedClients(
-                                run, force, createRestoreCheck(run, backup), () -> restoreInPlace(run, backup, force)));
+                                run, force, check, () -> restoreInPlace(run, backup, force, check)));
             }
             case RESTORE_AS_GROUP -> {
                 if (isAllowed(run, () -> rules.checkBackupHasDisks(getBackup(target)))) {
@@ -202,17 +203,24 @@ public final class GroupChanges {
                 entry -> new GroupCommand.KeepBranch(entry, backupId, peerRegion, entry.timeMillis()));
     }
 
-    private void setHold(AttemptRun run, StoredBackup backup, boolean held) {
+    private void setHold(AttemptRun run, StoredBackup backup, boolean held, boolean allCopies) {
         String backupId = backup.label().id();
         String unheldText = new BackupRetention(context).isDueToExpire(backup.label())
                 ? "not held; it has expired, and will now be deleted"
                 : "not held";
-        run.finish(
+        AttemptRun answeringRun =
+                allCopies && mirror.isPeerReachable() ? run.withAnswerAfter(this::runAfterPeerAnswer) : run;
+        answeringRun.finish(
                 createDone("backup %s is %s".formatted(backupId, held ? "held" : unheldText)),
-                entry -> new GroupCommand.SetHold(entry, backupId, held));
+                entry -> new GroupCommand.SetHold(entry, backupId, held, allCopies));
         if (!run.attempt().dryRun()) {
             mirror.getCopyQueue().recordHoldChange();
         }
+    }
+
+    /** The query carries all that has been proposed, and the peer commits its reaction before it answers. */
+    private void runAfterPeerAnswer(Runnable task) {
+        context.getLog().runAfterCommit(() -> mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, _ -> task.run()));
     }
 
     /** A drill exists in one region only, so its peer is not asked. */
@@ -239,7 +247,9 @@ public final class GroupChanges {
 
     private Supplier<@Nullable Refusal> createRestoreCheck(AttemptRun run, StoredBackup backup) {
         String backupId = backup.label().id();
+        long peerEpoch = context.getProposed().getCustody().getPeerEpoch();
         return () -> Stream.of(
+                        rules.checkNoPeerTakeoverSince(peerEpoch),
                         rules.checkBackupExists(backupId),
                         rules.checkBackupHasDisks(backup),
                         rules.checkOwnership(run.attempt().expectedEpoch()),
@@ -249,8 +259,7 @@ public final class GroupChanges {
                 .orElse(null);
     }
 
-    private void restoreInPlace(AttemptRun run, StoredBackup backup, boolean force) {
-        Supplier<@Nullable Refusal> check = createRestoreCheck(run, backup);
+    private void restoreInPlace(AttemptRun run, StoredBackup backup, boolean force, Supplier<@Nullable Refusal> check) {
         runWithStoppedServers(
                 run,
                 check,

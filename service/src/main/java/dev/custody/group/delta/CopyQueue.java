@@ -184,13 +184,16 @@ public final class CopyQueue {
      * after its restore, shares the backup's own writes. A backup without a fork lists all its data in either region.
      */
     private Backup.ChangeList judgeChangeList(BackupCopies.Outgoing copy, StoredBackup backup) {
-        Backup.ChangeList own =
-                backup.label().resolveChangeList(context.getRegions().localRegion());
+        Backup.ChangeList own = backup.withKnownChangeList(
+                        context.getCommitted().getRequests())
+                .label()
+                .resolveChangeList();
         long forkLayerId = backup.withValidComparison().forkLayerId();
         if (forkLayerId == Layers.EMPTY) {
             return own == Backup.ChangeList.EXACT ? own : Backup.ChangeList.WHOLE_DISKS;
         }
-        return backup.label().replacedBy() == null
+        return own != Backup.ChangeList.WHOLE_DISKS
+                        && backup.label().replacedBy() == null
                         && copy.baseLayerId() != Layers.EMPTY
                         && context.getLayers().includesChanges(copy.baseLayerId(), forkLayerId, backup.layerId())
                 ? Backup.ChangeList.SUPERSET

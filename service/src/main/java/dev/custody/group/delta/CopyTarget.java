@@ -27,6 +27,7 @@ import dev.custody.model.LostRange;
 import dev.custody.storage.Layers;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +45,15 @@ final class CopyTarget implements ChunkReceiver.Target {
     private long offerLogIndex;
     private @Nullable State refusal;
 
+    /** The monotonic time at which the peer was last reachable, or this primary started. */
+    private long lastContactMillis;
+
     CopyTarget(PrimaryContext context, PeerChannel channel, BranchBudget budget, BooleanSupplier canBranchGrow) {
         this.context = context;
         this.channel = channel;
         this.budget = budget;
         this.canBranchGrow = canBranchGrow;
+        this.lastContactMillis = context.getLoop().getMonotonicMillis();
     }
 
     void handleOffer(@Nullable CopyOffer newOffer, long newOfferLogIndex) {
@@ -61,6 +66,15 @@ final class CopyTarget implements ChunkReceiver.Target {
         if (newOffer == null && context.getProposed().getCopies().hasArrivals()) {
             context.propose(new GroupCommand.ForgetArrivals());
         }
+    }
+
+    /** A job in this region has no row for a copy that was not complete at its submission. */
+    void inheritHolds(Map<String, Boolean> allCopiesHolds) {
+        allCopiesHolds.forEach((backupId, held) -> {
+            if (context.getProposed().getBackups().needsInheritedHold(backupId, held)) {
+                logInheritedHold(backupId, held);
+            }
+        });
     }
 
     /** Returns null without an offer, and until its acceptance has committed. */
@@ -94,10 +108,13 @@ final class CopyTarget implements ChunkReceiver.Target {
 
     void advance() {
         boolean isReachable = channel.findReachablePeer() != null;
+        long nowMillis = context.getLoop().getMonotonicMillis();
+        if (isReachable) {
+            lastContactMillis = nowMillis;
+        }
         BackupCopies.Incoming incoming = context.getProposed().getCopies().getIncoming();
         if (incoming != null) {
-            long idleMillis = context.getLoop().getWallClockMillis() - incoming.timeMillis();
-            if ((!isReachable && idleMillis > IDLE_TIMEOUT.toMillis())
+            if (nowMillis - lastContactMillis > IDLE_TIMEOUT.toMillis()
                     || (incoming.automatic() && budget.isSpaceShort(context.getLog()))) {
                 context.propose(new GroupCommand.DiscardIncomingCopy());
             }
@@ -187,13 +204,17 @@ final class CopyTarget implements ChunkReceiver.Target {
         listReplacedBranches(context.getProposed(), current)
                 .forEach(snapshotId -> context.propose(new GroupCommand.DiscardFormerBranch(snapshotId)));
         if (lacksHoldChange(context.getProposed(), current)) {
-            context.propose(new GroupCommand.InheritHold(
-                    backupId, current.label().held(), context.getLoop().getWallClockMillis()));
+            logInheritedHold(backupId, current.label().held());
         }
         String restoreRequestId = findUnpinnedRestore(context.getProposed(), current);
         if (restoreRequestId != null) {
             new BackupRetention(context).pinForExpectedRestore(restoreRequestId, backupId);
         }
+    }
+
+    private void logInheritedHold(String backupId, boolean held) {
+        context.propose(
+                new GroupCommand.InheritHold(backupId, held, context.getLoop().getWallClockMillis()));
     }
 
     /** Only an operator's later copy, which has another ID, stores a deleted copy again. */
@@ -211,11 +232,10 @@ final class CopyTarget implements ChunkReceiver.Target {
     }
 
     private static boolean lacksHoldChange(GroupState state, CopyOffer current) {
-        String backupId = current.label().id();
         return hasArrived(state, current)
-                && requireNonNull(state.getCopies().findArrival(backupId)).inheritsHold()
-                && requireNonNull(state.findBackup(backupId)).label().held()
-                        != current.label().held();
+                && state.getBackups()
+                        .needsInheritedHold(
+                                current.label().id(), current.label().held());
     }
 
     private static @Nullable String findUnpinnedRestore(GroupState state, CopyOffer current) {
@@ -234,7 +254,8 @@ final class CopyTarget implements ChunkReceiver.Target {
         Retained oldest = continuesBranch ? requireNonNull(branch.getFork()) : base;
         boolean hasFork = current.label().cause() == Backup.Cause.STAND_DOWN
                 && oldest.snapshot().id().equals(current.label().forkSnapshot());
-        if (!hasFork && current.label().differingBytes() == null) {
+        boolean canCompare = hasFork && oldest.snapshot().findOtherDiskOrder(current.layout()) == null;
+        if (!canCompare && current.label().differingBytes() == null) {
             return State.AWAITING_COMPARISON;
         }
         if (new StateLimits(context).checkIncomingCopy(current.layout().spec()) != null) {

@@ -58,6 +58,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
                 + (branch.findSnapshot() == null ? 0 : branch.estimateDataBytes(context.getLayers()));
         context.setPeerBackupUsage(report.branch().resolveUsage());
         copyTarget.handleOffer(report.branch().offer(), report.record().logIndex());
+        copyTarget.inheritHolds(report.branch().resolveUsage().allCopiesHolds());
     }
 
     public @Nullable CopyProgress describeCopyProgress() {

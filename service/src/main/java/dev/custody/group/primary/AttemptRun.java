@@ -48,6 +48,11 @@ public record AttemptRun(
         return true;
     }
 
+    /** Returns this attempt, with an answer that is sent only once {@code wait} runs its argument. */
+    public AttemptRun withAnswerAfter(Consumer<Runnable> wait) {
+        return new AttemptRun(context, attempt, action, respond, () -> wait.accept(answerFromTable));
+    }
+
     /** Ends the attempt if {@code refusal} is not null, and returns whether it did. */
     public boolean refuseIfPresent(@Nullable Refusal refusal, @Nullable UUID peerTakeoverId) {
         if (refusal != null) {

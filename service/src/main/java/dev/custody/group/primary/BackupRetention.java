@@ -107,7 +107,8 @@ public record BackupRetention(PrimaryContext context) {
                 List.copyOf(context.getAllCopiesDeletionIds()),
                 context.getCommitted().getBranch().listFormerBranches().stream()
                         .map(PeerBranch.Content::getSnapshotId)
-                        .toList());
+                        .toList(),
+                context.getCommitted().getBackups().listAllCopiesHolds());
     }
 
     private boolean isInEffect(BackupTable.Pin pin) {

@@ -130,6 +130,12 @@ public record ChangeRules(PrimaryContext context) {
         return refusal != null ? refusal : checkNotFlagged();
     }
 
+    /** A new epoch would make this side the survivor of a split that began after the peer was seen at {@code peerEpoch}. */
+    public @Nullable Refusal checkNoPeerTakeoverSince(long peerEpoch) {
+        RegionCustody custody = context.getProposed().getCustody();
+        return custody.isSplit() && custody.getPeerEpoch() > peerEpoch ? checkNotFlagged() : null;
+    }
+
     public @Nullable Refusal checkDrill() {
         GroupState state = context.getProposed();
         if (!state.getCustody().current().isStandby()) {
@@ -208,8 +214,15 @@ public record ChangeRules(PrimaryContext context) {
                 .orElse(null);
     }
 
-    /** Checks that nothing protects the peer's copy of a backup that is to be deleted in both regions. */
-    public @Nullable Refusal checkPeerBackupDeletion(String backupId, BackupUsage peerUsage) {
+    /** Checks that nothing protects the peer's copy of a backup that is to be deleted in both regions. {@code report} is the peer's fresh answer, or null. */
+    public @Nullable Refusal checkPeerBackupDeletion(String backupId, @Nullable PeerReport report) {
+        if (report == null) {
+            return refuse(
+                    RefusalReason.PEER_UNREACHABLE,
+                    "{peer} did not answer, and may hold a copy of backup " + backupId
+                            + ". Next: restore the link and repeat this command, or delete only the copies in {local} with --created-by REQUEST_ID --region {local}");
+        }
+        BackupUsage peerUsage = report.branch().resolveUsage();
         if (peerUsage.heldIds().contains(backupId)) {
             return refuse(
                     RefusalReason.BACKUP_HELD,

@@ -93,12 +93,8 @@ public final class BackupCopies {
     /**
      * A complete incoming copy that its sender may still offer. It outlives the backup, so that a deleted copy is not sent
      * again.
-     *
-     * @param inheritsHold false once an operator has held or unheld this copy itself
      */
-    public record Arrival(
-            @Stored("copyId") UUID copyId,
-            @Stored("inheritsHold") boolean inheritsHold) {}
+    public record Arrival(@Stored("copyId") UUID copyId) {}
 
     @Stored("arrivalsByBackupId")
     private final Map<String, Arrival> arrivalsByBackupId = new LinkedHashMap<>();
@@ -134,10 +130,6 @@ public final class BackupCopies {
         return outgoingByRequestId.values().stream()
                 .filter(copy -> copy.backupId().equals(backupId))
                 .toList();
-    }
-
-    void stopInheritingHold(String backupId) {
-        arrivalsByBackupId.computeIfPresent(backupId, (_, arrival) -> new Arrival(arrival.copyId(), false));
     }
 
     void recordGroupDeletion(Backup.DeletedGroup group) {
@@ -221,7 +213,7 @@ public final class BackupCopies {
                         && label.changeList() != null
                         && label.changeList() != Backup.ChangeList.SUPERSET);
         long forkLayerId = Objects.requireNonNullElse(begin.forkLayerId(), begin.baseLayerId());
-        var backup = new StoredBackup(label, begin.layout(), logIndex, listsAllData ? Layers.EMPTY : forkLayerId);
+        var backup = new StoredBackup(label, begin.layout(), logIndex, listsAllData ? Layers.EMPTY : forkLayerId, null);
         incoming = new Incoming(begin.copyId(), backup, 0, begin.timeMillis(), begin.automatic());
     }
 
@@ -248,7 +240,8 @@ public final class BackupCopies {
             backups.addBackup(chunk.held() == null ? backup : backup.withHold(chunk.held()));
             branch.closeIfReplacedBy(backup.label().id());
             if (chunk.recordsArrival()) {
-                arrivalsByBackupId.put(backup.label().id(), new Arrival(current.copyId(), true));
+                arrivalsByBackupId.put(backup.label().id(), new Arrival(current.copyId()));
+                backups.inheritHoldFromPeer(backup.label().id());
             }
             incoming = null;
         }

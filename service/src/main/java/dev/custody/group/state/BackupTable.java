@@ -1,5 +1,7 @@
 package dev.custody.group.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.mirror.Layout;
 import dev.custody.model.Backup;
 import dev.custody.model.LostRange;
@@ -11,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A group's backups in one region, and the other groups that read from them. It is part of {@link GroupState}. */
@@ -38,6 +41,18 @@ public final class BackupTable {
             @Stored("term") long term,
             @Stored("backupId") String backupId,
             @Stored("timeMillis") long timeMillis) {}
+
+    /** Where a backup's hold comes from, if not from a request for this copy alone. */
+    private enum HoldSource {
+        /** The backup is a copy that no request has held or unheld in this region. */
+        @Stored("PEER")
+        PEER,
+        @Stored("ALL_COPIES_REQUEST")
+        ALL_COPIES_REQUEST
+    }
+
+    @Stored("holdSourcesByBackupId")
+    private final Map<String, HoldSource> holdSourcesByBackupId = new LinkedHashMap<>();
 
     @Stored("pinsByRequestId")
     private final Map<String, Pin> pinsByRequestId = new LinkedHashMap<>();
@@ -84,6 +99,26 @@ public final class BackupTable {
         return retentionMillisByBackupId.getOrDefault(backupId, Backup.DELETED_GROUP_RETENTION.toMillis());
     }
 
+    /** Returns whether the backup is a copy that inherits its hold from the peer, and its hold is not {@code held}. */
+    public boolean needsInheritedHold(String backupId, boolean held) {
+        return holdSourcesByBackupId.get(backupId) == HoldSource.PEER && isHeld(backupId) != held;
+    }
+
+    /** Returns the hold of each backup whose last hold or unhold was for all its copies. */
+    public Map<String, Boolean> listAllCopiesHolds() {
+        Map<String, Boolean> holds = new TreeMap<>();
+        holdSourcesByBackupId.forEach((backupId, source) -> {
+            if (source == HoldSource.ALL_COPIES_REQUEST) {
+                holds.put(backupId, isHeld(backupId));
+            }
+        });
+        return holds;
+    }
+
+    void inheritHoldFromPeer(String backupId) {
+        holdSourcesByBackupId.put(backupId, HoldSource.PEER);
+    }
+
     void recordGroupDeletion(Backup.DeletedGroup group) {
         backups.replaceAll((_, backup) -> backup.withDeletedGroup(group));
     }
@@ -116,9 +151,14 @@ public final class BackupTable {
                 recordCloneCreation(request.requestId(), request.hasActed());
             }
             case GroupCommand.EndClone(String requestId) -> removeClone(requestId);
-            case GroupCommand.SetHold(RequestTable.Entry request, String backupId, boolean held) -> {
+            case GroupCommand.SetHold(RequestTable.Entry request, String backupId, boolean held, boolean allCopies) -> {
                 requests.putEntry(request);
                 setHold(backupId, held);
+                if (allCopies) {
+                    holdSourcesByBackupId.put(backupId, HoldSource.ALL_COPIES_REQUEST);
+                } else {
+                    holdSourcesByBackupId.remove(backupId);
+                }
             }
             case GroupCommand.DeleteBackup(RequestTable.Entry request, String backupId) -> {
                 requests.putEntry(request);
@@ -144,7 +184,12 @@ public final class BackupTable {
         backups.computeIfPresent(backupId, (_, backup) -> backup.withHold(held));
     }
 
+    private boolean isHeld(String backupId) {
+        return requireNonNull(backups.get(backupId)).label().held();
+    }
+
     private void removeBackup(String backupId) {
+        holdSourcesByBackupId.remove(backupId);
         backups.remove(backupId);
         retentionMillisByBackupId.remove(backupId);
     }

@@ -221,7 +221,8 @@ public sealed interface GroupCommand {
     record SetHold(
             @Stored("request") RequestTable.Entry request,
             @Stored("backupId") String backupId,
-            @Stored("held") boolean held)
+            @Stored("held") boolean held,
+            @Stored("allCopies") boolean allCopies)
             implements BackupCommand {}
 
     @Stored("DeleteBackup")

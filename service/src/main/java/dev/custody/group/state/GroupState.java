@@ -390,12 +390,7 @@ public final class GroupState {
             case GroupCommand.FillGap(long timeMillis) -> chain.writeHead(timeMillis, editor);
             case GroupCommand.CloneCommand cloneCommand -> clone.apply(cloneCommand);
             case GroupCommand.BeginClone begin -> beginTransition(editor).applyBeginClone(begin);
-            case GroupCommand.BackupCommand backupCommand -> {
-                backups.apply(backupCommand, requests);
-                if (backupCommand instanceof GroupCommand.SetHold hold) {
-                    copies.stopInheritingHold(hold.backupId());
-                }
-            }
+            case GroupCommand.BackupCommand backupCommand -> backups.apply(backupCommand, requests);
             case GroupCommand.DeleteGroup deletion -> {
                 custody = beginTransition(editor).applyDeletion(deletion);
                 clone.detachOrigin();

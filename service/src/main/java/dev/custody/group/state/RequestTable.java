@@ -3,6 +3,7 @@ package dev.custody.group.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.rpc.GroupReply.HistoryEvent;
+import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
@@ -111,6 +112,21 @@ public final class RequestTable {
 
     public @Nullable Entry findEntry(String requestId) {
         return entries.get(requestId);
+    }
+
+    /** Returns the start of a deletion's message. It is stored, and is the entry's only record of {@code backupId}. */
+    public static String formatBackupDeletion(String backupId) {
+        return "backup " + backupId + " is deleted";
+    }
+
+    /** Returns whether a request here made the backup, and none has deleted it since. Entries are dropped oldest first. */
+    boolean provesOriginal(Backup label) {
+        Entry creation = entries.get(label.requestId());
+        return creation != null
+                && label.id().equals(creation.result().backupId())
+                && entries.values().stream()
+                        .noneMatch(entry -> entry.action() == JobAction.DELETE_BACKUP
+                                && entry.result().message().startsWith(formatBackupDeletion(label.id())));
     }
 
     public @Nullable String findRunningRequestId(JobAction action) {

@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  * A backup's label and the layers that it pins.
  *
  * @param forkLayerId what the backup is compared with: the fork, the content that replaced it, or {@link Layers#EMPTY}
+ * @param forkDiskNames that layer's disks by number; null unless it numbers them differently from {@code layout}
  */
 public record StoredBackup(
         @Stored("label") Backup label,
         @Stored("layout") Layout layout,
         @Stored("layerId") long layerId,
-        @Stored("forkLayerId") long forkLayerId) {
+        @Stored("forkLayerId") long forkLayerId,
+        @Stored("forkDiskNames") @Nullable List<String> forkDiskNames) {
     /** The part of a new backup's label that the group's state does not determine. */
     record Order(
             String backupId,
@@ -59,7 +61,8 @@ public record StoredBackup(
                 hasSpec(fork, layout.spec()),
                 null,
                 Backup.ChangeList.EXACT);
-        return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId());
+        List<String> forkDiskNames = fork.snapshot().findOtherDiskOrder(layout);
+        return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId(), forkDiskNames);
     }
 
     static StoredBackup captureReplacedHead(
@@ -111,7 +114,8 @@ public record StoredBackup(
                 hasSpec(fork, layout.spec()),
                 null,
                 Backup.ChangeList.EXACT);
-        return new StoredBackup(label, layout, newest.layerId(), fork.layerId());
+        return new StoredBackup(
+                label, layout, newest.layerId(), fork.layerId(), fork.snapshot().findOtherDiskOrder(layout));
     }
 
     private static boolean hasSpec(SnapshotChain.Retained retained, GroupSpec spec) {
@@ -121,14 +125,11 @@ public record StoredBackup(
 
     /** Changes nothing if the backup belongs to a group of this name that was deleted earlier. */
     StoredBackup withDeletedGroup(Backup.DeletedGroup group) {
-        return label.deletedGroup() != null
-                ? this
-                : new StoredBackup(label.withDeletedGroup(group), layout, layerId, forkLayerId);
+        return label.deletedGroup() != null ? this : withLabel(label.withDeletedGroup(group));
     }
 
     public StoredBackup withSizes(long divergedBytes, @Nullable Long differingBytes) {
-        return new StoredBackup(
-                label.withState(divergedBytes, differingBytes, label.held()), layout, layerId, forkLayerId);
+        return withLabel(label.withState(divergedBytes, differingBytes, label.held()));
     }
 
     /** Returns whether a restore's backup is compared with a snapshot of its own history, which understates what it holds. */
@@ -143,20 +144,30 @@ public record StoredBackup(
         return needsNewComparison() ? withForkLayer(Layers.EMPTY).withSizes(0, null) : this;
     }
 
+    /** An earlier release's label does not say whether it is a copy, which may be compared with a later state than its fork. */
+    public StoredBackup withKnownChangeList(RequestTable requests) {
+        return label.changeList() == null && requests.provesOriginal(label)
+                ? withLabel(label.withChangeList(Backup.ChangeList.EXACT))
+                : this;
+    }
+
     StoredBackup withLayout(Layout newLayout) {
-        return new StoredBackup(label.withSpec(newLayout.spec()), newLayout, layerId, forkLayerId);
+        return new StoredBackup(label.withSpec(newLayout.spec()), newLayout, layerId, forkLayerId, forkDiskNames);
     }
 
     StoredBackup withForkLayer(long newForkLayerId) {
-        return new StoredBackup(label, layout, layerId, newForkLayerId);
+        return new StoredBackup(label, layout, layerId, newForkLayerId, null);
     }
 
     StoredBackup withLostRanges(List<LostRange> ranges) {
-        return new StoredBackup(label.withLostRanges(ranges), layout, layerId, forkLayerId);
+        return withLabel(label.withLostRanges(ranges));
     }
 
     StoredBackup withHold(boolean held) {
-        return new StoredBackup(
-                label.withState(label.divergedBytes(), label.differingBytes(), held), layout, layerId, forkLayerId);
+        return withLabel(label.withState(label.divergedBytes(), label.differingBytes(), held));
+    }
+
+    private StoredBackup withLabel(Backup newLabel) {
+        return new StoredBackup(newLabel, layout, layerId, forkLayerId, forkDiskNames);
     }
 }
