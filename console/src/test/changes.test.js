@@ -92,6 +92,21 @@ testPage('does not report a job as done while the refusing region does not answe
   assert.match(await findRow(page, 'both').innerText(), /Unconfirmed/);
 });
 
+testPage('does not report a job as done after the other region has deleted its part', 'jobs?id=old', async (page) => {
+  await cluster.runJob('north', 'pause_mirror', ['fleet-3'], { request_id: 'old' });
+  await findRow(page, 'fleet-3').waitFor();
+  await page.getByText('Done', { exact: true }).first().waitFor();
+  assert.equal(await page.getByText('Unconfirmed').count(), 0);
+  for (const node of cluster.listNodes('south')) {
+    await page.route(
+      (url) => url.origin === node.api_url && url.pathname === '/v1/jobs/old',
+      async (route) => route.fulfill({ response: await route.fetch(), json: { error: 'expired_job', message: '' } }),
+    );
+  }
+  await waitForText(page, 'south may have a part of this job.');
+  assert.equal(await page.getByText('Unconfirmed').count(), 1);
+});
+
 testPage('audits the refused deletion of a held backup as refused', 'audit?request_id=erase', async (page) => {
   const target = { backup_id: await cluster.createBackup('held') };
   await cluster.runJob('north', 'hold_backup', ['held'], { target });

@@ -131,6 +131,14 @@ export class RegionClient {
     return this.#findItem('jobs', requestId, `?wait_seconds=${waitSeconds}`);
   }
 
+  /** Returns whether the region had a job with `requestId`, and has deleted it. @param {string} requestId */
+  hasExpiredJob(requestId) {
+    return this.#callApi(`/jobs/${encodeURIComponent(requestId)}`).then(
+      () => false,
+      (error) => (error instanceof ApiError && error.status === 404 ? error.code === 'expired_job' : Promise.reject(error)),
+    );
+  }
+
   /** @param {string} requestId @returns {Promise<Schema<'JobProgress'> | null>} */
   findProgress(requestId) {
     return this.#findItem('jobs', requestId, '/progress');

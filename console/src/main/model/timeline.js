@@ -1,5 +1,5 @@
 /**
- * `released_or_standby` follows a release whose end only the peer's missing history could show.
+ * `released_or_standby` follows a release whose end only a takeover in the peer's history could show.
  * @typedef {Schema<'CustodyState'> | 'released_or_standby'} State
  */
 
@@ -84,29 +84,13 @@ export function buildTimeline(histories, oddEpochRegion) {
   points.push({ action: 'now', timeMillis: Date.now(), region: null, backup: null, custody: current });
   histories.forEach(({ region }) => endReleases(points, region));
   insertUndatedForks(points);
-  const hasCreation = events.some((event) => event.action === 'create');
-  for (const { region } of histories) {
-    const peerHistory = histories.find((history) => history.region !== region);
-    markUncertainReleases(points, region, findHistoryStart(peerHistory, hasCreation));
-  }
+  histories.forEach(({ region }) => markUncertainReleases(points, region));
   return points;
 }
 
 /** @param {RegionHistory} history */
 export function isTruncated({ events }) {
   return events.filter((event) => event.action !== 'create').length >= MAX_EVENT_COUNT;
-}
-
-/**
- * Returns the time from which `history` has every change.
- * @param {RegionHistory | undefined} history
- * @param {boolean} hasCreation false if neither history has the group's creation, as after its region's replacement
- */
-function findHistoryStart(history, hasCreation) {
-  if (history && hasCreation && !isTruncated(history)) {
-    return -Infinity;
-  }
-  return history?.events.find((event) => event.action !== 'create')?.time_millis ?? Infinity;
 }
 
 /**
@@ -176,18 +160,22 @@ function endReleases(points, region) {
 }
 
 /**
- * Without the peer's takeover, a release is known to have lasted only if it ends in a stand-down or is still in effect.
- * @param {Point[]} points @param {string} region @param {number} peerStartMillis see `findHistoryStart`
+ * A release is known to have lasted only if the peer's next epoch, a stand-down or the present ends it. A history
+ * without that epoch proves nothing, because a region that was replaced or restored from old media has lost events.
+ * @param {Point[]} points @param {string} region
  */
-function markUncertainReleases(points, region, peerStartMillis) {
+function markUncertainReleases(points, region) {
   points.forEach((point, index) => {
     const custody = point.custody.get(region);
-    if (point.region !== region || custody?.state !== 'released' || (point.timeMillis ?? 0) >= peerStartMillis) {
+    if (point.region !== region || custody?.state !== 'released') {
       return;
     }
     const endIndex = findNextChange(points, region, index);
     const end = points[endIndex];
-    if (end.action === 'stand_down' || end.custody.get(region)?.state === 'released') {
+    const hasHandover = points
+      .slice(index, endIndex)
+      .some((next) => next.region !== null && next.custody.get(next.region)?.epoch === (custody.epoch ?? 0) + 1);
+    if (hasHandover || end.action === 'stand_down' || end.custody.get(region)?.state === 'released') {
       return;
     }
     for (const following of points.slice(index, endIndex)) {

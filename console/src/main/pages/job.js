@@ -21,12 +21,15 @@ const MAX_REQUEST_ID_LENGTH = 128;
 
 /** Shows one request. A plan has up to two jobs in each region: its takeovers and its stand-downs. @param {PageProps} props */
 export function JobPage({ session, fleet, route: { id } }) {
-  const polls = useRegionPolls(session, (client) => readReports(client, id));
-  const reports = polls.flatMap(({ data, isCurrent }) => data?.map((report) => ({ ...report, isCurrent })) ?? []);
+  const polls = useRegionPolls(session, async (client) => {
+    const regionReports = await readReports(client, id);
+    return { reports: regionReports, hasExpired: regionReports.length === 0 && (await client.hasExpiredJob(id)) };
+  });
+  const reports = polls.flatMap(({ data, isCurrent }) => data?.reports.map((report) => ({ ...report, isCurrent })) ?? []);
   // The regions' request IDs are independent, so each can have used this one for another action.
   const jobs = mergeJobs(
     reports.map(({ job, isCurrent }) => summarizeJob(job, isCurrent)),
-    () => listIncompleteRegions(polls),
+    () => listIncompleteRegions(polls, ({ hasExpired }) => !hasExpired),
   );
   return h(
     Page,
@@ -106,7 +109,7 @@ function JobContent({ session, fleet, job, reports }) {
       h(
         Notice,
         { tone: 'warning', title: `${region} may have a part of this job.` },
-        'It does not answer, so its results are missing from this page.',
+        'It does not answer, or has deleted that old job, so its results are missing from this page.',
       ),
     ),
     isResync && h(ResyncSummary, { fleet, job, reports, rows: allRows }),

@@ -225,6 +225,11 @@ final class JobRoutes {
     private Job getJob(String requestId) {
         JobRequests.checkRequestId(requestId);
         Job job = store.findJob(requestId);
+        if (job == null && store.hasExpired(requestId)) {
+            throw new ApiException(
+                    ApiError.Code.EXPIRED_JOB,
+                    "region %s has deleted its old job with request ID \"%s\"".formatted(region.getName(), requestId));
+        }
         if (job == null) {
             throw new ApiException(
                     ApiError.Code.UNKNOWN_JOB,

@@ -575,7 +575,7 @@ components:
         role: {type: string, enum: [viewer, operator]}
     ApiError.Code:
       type: string
-      enum: [invalid_request, unauthorized, forbidden, not_found, unknown_group, empty_selection, unknown_job,
+      enum: [invalid_request, unauthorized, forbidden, not_found, unknown_group, empty_selection, unknown_job, expired_job,
              unknown_backup, unknown_disk, request_id_conflict, not_paired, refused, superseded, request_too_large,
              internal_error, unavailable]
     ApplyResult.Change:

@@ -140,6 +140,16 @@ class BackupRoutesTest {
     }
 
     @Test
+    void tellsExpiredJobFromUnknownOne() {
+        api.expectError("GET", "/v1/jobs/bulk", "", ApiError.Code.UNKNOWN_JOB);
+        api.post("/v1/jobs", BULK_JOB.formatted("hold_backup", "{'created_by': 'r1'}"), JobView.class);
+
+        api.jobStore.expireJob("bulk");
+
+        api.expectError("GET", "/v1/jobs/bulk", "", ApiError.Code.EXPIRED_JOB);
+    }
+
+    @Test
     void selectsBackupOfDeletedGroupByItsLastLabels() {
         group.backups =
                 List.of(group.backups.getFirst().withDeletedGroup(new Backup.DeletedGroup(Map.of("id", "deleted"))));

@@ -207,6 +207,21 @@ public final class ApiClient {
         return retryDuringElection(() -> findResource(formatJobPath(requestId), JobView.class));
     }
 
+    /** Returns why the region lacks the job, if it had it and has deleted it. */
+    Optional<String> findJobExpiry(String requestId) {
+        try {
+            sendRequest(formatJobPath(requestId), null, JobView.class);
+        } catch (ApiException exception) {
+            if (exception.getCode() == ApiError.Code.EXPIRED_JOB) {
+                return Optional.ofNullable(exception.getMessage());
+            }
+            if (exception.getCode() != ApiError.Code.UNKNOWN_JOB) {
+                throw exception;
+            }
+        }
+        return Optional.empty();
+    }
+
     /** Returns the job once it is finished, or after {@code maxWait}. */
     public JobView pollJob(String requestId, Duration maxWait) {
         return sendRequest(
@@ -260,7 +275,8 @@ public final class ApiClient {
         } catch (ApiException exception) {
             if (exception.getCode() == ApiError.Code.UNKNOWN_GROUP
                     || exception.getCode() == ApiError.Code.UNKNOWN_BACKUP
-                    || exception.getCode() == ApiError.Code.UNKNOWN_JOB) {
+                    || exception.getCode() == ApiError.Code.UNKNOWN_JOB
+|| exception.getCode() == ApiError.Code.EXPIRED_JOB) {
                 return Optional.empty();
             }
             throw exception;

@@ -1,5 +1,6 @@
 package dev.custody.cli.client;
 
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.ApiError;
@@ -19,7 +20,7 @@ import java.util.Set;
  *
  * @param parts not empty; the plan's takeovers, if no region has received its stand-downs
  * @param missingGroupCount the plan's rows that no part stands down, because a region has not received the plan or did not answer
- * @param failures why each region that was asked did not answer
+ * @param failures why each region that was asked did not answer, or has deleted its part
  */
 public record RequestJobs(String requestId, List<JobView> parts, int missingGroupCount, Map<String, String> failures) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -55,7 +56,13 @@ public record RequestJobs(String requestId, List<JobView> parts, int missingGrou
                         && answers.regionNames().size() > 1
                 ? Math.max(0, merged.planGroupCount() - merged.results().size())
                 : 0;
-        return new RequestJobs(requestId, jobs, missingGroupCount, answers.failures());
+        Map<String, String> failures = new LinkedHashMap<>(answers.failures());
+        answers.responses().forEach((regionName, job) -> {
+            if (job.isEmpty() && TWO_REGION_ACTIONS.contains(merged.action())) {
+                cluster.getRegion(regionName).findJobExpiry(requestId).ifPresent(reason -> failures.put(regionName, reason));
+            }
+        });
+        return new RequestJobs(requestId, jobs, missingGroupCount, failures);
     }
 
     /** Returns the jobs that raise the survivors' epochs for the plan with {@code requestId}. */

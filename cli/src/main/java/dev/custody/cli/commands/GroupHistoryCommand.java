@@ -11,7 +11,7 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "history", description = "List a group's custody changes in both regions, oldest first.")
+@Command(name = "history", description = "List a group's custody changes and other jobs in both regions, oldest first.")
 final class GroupHistoryCommand extends ClusterCommand {
     record Document(String group, List<Event> events) {}
 

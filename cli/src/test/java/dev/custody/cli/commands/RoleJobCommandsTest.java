@@ -95,6 +95,18 @@ class RoleJobCommandsTest {
         assertThat(result.parseJson().required("state").asText()).isEqualTo("incomplete");
     }
 
+    @ParameterizedTest
+    @CsvSource({"UNKNOWN_JOB, 0, done", "EXPIRED_JOB, 4, incomplete"})
+    void reportsJobAsIncompleteAfterOtherPartHasExpired(ApiError.Code code, int expectedExitCode, String expectedState) throws IOException {
+        cluster.south.setHandler("/v1/jobs/" + ApiSamples.REQUEST_ID, _ -> describeJob("south"));
+        cluster.north.setHandler("/v1/jobs/" + ApiSamples.REQUEST_ID, _ -> new ApiError(code, "absent"));
+
+        FakeCluster.Result result = cluster.runCommand("job", "watch", ApiSamples.REQUEST_ID, "--json");
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedExitCode);
+        assertThat(result.parseJson().required("state").asText()).isEqualTo(expectedState);
+    }
+
     @Test
     void reportsRowsOfFirstRegionIfSecondRejectsRequest() throws IOException {
         cluster.south.setHandler(

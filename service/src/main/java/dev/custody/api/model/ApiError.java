@@ -28,6 +28,8 @@ public record ApiError(Code error, String message) {
         UNKNOWN_GROUP(404),
         EMPTY_SELECTION(404),
         UNKNOWN_JOB(404),
+        /** The region had the job, and has deleted it as an old one. */
+        EXPIRED_JOB(404),
         UNKNOWN_BACKUP(404),
         UNKNOWN_DISK(404),
         REQUEST_ID_CONFLICT(409),

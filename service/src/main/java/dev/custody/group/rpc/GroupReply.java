@@ -97,7 +97,7 @@ public sealed interface GroupReply {
             @Wire(4) UUID takeoverId,
             @Wire(5) Protection protection) {}
 
-    /** A custody change in this region. {@code action} is create, takeover, release or stand_down. */
+    /** A creation, or a request that has acted, in this region. {@code action} is create, stand_down or the job's. */
     record HistoryEvent(
             @Wire(1) @Stored("action") String action,
             @Wire(2) @Stored("epoch") long epoch,

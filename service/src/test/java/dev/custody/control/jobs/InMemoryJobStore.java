@@ -1,5 +1,7 @@
 package dev.custody.control.jobs;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.custody.control.RegionException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +12,7 @@ import java.util.function.IntPredicate;
 /** A {@link JobStore} without ZooKeeper, whose writes can fail before or after they take effect. */
 public final class InMemoryJobStore implements JobStore {
     private final Map<String, Job> jobs = new LinkedHashMap<>();
+    private final Set<String> expiredIds = new HashSet<>();
     private BooleanSupplier shouldFail = () -> false;
     private int generation;
     private Runnable changeListener = () -> {};
@@ -34,8 +37,13 @@ public final class InMemoryJobStore implements JobStore {
     }
 
     @Override
-    public boolean hasExpired(String requestId) {
-        return false;
+    public synchronized boolean hasExpired(String requestId) {
+        return expiredIds.contains(requestId);
+    }
+
+    public synchronized void expireJob(String requestId) {
+        jobs.remove(requestId);
+        expiredIds.add(requestId);
     }
 
     @Override
