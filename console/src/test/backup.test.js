@@ -3,7 +3,7 @@ import assert from 'node:assert/strict';
 import { findButton, listSuccessTexts, saveScreenshots, waitForText } from './browser.js';
 import { startSuite } from './suite.js';
 
-const { cluster, testPage } = await startSuite([{ name: 'orders', split_mirroring: false }]);
+const { cluster, testPage } = await startSuite([{ name: 'orders' }]);
 
 /** Follows the first link of the Backups page, and returns the backup's ID. @param {import('playwright-core').Page} page */
 async function openBackup(page) {
@@ -15,7 +15,10 @@ async function openBackup(page) {
 }
 
 testPage('shows a copy that another client has started, until it has arrived', 'backups', async (page) => {
-  await cluster.createBackup('orders', 16 << 20);
+  const createdId = await cluster.createBackup('orders', 16 << 20);
+  // This job ends after the automatic copy.
+  await cluster.runCommand('backup', 'copy', createdId, '--to', 'south');
+  await cluster.runCommand('backup', 'delete', createdId, '--region', 'south', '--yes');
   const backupId = await openBackup(page);
   await cluster.runLocalCommand('link', 'set', '--link-rate', '500kbit');
   await cluster.runCommand('backup', 'copy', backupId, '--to', 'south', '--no-wait');

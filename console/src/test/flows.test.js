@@ -18,13 +18,13 @@ const WEB_GROUPS = ['web-1', 'web-2', 'web-3'];
 const SPLIT_GROUPS = ['orders', 'billing', 'mail', 'search', ...WEB_GROUPS];
 const MIB = 1 << 20;
 
-// Without split mirroring, the resync has all its data to send, and backups are copied by hand.
+// Without split mirroring, the resync of orders has all its data to send, and its backup is copied by hand.
 const { cluster, browser } = await startSuite(
   [
     ...['orders', 'billing'].map((name) => ({ name, labels: { tier: 'gold' } })),
     ...[...WEB_GROUPS, 'search', 'wiki'].map((name) => ({ name, labels: { tier: 'golden' } })),
     { name: 'mail', labels: { note: MARKUP_LABEL } },
-  ].map((group) => ({ ...group, split_mirroring: false })),
+  ].map((group) => ({ ...group, split_mirroring: group.name !== 'orders' })),
 );
 const operator = await openConsole(browser, cluster.listNodes('north')[0].api_url);
 const { page } = operator;

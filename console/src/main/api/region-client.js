@@ -135,7 +135,8 @@ export class RegionClient {
   hasExpiredJob(requestId) {
     return this.#callApi(`/jobs/${encodeURIComponent(requestId)}`).then(
       () => false,
-      (error) => (error instanceof ApiError && error.status === 404 ? error.code === 'expired_job' : Promise.reject(error)),
+      (error) =>
+        error instanceof ApiError && error.status === 404 ? error.code === 'expired_job' : Promise.reject(error),
     );
   }
 

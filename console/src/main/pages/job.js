@@ -25,7 +25,9 @@ export function JobPage({ session, fleet, route: { id } }) {
     const regionReports = await readReports(client, id);
     return { reports: regionReports, hasExpired: regionReports.length === 0 && (await client.hasExpiredJob(id)) };
   });
-  const reports = polls.flatMap(({ data, isCurrent }) => data?.reports.map((report) => ({ ...report, isCurrent })) ?? []);
+  const reports = polls.flatMap(
+    ({ data, isCurrent }) => data?.reports.map((report) => ({ ...report, isCurrent })) ?? [],
+  );
   // The regions' request IDs are independent, so each can have used this one for another action.
   const jobs = mergeJobs(
     reports.map(({ job, isCurrent }) => summarizeJob(job, isCurrent)),

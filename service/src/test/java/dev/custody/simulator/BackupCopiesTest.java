@@ -23,12 +23,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds and deletions of a backup that both regions store, or that is crossing the link. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class BackupCopiesTest {
+    @Parameter
+    boolean splitMirroring;
+
     static LongStream listSeeds() {
         return LongStream.range(0, 24);
     }
@@ -36,7 +43,7 @@ final class BackupCopiesTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void deletesBothCopiesOrNoneDuringConcurrentHold(long seed) {
-        var fixture = new BackupFixture(seed);
+        var fixture = BackupFixture.createWithOneCopy(seed, splitMirroring);
         completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
         JobTarget allCopies = JobTarget.ALL_COPIES.withBackup(fixture.backupId);
 
@@ -54,7 +61,7 @@ final class BackupCopiesTest {
 
     @Test
     void refusesDeletionOfAllCopiesThatPeerHolds() {
-        var fixture = new BackupFixture(1);
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
         completeJob(fixture.south, JobAction.HOLD_BACKUP, fixture.selectBackup());
 
@@ -64,7 +71,7 @@ final class BackupCopiesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void deletesNoCopyWhilePeerCannotReportItsHold(boolean isCutDetected) {
-        var fixture = new BackupFixture(1, true);
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
         if (isCutDetected) {
             fixture.pair.cutLink();
@@ -82,7 +89,7 @@ final class BackupCopiesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void appliesHoldOfAllCopiesToConfirmedCopy(boolean isLinkCut) {
-        var fixture = new BackupFixture(1, true);
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
 
         for (JobAction action : List.of(JobAction.HOLD_BACKUP, JobAction.UNHOLD_BACKUP)) {
@@ -102,7 +109,7 @@ final class BackupCopiesTest {
 
     @Test
     void appliesHoldOfOneCopyToNoOther() {
-        var fixture = new BackupFixture(1, true);
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         JobTarget allCopies = JobTarget.ALL_COPIES.withBackup(fixture.backupId);
         completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
         completeJob(fixture.north, JobAction.HOLD_BACKUP, allCopies);
@@ -140,7 +147,7 @@ final class BackupCopiesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void appliesHoldChangeToCopyWhoseArrivalIsUnconfirmed(boolean held) {
-        var fixture = new BackupFixture(1);
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         completeJob(fixture.north, held ? JobAction.UNHOLD_BACKUP : JobAction.HOLD_BACKUP, fixture.selectBackup());
         fixture.pair.link.setDropFilter(BackupCopiesTest::reportsCompleteCopy);
         String copyId = startJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
@@ -155,7 +162,7 @@ final class BackupCopiesTest {
 
     @Test
     void keepsOwnHoldOfCopyWhoseArrivalIsUnconfirmed() {
-        var fixture = new BackupFixture(1);
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         fixture.pair.link.setDropFilter(BackupCopiesTest::reportsCompleteCopy);
         startJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
         cutLinkAfterArrival(fixture.pair, fixture.backupId);
@@ -212,7 +219,7 @@ final class BackupCopiesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void omitsNoChangeInCopyWithoutFork(boolean restoresBackup) {
-        var fixture = new BackupFixture(1);
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
         if (restoresBackup) {
             completeJob(fixture.south, JobAction.RESTORE_IN_PLACE, fixture.selectBackup());

@@ -18,7 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A resolved split in which each side wrote a range of its own. South survived, and north alone holds the backup. */
+/** A resolved split in which each side wrote a range of its own. South survived, and north holds the backup. */
 final class BackupFixture {
     static final int DISK_BYTES = 1 << 20;
     static final int LOSER_BYTES = 160 * Blocks.BLOCK_BYTES;
@@ -31,8 +31,14 @@ final class BackupFixture {
     final byte[] backupContent;
     final ModelDisk survivor;
 
-    BackupFixture(long seed) {
-        this(seed, false);
+    /** With {@code splitMirroring}, the automatic copy has completed, and has been deleted. */
+    static BackupFixture createWithOneCopy(long seed, boolean splitMirroring) {
+        var fixture = new BackupFixture(seed, splitMirroring);
+        if (splitMirroring) {
+            completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+            completeJob(fixture.south, JobAction.DELETE_BACKUP, fixture.selectBackup());
+        }
+        return fixture;
     }
 
     /** With {@code splitMirroring}, the backup's automatic copy follows. */

@@ -26,12 +26,19 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The figures of backups, their conditional deletion, and the backups that a group's deletion makes. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class BackupLifecycleTest {
+    @Parameter
+    boolean splitMirroring;
+
     static LongStream listSeeds() {
         return LongStream.range(0, 12);
     }
@@ -39,7 +46,7 @@ final class BackupLifecycleTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void keepsOneCopyWhenBothRegionsDeleteConditionally(long seed) {
-        var fixture = new BackupFixture(seed);
+        var fixture = BackupFixture.createWithOneCopy(seed, splitMirroring);
         Scheduler scheduler = fixture.pair.scheduler;
         List<Site> sites = List.of(fixture.north, fixture.south);
         completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
@@ -71,7 +78,7 @@ final class BackupLifecycleTest {
 
     @Test
     void deletesConditionallyOnlyWhilePeerConfirmsItsCopy() {
-        var fixture = new BackupFixture(1);
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         JobTarget target = JobTarget.selectRedundantBackup(fixture.backupId);
         Function<Site, RefusalReason> tryDeletion = site ->
                 site.runJob(GROUP_NAME, JobAction.DELETE_BACKUP, false, target).reason();
@@ -89,7 +96,7 @@ final class BackupLifecycleTest {
 
     @Test
     void comparesBackupOfRestoreWithWhatReplacedIt() {
-        var fixture = new BackupFixture(1);
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         Site south = fixture.south;
         completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
 
@@ -116,7 +123,7 @@ final class BackupLifecycleTest {
 
     @Test
     void recoversDeletedGroupUnderItsName() {
-        var fixture = new BackupFixture(1);
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         Site south = fixture.south;
         fixture.survivor.writeDenseRange(0, SURVIVOR_BYTES);
 
@@ -138,7 +145,7 @@ final class BackupLifecycleTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void reportsNoLastWriteFromBeforeCreation(boolean restoresFinalState) {
-        var fixture = new BackupFixture(1);
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         Site south = fixture.south;
         GroupSpec spec = south.awaitDetail(GROUP_NAME).spec();
         assertThat(south.awaitStatus(GROUP_NAME).lastWriteTimeMillis()).isNotNull();
@@ -160,7 +167,7 @@ final class BackupLifecycleTest {
 
     @Test
     void keepsNoFinalStateAfterPurge() {
-        var fixture = new BackupFixture(1);
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
 
         assertThat(completeJob(fixture.south, JobAction.DELETE_GROUP, JobTarget.PURGE)
                         .backupId())
@@ -172,7 +179,7 @@ final class BackupLifecycleTest {
 
     @Test
     void expiresOnlyFinalStateThatIsNotHeld() {
-        var fixture = new BackupFixture(1);
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         String finalStateId = completeJob(fixture.south, JobAction.DELETE_GROUP, JobTarget.NONE)
                 .backupId();
         JobTarget finalState = JobTarget.selectBackup(finalStateId);

@@ -20,20 +20,31 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** South has deleted the group, and keeps its final state. A restore of that backup outlasts its expiry time. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class BackupRetentionTest {
     private static final String RESTORE_ID = "restore";
 
-    private final BackupFixture fixture = new BackupFixture(1);
-    private final Site north = fixture.north;
-    private final Site south = fixture.south;
-    private final GroupSpec spec = south.awaitDetail(GROUP_NAME).spec();
-    private final String backupId =
-            completeJob(south, JobAction.DELETE_GROUP, JobTarget.NONE).backupId();
-    private final JobTarget backup = JobTarget.selectBackup(backupId);
+    private final BackupFixture fixture;
+    private final Site north;
+    private final Site south;
+    private final GroupSpec spec;
+    private final String backupId;
+    private final JobTarget backup;
+
+    BackupRetentionTest(boolean splitMirroring) {
+        fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
+        north = fixture.north;
+        south = fixture.south;
+        spec = south.awaitDetail(GROUP_NAME).spec();
+        backupId = completeJob(south, JobAction.DELETE_GROUP, JobTarget.NONE).backupId();
+        backup = JobTarget.selectBackup(backupId);
+    }
 
     @Test
     void keepsBothCopiesFromCopyUntilRestore() {

@@ -13,11 +13,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** South has staged the first chunk of a backup's copy when the link is cut for a minute. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class IdleCopyTest {
+    @Parameter
+    boolean splitMirroring;
+
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
     void resumesAfterShortCut(int wallClockStepDays) {
@@ -32,8 +39,8 @@ final class IdleCopyTest {
                 .contains(0L);
     }
 
-    private static List<Long> listChunkAddressesAfterCut(Consumer<SimulatedEventLoop> changeClock) {
-        var fixture = new BackupFixture(1);
+    private List<Long> listChunkAddressesAfterCut(Consumer<SimulatedEventLoop> changeClock) {
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         PairFixture pair = fixture.pair;
         pair.link.setDropFilter(message -> message instanceof DeltaChunk chunk && chunk.startAddress() > 0);
         String requestId = startJob(pair.north, JobAction.COPY_BACKUP, fixture.selectBackup());

@@ -23,8 +23,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two adjacent blocks of north's backup are damaged on its replicas. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class LostBackupBlockTest {
     private static final String CLONE_NAME = "recovered";
     private static final Duration OUTAGE_DURATION = Duration.ofSeconds(30);
@@ -33,10 +37,17 @@ final class LostBackupBlockTest {
     private static final LostRange LOST_RANGE =
             new LostRange(GroupOracle.DISK_NAMES.getLast(), LOST_OFFSET, LOST_BYTES);
 
-    private final BackupFixture fixture = new BackupFixture(1);
-    private final PairFixture pair = fixture.pair;
-    private final Site north = fixture.north;
-    private final Site south = fixture.south;
+    private final BackupFixture fixture;
+    private final PairFixture pair;
+    private final Site north;
+    private final Site south;
+
+    LostBackupBlockTest(boolean splitMirroring) {
+        fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
+        pair = fixture.pair;
+        north = fixture.north;
+        south = fixture.south;
+    }
 
     @Test
     void restoresAsGroupAndMirrorsLostBlocksAsUnreadable() {

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each part of a group's replicated state has a limit, and no limit prevents a resync for good. */
 final class StateLimitsTest {
-    private final BackupFixture fixture = new BackupFixture(1);
+    private final BackupFixture fixture = new BackupFixture(1, false);
     private final PairFixture pair = fixture.pair;
     private final Site north = fixture.north;
     private final Site south = fixture.south;

@@ -276,7 +276,7 @@ public final class ApiClient {
             if (exception.getCode() == ApiError.Code.UNKNOWN_GROUP
                     || exception.getCode() == ApiError.Code.UNKNOWN_BACKUP
                     || exception.getCode() == ApiError.Code.UNKNOWN_JOB
-|| exception.getCode() == ApiError.Code.EXPIRED_JOB) {
+                    || exception.getCode() == ApiError.Code.EXPIRED_JOB) {
                 return Optional.empty();
             }
             throw exception;

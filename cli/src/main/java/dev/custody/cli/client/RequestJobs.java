@@ -1,6 +1,5 @@
 package dev.custody.cli.client;
 
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.ApiError;
@@ -10,6 +9,7 @@ import dev.custody.api.model.PlanRow;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,7 +59,9 @@ public record RequestJobs(String requestId, List<JobView> parts, int missingGrou
         Map<String, String> failures = new LinkedHashMap<>(answers.failures());
         answers.responses().forEach((regionName, job) -> {
             if (job.isEmpty() && TWO_REGION_ACTIONS.contains(merged.action())) {
-                cluster.getRegion(regionName).findJobExpiry(requestId).ifPresent(reason -> failures.put(regionName, reason));
+                cluster.getRegion(regionName)
+                        .findJobExpiry(requestId)
+                        .ifPresent(reason -> failures.put(regionName, reason));
             }
         });
         return new RequestJobs(requestId, jobs, missingGroupCount, failures);

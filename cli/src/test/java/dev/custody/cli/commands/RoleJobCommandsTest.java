@@ -97,7 +97,8 @@ class RoleJobCommandsTest {
 
     @ParameterizedTest
     @CsvSource({"UNKNOWN_JOB, 0, done", "EXPIRED_JOB, 4, incomplete"})
-    void reportsJobAsIncompleteAfterOtherPartHasExpired(ApiError.Code code, int expectedExitCode, String expectedState) throws IOException {
+    void reportsJobAsIncompleteAfterOtherPartHasExpired(ApiError.Code code, int expectedExitCode, String expectedState)
+            throws IOException {
         cluster.south.setHandler("/v1/jobs/" + ApiSamples.REQUEST_ID, _ -> describeJob("south"));
         cluster.north.setHandler("/v1/jobs/" + ApiSamples.REQUEST_ID, _ -> new ApiError(code, "absent"));
 

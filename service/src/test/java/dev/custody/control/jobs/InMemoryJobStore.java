@@ -1,11 +1,11 @@
 package dev.custody.control.jobs;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.custody.control.RegionException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 
