@@ -45,7 +45,7 @@ final class GroupFileApplier {
     }
 
     /** Each group refuses its spec if it has changed since the state that was read before {@code checkNotSuperseded}. */
-    ApplyResult applyFile(GroupFile file, boolean dryRun, Runnable checkNotSuperseded) {
+    ApplyResult applyFile(GroupFile file, boolean dryRun, boolean force, Runnable checkNotSuperseded) {
         Map<String, ValidGroup> groups = validateFile(file);
         Set<String> placedNames = groups.keySet().stream()
                 .filter(name -> region.findPlacement(name) != null)
@@ -62,7 +62,7 @@ final class GroupFileApplier {
                 groups,
                 details,
                 changes,
-                true);
+                true, force);
         if (hasRejection(changes)) {
             listPendingGroups(changes)
                     .forEach(name -> changes.put(
@@ -85,7 +85,7 @@ final class GroupFileApplier {
                     groups,
                     details,
                     changes,
-                    false);
+                    false, force);
         }
         return new ApplyResult(region.getName(), dryRun, List.copyOf(changes.values()));
     }
@@ -185,7 +185,8 @@ final class GroupFileApplier {
             Map<String, ValidGroup> groups,
             Map<String, GroupReply.Detail> details,
             Map<String, GroupChange> changes,
-            boolean dryRun) {
+            boolean dryRun,
+            boolean force) {
         Map<String, GroupReply.Command> replies = calls.callGroups(
                 groupNames,
                 name -> new GroupRequest.ApplySpec(
@@ -193,7 +194,8 @@ final class GroupFileApplier {
                         dryRun,
                         details.containsKey(name)
                                 ? requireNonNull(details.get(name)).logIndex()
-                                : 0L),
+                                : 0L,
+                        force),
                 APPLY_TIMEOUT);
         for (String name : groupNames) {
             GroupReply.Command reply = replies.get(name);

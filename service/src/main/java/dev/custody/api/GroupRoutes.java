@@ -46,8 +46,12 @@ final class GroupRoutes {
                         "/v1/groups/apply",
                         "apply_groups",
                         call -> applier.applyFile(
-                                call.readBody(GroupFile.class), call.getFlag("dry_run"), call::checkNotSuperseded),
-                        "dry_run"),
+                                call.readBody(GroupFile.class),
+                                call.getFlag("dry_run"),
+                                call.getFlag("force"),
+                                call::checkNotSuperseded),
+                        "dry_run",
+                        "force"),
                 Route.createGet("/v1/groups/{name}", call -> showGroup(call.getPathParameter("name"))),
                 Route.createGet("/v1/groups/{name}/history", call -> showHistory(call.getPathParameter("name"))),
                 Route.createGet("/v1/groups/{name}/diff", call -> diffGroup(call.getPathParameter("name"))));

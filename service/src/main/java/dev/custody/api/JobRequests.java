@@ -50,9 +50,11 @@ final class JobRequests {
         if (request.force()
                 && request.action() != JobAction.TAKEOVER
                 && request.action() != JobAction.FAILOVER
-                && request.action() != JobAction.RESTORE_IN_PLACE) {
+                && request.action() != JobAction.RESTORE_IN_PLACE
+                && request.action() != JobAction.RESTORE_AS_GROUP
+                && request.action() != JobAction.START_DRILL) {
             throw ApiException.createInvalidRequest(
-                    "force applies only to actions takeover, failover and restore_in_place");
+                    "force applies only to actions takeover, failover, restore_in_place, restore_as_group and start_drill");
         }
         checkTarget(request);
         if (request.groups() == null && (request.confirmedGroups() != null || request.peerEpochs() != null)) {

@@ -6,7 +6,6 @@ import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
-import dev.custody.group.rpc.UnguardedWriter;
 import dev.custody.model.Blocks;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,12 +23,12 @@ public final class DiskHandle {
     private final Attachment attachment;
     private final @Nullable DiskWriter writer;
     private final long attachNumber;
-    private final @Nullable WriterRegistration registration;
     private final List<Runnable> revocationListeners = new ArrayList<>();
+    private @Nullable Runnable unregisterClient;
     private @Nullable DiskError revocation;
 
     /**
-     * {@code writer} is null for a read-only disk, and {@code registration} also for a name with an epoch.
+     * {@code writer} is null for a read-only disk, and {@code unregisterClient} unless the group's log lists the client.
      * {@code attachNumber} rises with each attach to the gateway.
      */
     DiskHandle(
@@ -37,8 +36,8 @@ public final class DiskHandle {
             Attachment attachment,
             @Nullable DiskWriter writer,
             long attachNumber,
-            @Nullable WriterRegistration registration) {
-        this.registration = registration;
+            @Nullable Runnable unregisterClient) {
+        this.unregisterClient = unregisterClient;
         this.group = group;
         this.attachment = attachment;
         this.writer = writer;
@@ -112,19 +111,15 @@ public final class DiskHandle {
     /** Like {@link #abortHandle}, for a connection that its client has closed, and so is not going to replace. */
     public void closeHandle() {
         abortHandle();
-        if (registration != null) {
-            registration.recordClientClose();
+        if (unregisterClient != null) {
+            unregisterClient.run();
+            unregisterClient = null;
         }
     }
 
-    /** Returns whether the handle has written on a name without an epoch. */
+    /** Returns whether the group's log lists the client, because its export name has no epoch. */
     public boolean isUnguardedWriter() {
-        return registration != null && registration.mayBeLogged();
-    }
-
-    @Nullable
-    UnguardedWriter findUnloggedWriter() {
-        return registration == null ? null : registration.findUnloggedWriter();
+        return unregisterClient != null;
     }
 
     Attachment getAttachment() {
@@ -157,11 +152,8 @@ public final class DiskHandle {
         DiskError error = writer == null ? DiskError.READ_ONLY : findRequestError(write.offset(), write.length());
         if (writer == null || error != null) {
             group.loop().execute(() -> write.callback().accept(error));
-        } else if (registration == null) {
-            writer.submitWrite(write);
         } else {
-            registration.recordWrite();
-            writer.submitWrite(write.withListener(writeError -> registration.recordAnswer(writeError == null)));
+            writer.submitWrite(write);
         }
     }
 

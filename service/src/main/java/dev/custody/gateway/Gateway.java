@@ -37,6 +37,7 @@ public final class Gateway {
 
     private final Map<WriterKey, DiskWriter> writers = new HashMap<>();
     private long attachCount;
+    private long unguardedCount;
 
     /** A handle from an earlier custody, from before a recovery or of a fenced instance must not fail the writes of a current one. */
     private record WriterKey(
@@ -54,14 +55,32 @@ public final class Gateway {
         this.gatewayId = loop.getRandom().nextLong();
     }
 
+    /** The group's log lists a client of {@code GROUP/DISK} from before its attach is answered until {@link DiskHandle#closeHandle}. */
     public void attachDisk(ExportName export, String clientAddress, Consumer<AttachResult> callback) {
+        UnguardedWriter unguarded = export.epoch() != null || export.backupId() != null
+                ? null
+                : new UnguardedWriter(
+                        gatewayId + ++unguardedCount, "%s (disk %s)".formatted(clientAddress, export.diskName()));
+        attachIfKnown(export, clientAddress, unguarded, callback);
+    }
+
+    /** Like {@link #attachDisk}, for a handle that gives only its size and flags to the client. It logs nothing. */
+    public void describeDisk(ExportName export, String clientAddress, Consumer<AttachResult> callback) {
+        attachIfKnown(export, clientAddress, null, callback);
+    }
+
+    private void attachIfKnown(
+            ExportName export,
+            String clientAddress,
+            @Nullable UnguardedWriter unguarded,
+            Consumer<AttachResult> callback) {
         if (isKnownGroup(export)) {
-            sendAttach(export, clientAddress, callback);
+            sendAttach(export, clientAddress, unguarded, callback);
             return;
         }
         loop.schedule(CATALOG_LAG_ALLOWANCE, () -> {
             if (isKnownGroup(export)) {
-                sendAttach(export, clientAddress, callback);
+                sendAttach(export, clientAddress, unguarded, callback);
             } else {
                 callback.accept(new AttachResult.Refused(
                         "group \"%s\" does not exist in this region".formatted(export.groupName())));
@@ -81,7 +100,11 @@ public final class Gateway {
         return catalog.findPlacement(export.getGroupId()) != null;
     }
 
-    private void sendAttach(ExportName export, String clientAddress, Consumer<AttachResult> callback) {
+    private void sendAttach(
+            ExportName export,
+            String clientAddress,
+            @Nullable UnguardedWriter unguarded,
+            Consumer<AttachResult> callback) {
         var group = new GroupCaller(loop, client, export.getGroupId());
         // The client is listed from now on, because the primary may have granted an attach whose reply is in transit.
         Runnable removeClient = clients.addClient(new AttachedClient(
@@ -91,24 +114,34 @@ public final class Gateway {
                 export.backupId(),
                 export.instanceId() != null,
                 clientAddress));
+        Runnable unregisterClient = unguarded == null
+                ? null
+                : () -> group.callUntilAnswered(new GroupRequest.DetachWriter(unguarded.connectionId()), _ -> {});
         Consumer<AttachResult> deliverResult = result -> {
             switch (result) {
                 case AttachResult.Attached(var handle) -> handle.addRevocationListener(removeClient);
-                case AttachResult.Refused _ -> removeClient.run();
+                case AttachResult.Refused _ -> {
+                    removeClient.run();
+                    // A copy of the request whose reply was lost may have logged the client.
+                    if (unregisterClient != null) {
+                        unregisterClient.run();
+                    }
+                }
             }
             callback.accept(result);
         };
         group.callWithTimeout(
-                new GroupRequest.Attach(export.diskName(), export.epoch(), export.backupId(), export.instanceId()),
+                new GroupRequest.Attach(
+                        export.diskName(), export.epoch(), export.backupId(), export.instanceId(), unguarded),
                 ATTACH_TIMEOUT,
-                reply -> finishAttach(export, clientAddress, group, reply, deliverResult),
+                reply -> finishAttach(export, unregisterClient, group, reply, deliverResult),
                 () -> deliverResult.accept(new AttachResult.Refused("group \"%s\" did not answer within %d s"
                         .formatted(export.groupName(), ATTACH_TIMEOUT.toSeconds()))));
     }
 
     private void finishAttach(
             ExportName export,
-            String clientAddress,
+            @Nullable Runnable unregisterClient,
             GroupCaller group,
             GroupReply.Attached reply,
             Consumer<AttachResult> callback) {
@@ -136,14 +169,7 @@ public final class Gateway {
                 ^ (export.instanceId() == null ? 0 : export.instanceId().getLeastSignificantBits());
         DiskWriter writer = writers.computeIfAbsent(
                 key, _ -> new DiskWriter(group, writerGatewayId, finished -> writers.remove(key, finished)));
-        long attachNumber = ++attachCount;
-        WriterRegistration registration = export.epoch() != null
-                ? null
-                : new WriterRegistration(
-                        group,
-                        new UnguardedWriter(
-                                gatewayId + attachNumber, "%s (disk %s)".formatted(clientAddress, export.diskName())));
-        var handle = new DiskHandle(group, attachment, writer, attachNumber, registration);
+        var handle = new DiskHandle(group, attachment, writer, ++attachCount, unregisterClient);
         writer.addHandle(handle, reply.writerSessionId());
         callback.accept(new AttachResult.Attached(handle));
     }

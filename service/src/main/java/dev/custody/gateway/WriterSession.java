@@ -61,13 +61,7 @@ final class WriterSession {
     void sendWrite(PendingWrite write) {
         long sequence = nextSequence++;
         var request = new GroupRequest.Write(
-                write.handle().getAttachment(),
-                getId(),
-                sequence,
-                write.offset(),
-                write.length(),
-                write.data(),
-                write.handle().findUnloggedWriter());
+                write.handle().getAttachment(), getId(), sequence, write.offset(), write.length(), write.data());
         GroupCaller.Call call = group.callUntilAnswered(request, reply -> handleReply(sequence, write, reply.error()));
         sentWrites.put(sequence, new SentWrite(write, call));
     }

@@ -167,7 +167,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         switch (request) {
             case GroupRequest.Write write -> writer.write(write, respond, retryLater);
             case GroupRequest.OpenWriter open -> writer.openWriter(open, respond);
-            case GroupRequest.DetachWriter detach -> writer.detachWriter(detach, respond);
+            case GroupRequest.DetachWriter detach -> log.runUnderLease(() -> writer.detachWriter(detach, respond));
             case GroupRequest.Attach attach -> log.runUnderLease(() -> attachDisk(attach, respond, retryLater));
             case GroupRequest.Read read -> log.runUnderLease(() -> reader.read(read, respond));
             case GroupRequest.ListAllocation list -> log.runUnderLease(() -> reader.listAllocation(list, respond));
@@ -209,8 +209,13 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private void attachDisk(GroupRequest.Attach request, Consumer<GroupReply> respond, Runnable retryLater) {
         if (request.backupId() == null && clientCheck.defersAttaches()) {
             retryLater.run();
+            return;
+        }
+        GroupReply.Attached reply = reader.attach(request);
+        if (reply.error() == null && request.unguardedWriter() != null) {
+            writer.registerWriter(request.unguardedWriter(), reply, respond);
         } else {
-            respond.accept(reader.attach(request));
+            respond.accept(reply);
         }
     }
 

@@ -32,6 +32,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Phase phase;
     private boolean inputEnded;
     private boolean closedByClient;
+    private boolean disconnectRequired;
     private long lastActivityNanos = System.nanoTime();
 
     /** Completes when no more requests or replies can pass. The socket may stay open for a while. */
@@ -73,6 +74,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         } else {
             LingeringClose.closeChannel(channel);
         }
+    }
+
+    void setDisconnectRequired(boolean isRequired) {
+        disconnectRequired = isRequired;
     }
 
     void recordClientClose() {
@@ -129,8 +134,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
             inputEnded = true;
-            closedByClient |=
-                    channel.isOpen() && System.nanoTime() - lastActivityNanos < MAX_IDLE_BEFORE_CLOSE.toNanos();
+            closedByClient |= !disconnectRequired
+                    && channel.isOpen()
+                    && System.nanoTime() - lastActivityNanos < MAX_IDLE_BEFORE_CLOSE.toNanos();
             if (!hasFinalRequest()) {
                 channel.close();
             }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,19 +240,19 @@ final class Negotiation implements Phase {
         cancelTimeout();
         ShardEndpoint shard = shards.get(export.getShardIndex());
         var features = new Features(structuredReplies, exportName.equals(allocationExportName));
-        shard.loop()
-                .execute(() -> shard.gateway()
-                        .attachDisk(
-                                export,
-                                connection.getClientAddress(),
-                                result -> acceptor.execute(() -> {
-                                    switch (result) {
-                                        case AttachResult.Refused(var message) ->
-                                            refuseExport(option, Protocol.REP_ERR_UNKNOWN, message);
-                                        case AttachResult.Attached(var handle) ->
-                                            acceptExport(option, shard, handle, features);
-                                    }
-                                })));
+        Consumer<AttachResult> handleResult = result -> acceptor.execute(() -> {
+            switch (result) {
+                case AttachResult.Refused(var message) -> refuseExport(option, Protocol.REP_ERR_UNKNOWN, message);
+                case AttachResult.Attached(var handle) -> acceptExport(option, shard, handle, features);
+            }
+        });
+        shard.loop().execute(() -> {
+            if (option == Protocol.OPT_INFO) {
+                shard.gateway().describeDisk(export, connection.getClientAddress(), handleResult);
+            } else {
+                shard.gateway().attachDisk(export, connection.getClientAddress(), handleResult);
+            }
+        });
     }
 
     /** EXPORT_NAME has no error reply. */

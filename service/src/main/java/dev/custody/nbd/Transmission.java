@@ -60,6 +60,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
         loop = shard.loop();
         budget = shard.budget();
         executor = new CommandExecutor(disk, features, channel.alloc());
+        connection.setDisconnectRequired(features.requiresDisconnect());
         flushTask = new CoalescedTask(loop, channel::flush);
         retryTask = new CoalescedTask(loop, connection::processInput);
     }
@@ -67,6 +68,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
     void startPhase() {
         // Clients shut down their output after DISC, and still expect the outstanding replies.
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        connection.recordActivity();
         disk.addRevocationListener(this::handleRevocation);
         if (disk.isRevoked()) {
             startDraining();

@@ -263,6 +263,7 @@ paths:
         group changes none.
       parameters:
         - $ref: '#/components/parameters/DryRun'
+        - $ref: '#/components/parameters/ForceCreation'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/GroupFile'}}}
@@ -518,6 +519,11 @@ components:
     UntilMillis: {name: until_millis, in: query, description: Exclusive, schema: {type: integer, format: int64}}
     DryRun: {name: dry_run, in: query, schema: {type: boolean, default: false}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
+    ForceCreation:
+      name: force
+      in: query
+      description: Create a deleted group again although its former clients could reconnect
+      schema: {type: boolean, default: false}
     ForceRemoval:
       name: force
       in: query
@@ -1002,7 +1008,7 @@ components:
         action: {$ref: '#/components/schemas/JobAction'}
         groups: {oneOf: [{$ref: '#/components/schemas/GroupSelection'}, {type: 'null'}]}
         force:
-          description: For a takeover, or for a restore in place or a failover that is to ignore clients
+          description: For a takeover, or for a restore, a drill or a failover that is to ignore clients
           type: boolean
         dry_run:
           description: Stores nothing; done means that the group would accept

@@ -156,6 +156,9 @@ public final class InMemoryGroup {
         if (attach.epoch() != null && attach.epoch() != activeSinceEpoch) {
             return new GroupReply.Attached(DiskError.NOT_ACTIVE, "not active since " + attach.epoch(), null, 0);
         }
+        if (attach.unguardedWriter() != null) {
+            unguardedWriterIds.add(attach.unguardedWriter().connectionId());
+        }
         var server = attach.epoch() == null ? null : new Attachment.ServerIdentity(null);
         var attachment = new Attachment(0, content.length, activeSinceEpoch, attach.backupId(), server, logIndex, 0);
         return new GroupReply.Attached(null, "", attachment, sessionId);
@@ -190,9 +193,6 @@ public final class InMemoryGroup {
         }
         if (full && write.data() != null) {
             return new GroupReply.Written(DiskError.NO_SPACE);
-        }
-        if (write.unguardedWriter() != null) {
-            unguardedWriterIds.add(write.unguardedWriter().connectionId());
         }
         nextSequence++;
         logIndex++;

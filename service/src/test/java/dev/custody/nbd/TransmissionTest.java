@@ -205,7 +205,7 @@ final class TransmissionTest {
     @Test
     void countsTheReadOfAClosedConnectionUntilThePrimaryAnswers() throws IOException {
         byte[] request = encodeRequest(Protocol.CMD_READ, 0, 0, Blocks.MAX_REQUEST_BYTES);
-        RawClient abandoned = server.attachClient(EXPORT_NAME, false);
+        RawClient abandoned = server.attachClient(EXPORT_NAME + "@1", false);
         RawClient next = server.attachClient(EXPORT_NAME, false);
         server.setStalled(true);
         abandoned.sendBytes(request);
@@ -233,6 +233,22 @@ final class TransmissionTest {
         }
 
         await().until(() -> server.group.countUnguardedWriters() == 0);
+    }
+
+    /** A proxy that is restarted closes its connections in order, and QEMU then reconnects at its next request. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unregistersAClientWithQemusHandshakeOnlyAfterDisconnect(boolean sendsDisconnect) throws IOException {
+        RawClient client = server.attachClient(EXPORT_NAME, true);
+        assertThat(server.group.countUnguardedWriters()).isOne();
+
+        if (sendsDisconnect) {
+            client.sendBytes(encodeRequest(Protocol.CMD_DISC, 0, 0, 0));
+        }
+        client.close();
+
+        await().during(Duration.ofMillis(300))
+                .until(() -> server.group.countUnguardedWriters() == (sendsDisconnect ? 0 : 1));
     }
 
     @Test

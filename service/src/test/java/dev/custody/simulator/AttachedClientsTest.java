@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore in place must not replace the disks under a client that Custody cannot stop. */
 final class AttachedClientsTest {
@@ -186,14 +185,47 @@ final class AttachedClientsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a failover checks only the clients that have written in the target region",
-            withExceptions = AssertionError.class)
     void refusesAFailbackToAClientThatHasOnlyRead() {
         tryRead(awaitResult(startAttach(EXPORT_NAME, Duration.ZERO)));
         standDownNorth();
 
         assertThat(failBack(false).reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+    }
+
+    @Test
+    void refusesToCreateADeletedNameAgainUntilForced() {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        DiskHandle client = attachAndWrite();
+        pair.runJob(north, JobAction.DELETE_GROUP);
+        assertThat(tryRead(client)).isEqualTo(DiskError.NOT_ACTIVE);
+
+        for (boolean dryRun : List.of(true, false)) {
+            CommandResult result =
+                    callGroup(new GroupRequest.ApplySpec(spec, dryRun)).result();
+            assertThat(result.reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+            assertThat(result.message()).contains(CLIENT_ADDRESS);
+        }
+
+        assertThat(callGroup(new GroupRequest.ApplySpec(spec, false, null, true))
+                        .result()
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+        assertThat(restoreInPlace(false, true).outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void refusesToRestoreUnderADeletedNameUntilForced() {
+        attachAndWrite();
+        pair.runJob(north, JobAction.DELETE_GROUP);
+        var target = new JobTarget(backupId, GROUP_NAME, false);
+
+        CommandResult result = north.runJob(GROUP_NAME, JobAction.RESTORE_AS_GROUP, false, target);
+
+        assertThat(result.reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+        assertThat(result.message()).contains(CLIENT_ADDRESS);
+        assertThat(north.runJob(GROUP_NAME, JobAction.RESTORE_AS_GROUP, true, target)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
     }
 
     private DiskHandle attachAndWrite() {

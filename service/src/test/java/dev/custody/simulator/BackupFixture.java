@@ -76,11 +76,18 @@ final class BackupFixture {
         pair.scheduler.runFor(Duration.ofSeconds(10));
     }
 
+    /** Returns whether {@code action} needs force, because the clients of these tests stay attached. */
+    static boolean checksClients(JobAction action) {
+        return action == JobAction.RESTORE_IN_PLACE
+                || action == JobAction.RESTORE_AS_GROUP
+                || action == JobAction.START_DRILL;
+    }
+
     /** Returns the request ID, without waiting. */
     static String startJob(Site site, JobAction action, JobTarget target) {
         return site.operator()
                 .submitJob(
-                        new JobParameters(action, action == JobAction.RESTORE_IN_PLACE, GROUP_NAME, target),
+                        new JobParameters(action, checksClients(action), GROUP_NAME, target),
                         site.awaitStatus(GROUP_NAME),
                         null);
     }
@@ -91,14 +98,14 @@ final class BackupFixture {
     }
 
     static void applySpec(Site site, GroupSpec spec) {
-        assertThat(site.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false))
+        assertThat(site.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false, null, true))
                         .result()
                         .outcome())
                 .isEqualTo(Outcome.DONE);
     }
 
     static CommandResult completeJob(Site site, JobAction action, JobTarget target) {
-        CommandResult result = site.runJob(GROUP_NAME, action, action == JobAction.RESTORE_IN_PLACE, target);
+        CommandResult result = site.runJob(GROUP_NAME, action, checksClients(action), target);
         assertThat(result.outcome()).as("%s", result).isEqualTo(Outcome.DONE);
         return result;
     }

@@ -22,7 +22,7 @@ class OutdatedRequestTest {
     @Test
     void delayedSpecDoesNotRevertLaterOne() {
         GroupReply.Detail detail = pair.north.awaitDetail(GROUP_NAME);
-        var request = new GroupRequest.ApplySpec(setPriority(detail.spec(), 1), false, detail.logIndex());
+        var request = new GroupRequest.ApplySpec(setPriority(detail.spec(), 1), false, detail.logIndex(), false);
         pair.writeBytes(pair.north, 4096);
         assertThat(applySpec(request)).isEqualTo(Outcome.DONE);
         assertThat(applySpec(request)).as("a resent copy").isEqualTo(Outcome.DONE);
@@ -50,7 +50,7 @@ class OutdatedRequestTest {
         GroupReply.Detail detail = pair.north.awaitDetail(GROUP_NAME);
         pair.runJob(pair.north, JobAction.DELETE_GROUP);
 
-        assertThat(applySpec(new GroupRequest.ApplySpec(detail.spec(), false, detail.logIndex())))
+        assertThat(applySpec(new GroupRequest.ApplySpec(detail.spec(), false, detail.logIndex(), false)))
                 .isEqualTo(Outcome.REFUSED);
         assertThat(pair.north.awaitStatus(GROUP_NAME).deleted()).isTrue();
     }

@@ -171,7 +171,7 @@ final class RestoreTest {
         GroupSpec spec = south.awaitDetail(GROUP_NAME).spec();
         runJob(south, GROUP_NAME, JobAction.DELETE_GROUP, JobTarget.NONE);
         pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
-        south.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false));
+        south.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false, null, true));
         south.operator().submitJob(JobAction.RELEASE, false, south.awaitStatus(GROUP_NAME));
         pair.awaitStatus(
                 north,
@@ -295,7 +295,7 @@ final class RestoreTest {
     /** Retries an attempt that a crash interrupted, as an operator would. */
     private CommandResult submitJob(Site site, String groupName, JobAction action, JobTarget target) {
         GroupReply.Status status = site.awaitStatus(groupName);
-        var parameters = new JobParameters(action, action == JobAction.RESTORE_IN_PLACE, groupName, target);
+        var parameters = new JobParameters(action, BackupFixture.checksClients(action), groupName, target);
         var definition = new JobDefinition(
                 "job-" + jobCount++,
                 parameters,

@@ -135,7 +135,9 @@ final class MessageFuzzTest {
                         new GroupMessage.ClientsAnswer(
                                 1, List.of(new AttachedClient("g", "data", 1L, null, false, "local"))),
                         new GroupMessage.Call(
-                                id, 1, new GroupRequest.CreateClone("r", "o", "g", "b", Layout.create(spec), false, 1)),
+                                id,
+                                1,
+                                new GroupRequest.CreateClone("r", "o", "g", "b", Layout.create(spec), false, 1, true)),
                         new GroupMessage.Call(id, 1, new GroupRequest.ReleaseOrigin("r")),
                         new GroupMessage.Call(
                                 id, 1, new GroupRequest.ListBackupChanges(new Attachment(0, 512, 0, "b"), 0)),

@@ -132,7 +132,12 @@ public final class ApiClient {
     }
 
     public ApplyResult applyGroups(GroupFile file, boolean dryRun) {
-        return sendChange("/v1/groups/apply?dry_run=" + dryRun, file, ApplyResult.class, dryRun);
+        return applyGroups(file, dryRun, false);
+    }
+
+    public ApplyResult applyGroups(GroupFile file, boolean dryRun, boolean force) {
+        return sendChange(
+                "/v1/groups/apply?dry_run=" + dryRun + (force ? "&force=true" : ""), file, ApplyResult.class, dryRun);
     }
 
     /** Omits the groups that this region does not know. */

@@ -34,9 +34,16 @@ public final class GroupApplier {
 
     private final ClusterClient cluster;
     private final OutageRetrier retrier;
+    private final boolean force;
     private final Consumer<String> warningListener;
 
     public GroupApplier(ClusterClient cluster, Deadline deadline, Consumer<String> warningListener) {
+        this(cluster, deadline, warningListener, false);
+    }
+
+    /** {@code force} creates a deleted group again although its former clients could reconnect. */
+    public GroupApplier(ClusterClient cluster, Deadline deadline, Consumer<String> warningListener, boolean force) {
+        this.force = force;
         this.cluster = cluster;
         this.warningListener = warningListener;
         this.retrier = new OutageRetrier(deadline, warningListener);
@@ -44,7 +51,7 @@ public final class GroupApplier {
 
     /** A region that does not answer is left out, which fails the file unless the other region takes every group. */
     public List<Result> applyFile(GroupFile file, boolean dryRun) {
-        RegionResponses<ApplyResult> checks = cluster.queryRegions(region -> region.applyGroups(file, true));
+        RegionResponses<ApplyResult> checks = cluster.queryRegions(region -> region.applyGroups(file, true, force));
         checks.failures().values().forEach(warningListener);
         Map<String, Set<String>> duplicatesByRegion = findDuplicateCreations(checks);
         List<Result> plan = mergeResults(checks, duplicatesByRegion);
@@ -88,7 +95,7 @@ public final class GroupApplier {
                 .toList();
         return groups.isEmpty()
                 ? new ApplyResult(region.getRegionName(), false, List.of())
-                : retrier.retryRequest(() -> region.applyGroups(new GroupFile(groups), false));
+                : retrier.retryRequest(() -> region.applyGroups(new GroupFile(groups), false, force));
     }
 
     private static List<Result> mergeResults(

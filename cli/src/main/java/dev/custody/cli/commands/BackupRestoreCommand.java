@@ -41,7 +41,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
     @Option(
             names = "--force",
             description =
-                    "With --in-place: restore although unmanaged NBD clients are attached, or a node does not answer.")
+                    "Restore although unmanaged NBD clients are attached or could reconnect, or a node does not answer.")
     private boolean force;
 
     @Mixin
@@ -76,11 +76,11 @@ final class BackupRestoreCommand extends BackupJobCommand {
     int runCommand(ClusterClient cluster) {
         ClusterClient candidates = regionFilter.restrictClient(cluster);
         if (!destination.inPlace) {
-            if (force) {
-                throw new CommandException(ExitCode.USAGE, "--force applies only to --in-place");
-            }
             JobRunner.Order order = createOrder(
-                    JobAction.RESTORE_AS_GROUP, new JobTarget(backupId, destination.newGroup, startServers));
+                    JobAction.RESTORE_AS_GROUP,
+                    GroupSelection.selectNames(List.of(getGroupName())),
+                    force,
+                    new JobTarget(backupId, destination.newGroup, startServers));
             ApiClient holder = chooseRegion(candidates, () -> findBestHolder(candidates));
             return runRestore(holder, order);
         }

@@ -26,6 +26,14 @@ final class DrillCommands implements Interruptible {
                 description = "Also start the group's managed servers, on the clone's disks.")
         private boolean startServers;
 
+        @Option(names = "--force", description = "Start although a client of an earlier drill could write stale data.")
+        private boolean force;
+
+        @Override
+        boolean isForced() {
+            return force;
+        }
+
         @Override
         int runCommand(ClusterClient cluster) {
             return runInBothRegions(

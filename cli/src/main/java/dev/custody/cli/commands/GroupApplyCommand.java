@@ -47,6 +47,11 @@ final class GroupApplyCommand extends ClusterCommand {
     @Option(names = "--region", paramLabel = "REGION", description = "Change only this region's side of a split group.")
     private @Nullable String regionName;
 
+    @Option(
+            names = "--force",
+            description = "Create a deleted group again although a former client could write stale data.")
+    private boolean force;
+
     @Mixin
     private ChangeOptions changeOptions;
 
@@ -57,7 +62,7 @@ final class GroupApplyCommand extends ClusterCommand {
         Deadline deadline = getDeadline();
 
         List<GroupApplier.Result> results = new GroupApplier(
-                        cluster.restrictToRegion(regionName), deadline, output::printWarning)
+                        cluster.restrictToRegion(regionName), deadline, output::printWarning, force)
                 .applyFile(file, changeOptions.dryRun);
         OutcomeReport report = new OutcomeReport(results.stream()
                 .map(result ->

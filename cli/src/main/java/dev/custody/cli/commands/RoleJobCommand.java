@@ -30,7 +30,7 @@ abstract class RoleJobCommand extends JobCommand {
      */
     final int runInBothRegions(
             ClusterClient cluster, JobAction action, JobTarget target, String role, @Nullable String confirmationVerb) {
-        JobRunner.Order order = createOrder(action, selectionOptions.requireSelection(), false, target);
+        JobRunner.Order order = createOrder(action, selectionOptions.requireSelection(), isForced(), target);
         RegionResponses<JobView> previews;
         try {
             previews = cluster.queryRegions(
@@ -65,6 +65,10 @@ abstract class RoleJobCommand extends JobCommand {
                                 previews.responses().values(),
                                 "%s %s?".formatted(confirmationVerb, NameLists.abbreviateNames(groupNames))),
                 FollowUp.NONE);
+    }
+
+    boolean isForced() {
+        return false;
     }
 
     private static List<String> listUnmatchedNames(GroupSelection selection, List<String> groupNames) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * {@code request_id_conflict} if not.
  *
  * @param requestId 1 to 128 letters, digits, '.', '_', ':' or '-', starting with a letter or digit
- * @param force for a takeover, or for a restore in place that is to ignore attached clients
+ * @param force for a takeover, or for a restore, a drill or a failover that is to ignore clients
  * @param dryRun evaluates the groups and stores nothing; the response is finished, and {@code done} means "would be
  *     accepted"
  * @param clientUser the login that the client claims, for the audit trail; the job's operator is the token's name

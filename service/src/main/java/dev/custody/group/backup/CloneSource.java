@@ -50,17 +50,18 @@ public final class CloneSource {
         this.catalog = catalog;
     }
 
-    public void restoreAsGroup(AttemptRun run, StoredBackup backup, JobTarget target) {
+    public void restoreAsGroup(AttemptRun run, StoredBackup backup, JobTarget target, boolean force) {
         var clone = new BackupTable.Clone(
                 run.attempt().requestId(),
                 backup.label().id(),
                 requireNonNull(target.newGroup()),
                 target.startServers(),
-                false);
+                false,
+                force);
         beginClone(run, clone, backup.layout());
     }
 
-    public void startDrill(AttemptRun run, JobTarget target) {
+    public void startDrill(AttemptRun run, JobTarget target, boolean force) {
         GroupState state = context.getProposed();
         Layout layout = state.getChain().getNewest().snapshot().layout();
         if (!run.refuseIfPresent(new ChangeRules(context).checkDrill(), null)) {
@@ -75,7 +76,8 @@ public final class CloneSource {
                             snapshotName,
                             Names.formatDrillName(context.getGroupName()),
                             target.startServers(),
-                            false),
+                            false,
+                            force),
                     requireNonNull(layout));
         }
     }
@@ -194,7 +196,8 @@ public final class CloneSource {
                 dryRun
                         ? Integer.MAX_VALUE
                         : requireNonNull(context.getCommitted().getRequests().findEntry(clone.requestId()))
-                                .attemptNumber());
+                                .attemptNumber(),
+                clone.force());
     }
 
     private long getEpoch() {

@@ -120,7 +120,8 @@ public final class FailoverSource {
     private @Nullable Refusal checkPeerClients(PeerReport report) {
         return report.unguardedWriters().isEmpty()
                 ? null
-                : UnmanagedClientCheck.refuseUnguardedWriters(context, report.unguardedWriters(), "{peer}");
+                : UnmanagedClientCheck.refuseUnguardedWriters(
+                        context, String.join(", ", report.unguardedWriters()), "{peer}");
     }
 
     private @Nullable Refusal checkBacklog() {

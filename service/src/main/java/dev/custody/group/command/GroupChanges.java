@@ -73,7 +73,7 @@ public final class GroupChanges {
             case RESUME_MIRROR -> setPaused(run, false);
             case DELETE_GROUP, STOP_DRILL ->
                 deleteGroup(run, target.purge() || Names.isDrillName(context.getGroupName()));
-            case START_DRILL -> clones.startDrill(run, target);
+            case START_DRILL -> clones.startDrill(run, target, force);
             case HOLD_BACKUP -> setHold(run, getBackup(target), true, target.allCopies());
             case UNHOLD_BACKUP -> setHold(run, getBackup(target), false, target.allCopies());
             case DELETE_BACKUP -> deleteBackup(run, requireNonNull(backupId), target);
@@ -92,7 +92,7 @@ public final class GroupChanges {
             }
             case RESTORE_AS_GROUP -> {
                 if (isAllowed(run, () -> rules.checkBackupHasDisks(getBackup(target)))) {
-                    clones.restoreAsGroup(run, getBackup(target), target);
+                    clones.restoreAsGroup(run, getBackup(target), target, force);
                 }
             }
             case TAKEOVER, RELEASE, RESYNC, RESEED, FAILOVER ->

@@ -67,7 +67,7 @@ public final class SpecChanges {
         boolean isDecided = known != null && known.answersAttempt(request.attemptNumber());
         CommandResult result = isDecided
                 ? requireNonNull(known).result()
-                : decideClone(request.layout().spec());
+                : decideClone(request.layout().spec(), request.force());
         if (!isDecided && !request.dryRun()) {
             var entry = new RequestTable.Entry(
                     entryId,
@@ -83,6 +83,9 @@ public final class SpecChanges {
                     request.layout(),
                     state.getChain().getNewest().layerId(),
                     0);
+            if (entry.hasActed()) {
+                UnmanagedClientCheck.clearUnguardedWriters(context);
+            }
             context.propose(
                     entry.hasActed()
                             ? new GroupCommand.CreateClone(entry, origin, context.generateId(), true)
@@ -102,10 +105,11 @@ public final class SpecChanges {
         return request.requestId() + (isTaken ? "/clone" : "");
     }
 
-    private CommandResult decideClone(GroupSpec spec) {
+    private CommandResult decideClone(GroupSpec spec, boolean force) {
         RegionCustody custody = context.getProposed().getCustody();
         Refusal refusal = new ChangeRules(context).checkCreation();
         refusal = refusal != null ? refusal : new StateLimits(context).checkNewSpec(spec);
+        refusal = refusal != null ? refusal : UnmanagedClientCheck.checkCreation(context, force);
         return refusal != null
                 ? CommandResults.createRefused(refusal, custody.current().epoch(), null)
                 : CommandResults.createDone(
@@ -129,11 +133,13 @@ public final class SpecChanges {
         }
         if (creationRefusal == null) {
             Refusal limit = new StateLimits(context).checkNewSpec(spec);
+            limit = limit != null ? limit : UnmanagedClientCheck.checkCreation(context, request.force());
             if (limit != null) {
                 return CommandResults.createRefused(limit, epoch, null);
             }
             long firstEpoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
             if (!dryRun) {
+                UnmanagedClientCheck.clearUnguardedWriters(context);
                 context.propose(new GroupCommand.Create(spec, firstEpoch, context.generateId(), timeMillis, true));
             }
             return CommandResults.createDone("created", firstEpoch);

@@ -19,7 +19,6 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -97,8 +96,8 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
     /** The result's {@code backupId} is set only if that backup holds writes of this region which the disks lack. */
     private CommandResult describeResult(long epoch) {
         String template = "active at epoch " + epoch + (getCustody().current().isStandby() ? describeSource() : "");
-        List<String> writers = context.getProposed().getUnguardedWriters().listDescriptions();
-        if (getCustody().current().isStandby() && !writers.isEmpty()) {
+        String writers = context.getProposed().describeUnguardedWriters();
+        if (getCustody().current().isStandby() && writers != null) {
             template += "; " + UnmanagedClientCheck.describeUnguardedWriters(writers, "{local}");
         }
         String backupId = findNewerBackupId();

@@ -49,7 +49,7 @@ public final class UnmanagedClientCheck {
     }
 
     /** {@code region} is a placeholder of a message template. */
-    static Refusal refuseUnguardedWriters(PrimaryContext context, List<String> writers, String region) {
+    static Refusal refuseUnguardedWriters(PrimaryContext context, String writers, String region) {
         return context.getRules()
                 .refuse(
                         RefusalReason.CLIENTS_ATTACHED,
@@ -57,22 +57,28 @@ public final class UnmanagedClientCheck {
                                 + ". Next: make sure that they have stopped, and repeat this command with --force and a new request ID");
     }
 
-    static String describeUnguardedWriters(List<String> writers, String region) {
-        return "clients that wrote to {group} in %s without @EPOCH have not closed their connections, and could reconnect and write stale data: %s"
-                .formatted(region, NameLists.abbreviateNames(writers));
+    static String describeUnguardedWriters(String writers, String region) {
+        return "clients that attached to {group} in %s without @EPOCH have not closed their connections, and could reconnect and write stale data: %s"
+                .formatted(region, writers);
     }
 
     /** Returns a clause for a result that names this region's unguarded writers, or an empty string. */
     static String formatWarning(PrimaryContext context) {
-        List<String> writers = context.getProposed().getUnguardedWriters().listDescriptions();
-        return writers.isEmpty()
+        String writers = context.getProposed().describeUnguardedWriters();
+        return writers == null
                 ? ""
                 : "; " + context.getRules().formatMessage(describeUnguardedWriters(writers, "{local}"));
     }
 
+    /** A name that was deleted keeps its clients, which would reconnect to the new group's disks. */
+    static @Nullable Refusal checkCreation(PrimaryContext context, boolean force) {
+        String writers = context.getProposed().describeUnguardedWriters();
+        return force || writers == null ? null : refuseUnguardedWriters(context, writers, "{local}");
+    }
+
     /** Call it before logging a change that {@code --force} has allowed despite the unguarded writers. */
     static void clearUnguardedWriters(PrimaryContext context) {
-        if (!context.getProposed().getUnguardedWriters().listDescriptions().isEmpty()) {
+        if (context.getProposed().describeUnguardedWriters() != null) {
             context.propose(new GroupCommand.ClearUnguardedWriters());
         }
     }
@@ -87,8 +93,8 @@ public final class UnmanagedClientCheck {
             return createRefusal("clients that Custody does not manage are attached to {group}: %s. Next: stop them"
                     .formatted(NameLists.abbreviateNames(clients)));
         }
-        List<String> writers = context.getProposed().getUnguardedWriters().listDescriptions();
-        if (attachments.unreachableNodes().isEmpty() && !writers.isEmpty()) {
+        String writers = context.getProposed().describeUnguardedWriters();
+        if (attachments.unreachableNodes().isEmpty() && writers != null) {
             return refuseUnguardedWriters(context, writers, "{local}");
         }
         return attachments.unreachableNodes().isEmpty()

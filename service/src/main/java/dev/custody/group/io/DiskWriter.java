@@ -59,10 +59,18 @@ public final class DiskWriter {
             error = DiskError.STALE_ATTACHMENT;
         }
         if (error == null && state.getWriter(diskNumber).sessionId() == request.expectedSessionId()) {
-            context.propose(new GroupCommand.ReplaceWriter(diskNumber, request.sessionId(), request.gatewayId()));
+            context.propose(new GroupCommand.ReplaceWriter(diskNumber, request.sessionId(), request.gatewayId(), true));
         }
         WriterState writer = state.getWriter(diskNumber);
         var reply = new WriterOpened(error, writer.sessionId(), state.getLogIndex(), writer.fenceIndex());
+        context.publish(() -> respond.accept(reply));
+    }
+
+    /** Sends {@code reply} once the log lists {@code writer}. */
+    public void registerWriter(UnguardedWriter writer, GroupReply reply, Consumer<GroupReply> respond) {
+        if (!context.getProposed().getUnguardedWriters().containsWriter(writer.connectionId())) {
+            context.propose(new GroupCommand.AddUnguardedWriter(writer.connectionId(), writer.description()));
+        }
         context.publish(() -> respond.accept(reply));
     }
 
@@ -210,11 +218,6 @@ public final class DiskWriter {
         } catch (CorruptDataException exception) {
             context.reportCorruption(exception);
             return DiskError.CORRUPT_DATA;
-        }
-        UnguardedWriter unguarded = request.unguardedWriter();
-        if (unguarded != null
-                && !context.getProposed().getUnguardedWriters().containsWriter(unguarded.connectionId())) {
-            context.propose(new GroupCommand.AddUnguardedWriter(unguarded.connectionId(), unguarded.description()));
         }
         uncommittedWrites.addLast(blocks);
         commitMeter.recordState(WaitReason.COMMIT, uncommittedWrites.size());

@@ -20,6 +20,7 @@ import dev.custody.storage.Layers;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a group's committed state to the peer region. */
@@ -94,7 +95,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 context.getLog().listEntryNodes(),
                 mirror.getSender().describeBacklog(LagControl.computeMaxStartAgeMillis(state)),
                 state.getCustody().current().isStandby()
-                        ? state.getUnguardedWriters().listDescriptions()
+                        ? Stream.ofNullable(state.describeUnguardedWriters()).toList()
                         : List.of());
     }
 

@@ -54,14 +54,17 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * Makes a new group active in this region, or changes the spec of an active one.
      *
      * @param readLogIndex a change is refused if the spec or the custody has changed after this entry, unless it is null
+     * @param force lets a deleted name be created again although its former clients could reconnect
      */
     @Wire(7)
     record ApplySpec(
             @Wire(1) GroupSpec spec,
             @Wire(2) boolean dryRun,
-            @Wire(3) @Nullable Long readLogIndex) implements GroupRequest<GroupReply.Command> {
+            @Wire(3) @Nullable Long readLogIndex,
+            @Wire(10) boolean force)
+            implements GroupRequest<GroupReply.Command> {
         public ApplySpec(GroupSpec spec, boolean dryRun) {
-            this(spec, dryRun, null);
+            this(spec, dryRun, null, false);
         }
     }
 
@@ -116,7 +119,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
         }
     }
 
-    /** Any action that has no request type of its own. {@code force} lets a restore in place or a failover ignore clients. */
+    /** Any action that has no request type of its own. {@code force} lets a restore, a drill or a failover ignore clients. */
     @Wire(11)
     record Change(
             @Wire(1) Attempt attempt,
@@ -137,7 +140,8 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(4) String backupId,
             @Wire(5) Layout layout,
             @Wire(6) boolean dryRun,
-            @Wire(7) int attemptNumber)
+            @Wire(7) int attemptNumber,
+            @Wire(10) boolean force)
             implements GroupRequest<GroupReply.Command> {}
 
     /** Tells the origin that the clone which {@code requestId} created no longer reads from it. */
@@ -187,16 +191,21 @@ public sealed interface GroupRequest<R extends GroupReply> {
         }
     }
 
-    /** Attaches to a live disk or, with {@code backupId}, a backup's. The components are the export name's. */
+    /**
+     * Attaches to a live disk or, with {@code backupId}, a backup's. The first four components are the export name's.
+     *
+     * @param unguardedWriter is logged before a successful reply, unless it is null
+     */
     @Wire(17)
     record Attach(
             @Wire(1) String diskName,
             @Wire(2) @Nullable Long epoch,
             @Wire(3) @Nullable String backupId,
-            @Wire(4) @Nullable UUID instanceId)
+            @Wire(4) @Nullable UUID instanceId,
+            @Wire(5) @Nullable UnguardedWriter unguardedWriter)
             implements GroupRequest<GroupReply.Attached> {
         public Attach(String diskName, @Nullable Long epoch, @Nullable String backupId) {
-            this(diskName, epoch, backupId, null);
+            this(diskName, epoch, backupId, null, null);
         }
     }
 
@@ -217,8 +226,6 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * Writes {@code data}, or {@code length} zeroes if it is null, atomically and at any alignment. A session's writes
      * are numbered from 1 without gaps, and each takes effect once, in that order. After any error the session's later
      * writes never complete: cancel them and open a new session.
-     *
-     * @param unguardedWriter is logged before the write, unless it is null or already in the log
      */
     @Wire(19)
     record Write(
@@ -227,21 +234,10 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(3) long sequence,
             @Wire(4) long offset,
             @Wire(5) long length,
-            @Wire(6) byte @Nullable [] data,
-            @Wire(7) @Nullable UnguardedWriter unguardedWriter)
-            implements GroupRequest<GroupReply.Written> {
-        public Write(
-                Attachment attachment,
-                long sessionId,
-                long sequence,
-                long offset,
-                long length,
-                byte @Nullable [] data) {
-            this(attachment, sessionId, sequence, offset, length, data, null);
-        }
-    }
+            @Wire(6) byte @Nullable [] data)
+            implements GroupRequest<GroupReply.Written> {}
 
-    /** Reports that the client of an {@link UnguardedWriter} has closed its connection, and that all its writes have ended. */
+    /** Reports that the client of an {@link UnguardedWriter} has closed its connection. */
     @Wire(40)
     record DetachWriter(@Wire(1) long connectionId) implements GroupRequest<GroupReply.Acknowledged> {}
 

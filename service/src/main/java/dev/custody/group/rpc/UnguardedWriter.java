@@ -3,7 +3,7 @@ package dev.custody.group.rpc;
 import dev.custody.model.Wire;
 
 /**
- * A connection that writes on {@code GROUP/DISK}, where no epoch keeps its client from reconnecting to other content.
+ * A connection that can write on {@code GROUP/DISK}, where no epoch keeps its client from reconnecting to other content.
  *
  * @param description names the client for an operator
  */

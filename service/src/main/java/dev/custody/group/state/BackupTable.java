@@ -22,13 +22,15 @@ public final class BackupTable {
      * A group that is being restored from a backup, or a drill. The backup cannot be deleted while this exists.
      *
      * @param created whether the clone is known to exist
+     * @param force whether to create it although former clients of {@code groupName} could reconnect
      */
     public record Clone(
             @Stored("requestId") String requestId,
             @Stored("backupId") String backupId,
             @Stored("groupName") String groupName,
             @Stored("startServers") boolean startServers,
-            @Stored("created") boolean created) {}
+            @Stored("created") boolean created,
+            @Stored("force") boolean force) {}
 
     /**
      * Keeps a backup for one attempt of a restore in place.
@@ -198,8 +200,8 @@ public final class BackupTable {
         if (created) {
             clonesByRequestId.computeIfPresent(
                     requestId,
-                    (_, clone) ->
-                            new Clone(requestId, clone.backupId(), clone.groupName(), clone.startServers(), true));
+                    (_, clone) -> new Clone(
+                            requestId, clone.backupId(), clone.groupName(), clone.startServers(), true, clone.force()));
         } else {
             removeClone(requestId);
         }

@@ -41,11 +41,13 @@ public sealed interface GroupCommand {
             @Stored("timeMillis") long timeMillis)
             implements GroupCommand {}
 
+    /** {@code isTracked} is false in the entries of releases that kept no {@link UnguardedWriters}. */
     @Stored("ReplaceWriter")
     record ReplaceWriter(
             @Stored("diskNumber") int diskNumber,
             @Stored("sessionId") long sessionId,
-            @Stored("gatewayId") long gatewayId)
+            @Stored("gatewayId") long gatewayId,
+            @Stored("isTracked") boolean isTracked)
             implements GroupCommand {}
 
     /**

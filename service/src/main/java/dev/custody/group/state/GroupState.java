@@ -234,6 +234,11 @@ public final class GroupState {
         return unguardedWriters;
     }
 
+    /** Names the clients that could reconnect to {@code GROUP/DISK} in this region. Returns null if there are none. */
+    public @Nullable String describeUnguardedWriters() {
+        return unguardedWriters.describeWriters(writers.keySet(), chain.getLayout());
+    }
+
     public DiskOwners getOwners() {
         return owners;
     }
@@ -357,8 +362,12 @@ public final class GroupState {
                 lastWriteMillis = timeMillis;
                 chain.writeHead(timeMillis, editor);
             }
-            case GroupCommand.ReplaceWriter(int diskNumber, long sessionId, long gatewayId) ->
+            case GroupCommand.ReplaceWriter(int diskNumber, long sessionId, long gatewayId, boolean isTracked) -> {
                 writers.put(diskNumber, getWriter(diskNumber).openSession(index, sessionId, gatewayId));
+                if (isTracked) {
+                    unguardedWriters.recordTrackedSession(diskNumber);
+                }
+            }
             case GroupCommand.UnguardedWriterCommand writerCommand -> unguardedWriters.apply(writerCommand);
             case GroupCommand.AssignDisks assignment -> owners.apply(index, assignment);
             case GroupCommand.RemoveInstances removal -> owners.removeInstances(index, removal.instanceIds());

@@ -1,17 +1,23 @@
 package dev.custody.group.state;
 
+import dev.custody.mirror.Layout;
+import dev.custody.model.NameLists;
+import dev.custody.model.Names;
 import dev.custody.model.Stored;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The connections that have written on {@code GROUP/DISK}, and that their clients have not closed. Such a client may
+ * The connections that have attached to {@code GROUP/DISK}, and that their clients have not closed. Such a client may
  * reconnect at any time, also after a restart of its node, and write its cached state onto whatever the disk then holds.
  */
 public final class UnguardedWriters {
-    private static final int MAX_WRITER_COUNT = 128;
+    private static final int MAX_WRITER_COUNT = 1024;
 
     /** By connection ID, oldest first. */
     @Stored("descriptions")
@@ -21,16 +27,46 @@ public final class UnguardedWriters {
     @Stored("isIncomplete")
     private boolean isIncomplete;
 
+    /** Releases before 0.3.0 logged no clients, so the last writer of any other disk that has had one is unknown. */
+    @Stored("trackedDiskNumbers")
+    private final Set<Integer> trackedDiskNumbers = new TreeSet<>();
+
+    /** Whether an operator has confirmed with {@code --force} that all clients, those unknown ones included, have stopped. */
+    @Stored("isCleared")
+    private boolean isCleared;
+
     public boolean containsWriter(long connectionId) {
         return descriptions.containsKey(connectionId);
     }
 
-    public List<String> listDescriptions() {
+    /** Returns null if no client may reconnect. {@code writtenDiskNumbers} are the disks that have had a writer session. */
+    @Nullable
+    String describeWriters(Set<Integer> writtenDiskNumbers, @Nullable Layout layout) {
         List<String> result = new ArrayList<>(descriptions.values());
         if (isIncomplete) {
             result.add("clients beyond the newest " + MAX_WRITER_COUNT);
         }
-        return result;
+        if (!isCleared
+                && writtenDiskNumbers.stream()
+                        .anyMatch(diskNumber ->
+                                !trackedDiskNumbers.contains(diskNumber) && !isExempt(diskNumber, layout))) {
+            result.add("any client from before the upgrade to 0.3.0");
+        }
+        return result.isEmpty() ? null : NameLists.abbreviateNames(result);
+    }
+
+    /** A managed server has always had an epoch in its export name, and a drill's data is disposable. */
+    private static boolean isExempt(int diskNumber, @Nullable Layout layout) {
+        return layout != null
+                && (Names.isDrillName(layout.spec().name())
+                        || layout.spec().servers().stream()
+                                .filter(server -> server.driver() != null)
+                                .flatMap(server -> server.disks().stream())
+                                .anyMatch(disk -> layout.diskNames().indexOf(disk.name()) == diskNumber));
+    }
+
+    void recordTrackedSession(int diskNumber) {
+        trackedDiskNumbers.add(diskNumber);
     }
 
     void apply(GroupCommand.UnguardedWriterCommand command) {
@@ -46,6 +82,7 @@ public final class UnguardedWriters {
             case GroupCommand.ClearUnguardedWriters _ -> {
                 descriptions.clear();
                 isIncomplete = false;
+                isCleared = true;
             }
         }
     }

@@ -53,9 +53,12 @@ final class GroupJobs {
         return addRequest(formatNextId(), region, action, force, JobTarget.NONE, null);
     }
 
-    /** A restore in place is forced, so that it races with the attached writers. */
+    /** A restore in place is forced, so that it races with the attached writers. So is a clone, whose name is reused. */
     Request createRequest(String region, JobAction action, JobTarget target) {
-        return addRequest(formatNextId(), region, action, action == JobAction.RESTORE_IN_PLACE, target, null);
+        boolean force = action == JobAction.RESTORE_IN_PLACE
+                || action == JobAction.RESTORE_AS_GROUP
+                || action == JobAction.START_DRILL;
+        return addRequest(formatNextId(), region, action, force, target, null);
     }
 
     /** The request is not listed, so it is never retried after its caller's connection has ended. */

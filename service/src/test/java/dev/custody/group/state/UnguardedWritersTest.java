@@ -1,0 +1,69 @@
+package dev.custody.group.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.mirror.SnapshotChain.LayerEditor;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.ServerSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class UnguardedWritersTest {
+    private static final int EXTERNAL_DISK_NUMBER = 0;
+    private static final int MANAGED_DISK_NUMBER = 1;
+
+    private final GroupState state = new GroupState();
+
+    UnguardedWritersTest() {
+        List<ServerSpec> servers = List.of(
+                new ServerSpec("a", 1, null, Map.of(), Map.of(), List.of(new DiskSpec("a", 4096))),
+                new ServerSpec("b", 1, "qemu", Map.of(), Map.of(), List.of(new DiskSpec("b", 4096))));
+        var spec = new GroupSpec("orders", 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), servers);
+        applyCommand(new GroupCommand.Create(spec, 1, new UUID(0, 1), 0, true));
+    }
+
+    @Test
+    void namesTheWriterOfAnEarlierReleaseUntilItsDiskHasAnotherSession() {
+        applyCommand(new GroupCommand.ReplaceWriter(MANAGED_DISK_NUMBER, 1, 1, false));
+        assertThat(state.describeUnguardedWriters()).isNull();
+
+        applyCommand(new GroupCommand.ReplaceWriter(EXTERNAL_DISK_NUMBER, 1, 1, false));
+        assertThat(GroupState.decode(state.encode()).describeUnguardedWriters()).contains("before the upgrade");
+
+        applyCommand(new GroupCommand.ReplaceWriter(EXTERNAL_DISK_NUMBER, 2, 1, true));
+        assertThat(GroupState.decode(state.encode()).describeUnguardedWriters()).isNull();
+    }
+
+    @Test
+    void forgetsTheWriterOfAnEarlierReleaseWhenCleared() {
+        applyCommand(new GroupCommand.ReplaceWriter(EXTERNAL_DISK_NUMBER, 1, 1, false));
+
+        applyCommand(new GroupCommand.ClearUnguardedWriters());
+
+        assertThat(state.describeUnguardedWriters()).isNull();
+    }
+
+    @Test
+    void namesNoClientAfterAThousandConcurrentOnesHaveClosed() {
+        LongStream.range(0, 1000).forEach(id -> applyCommand(new GroupCommand.AddUnguardedWriter(id, "client")));
+        assertThat(state.describeUnguardedWriters()).endsWith("and 995 more");
+
+        LongStream.range(0, 1000).forEach(id -> applyCommand(new GroupCommand.RemoveUnguardedWriter(id)));
+
+        assertThat(state.describeUnguardedWriters()).isNull();
+    }
+
+    private void applyCommand(GroupCommand command) {
+        state.apply(state.getLogIndex() + 1, command, new LayerEditor() {
+            @Override
+            public void createLayer(long layerId, long parentLayerId) {}
+
+            @Override
+            public void writeBlocks(long layerId) {}
+        });
+    }
+}
