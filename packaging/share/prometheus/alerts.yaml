@@ -46,9 +46,9 @@ groups:
         annotations:
           summary: "The resync of {{ $value }} groups in {{ $labels.region }} makes no progress"
 
-      # The window bridges the short runs of a server that keeps crashing.
+      # The window bridges the short runs of a server that keeps crashing. It also prolongs an outage by its length.
       - alert: CustodyServersNotRunning
-        expr: max_over_time(sum by (region) (custody_not_running_servers{state!="pending"})[2m:15s]) > 0
+        expr: max_over_time(sum by (region) (custody_not_running_servers{state!="pending"})[1m:15s]) > 0
         for: 3m
         labels: {severity: critical}
         annotations:

@@ -67,6 +67,21 @@ tests:
           - exp_labels: {severity: critical, region: north}
             exp_annotations: {summary: "1 managed servers in north are not running"}
 
+  - name: a server that is down for 90 s does not fire, unlike one that is down for 3 min
+    interval: 30s
+    input_series:
+      - series: 'custody_not_running_servers{region="north", node="north-1", state="unknown"}'
+        values: 0 0 1 1 1 0x14 1x10
+    alert_rule_test:
+      - {alertname: CustodyServersNotRunning, eval_time: 4m, exp_alerts: []}
+      - {alertname: CustodyServersNotRunning, eval_time: 5m, exp_alerts: []}
+      - {alertname: CustodyServersNotRunning, eval_time: 12m, exp_alerts: []}
+      - alertname: CustodyServersNotRunning
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations: {summary: "1 managed servers in north are not running"}
+
   - name: split-brain risk fires at once
     interval: 1m
     input_series:
