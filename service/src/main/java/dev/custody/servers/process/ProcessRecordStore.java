@@ -1,11 +1,15 @@
 package dev.custody.servers.process;
 
+import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
+
 import dev.custody.model.Cbor;
 import dev.custody.model.Names;
 import dev.custody.servers.ServerInstance;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * or tear one, also ends the process that it describes.
  *
  * <p>A server inherits an open descriptor of its record. If the data directory is wiped or replaced while the server
- * runs, the record therefore remains readable through {@code /proc}.
+ * runs, the record therefore remains readable through {@code /proc}. The descriptor is open for reading and writing, which
+ * tells it from that of a program which copies the file.
  */
 final class ProcessRecordStore {
     private static final Logger LOG = LoggerFactory.getLogger(ProcessRecordStore.class);
@@ -53,7 +59,7 @@ final class ProcessRecordStore {
 
     /** Returns a command line that opens the instance's record, and then replaces itself with {@code command}. */
     List<String> wrapCommand(ServerInstance instance, List<String> command) {
-        String script = "exec \"$@\" %d<\"$0\"".formatted(RECORD_DESCRIPTOR);
+        String script = "exec \"$@\" %d<>\"$0\"".formatted(RECORD_DESCRIPTOR);
         List<String> wrapped = new ArrayList<>(List.of(
                 "sh", "-c", script, getServerFile(instance, RECORD_SUFFIX).toString()));
         wrapped.addAll(command);
@@ -116,7 +122,13 @@ final class ProcessRecordStore {
             boolean isRecord = Files.readSymbolicLink(descriptor).toString().contains(RECORD_SUFFIX)
                     && Files.isRegularFile(descriptor)
                     && Files.getOwner(descriptor).equals(ProcessStatus.readCurrentUser());
-            return isRecord ? readRecord(descriptor) : null;
+            ProcessRecord record = isRecord ? readRecord(descriptor) : null;
+            // The link's permissions show the descriptor's access mode. Releases up to 0.2.0 opened it for reading.
+            boolean isInherited = record != null
+                    && (record.driver() == null
+                            || Files.getPosixFilePermissions(descriptor, LinkOption.NOFOLLOW_LINKS)
+                                    .containsAll(Set.of(OWNER_READ, OWNER_WRITE)));
+            return isInherited ? record : null;
         } catch (IOException _) {
             // The process has exited, has no such descriptor, or belongs to another user or release.
             return null;

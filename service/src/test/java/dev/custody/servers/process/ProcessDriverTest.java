@@ -153,6 +153,30 @@ class ProcessDriverTest {
         }
     }
 
+    /** The reader stands for a backup program, whose next free descriptor happens to be that of the record. */
+    @Test
+    void killsNoOtherProcessThatReadsTheRecord() throws IOException {
+        ProcessDriver driver = openDriver("sleep", "60");
+        long pid = startSessionLeader(driver);
+        Process reader = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "exec sleep 60 9<\"$0\"",
+                        dataDirectory.resolve("servers/orders/db.process").toString())
+                .start();
+        try {
+            await().until(() -> Files.exists(Path.of("/proc/" + reader.pid() + "/fd/9")));
+            assertThat(listPids()).containsExactly(pid);
+
+            driver.killInstance(instance);
+            waitForState(driver, State.EXITED);
+
+            assertThat(reader.isAlive()).isTrue();
+        } finally {
+            reader.destroyForcibly();
+        }
+    }
+
     @Test
     void ignoresRecordTornByPowerLoss() throws IOException {
         Files.createFile(
