@@ -22,7 +22,7 @@ a primary elected during a move otherwise does not know whom to wait for.
 Instances of the previous release have no ID in their export name. Treating a bare `@EPOCH` as "the instance of a disk
 without an owner" keeps them running through an upgrade and fences them at the first new start. It also fences an external
 server whose disk is given to a managed one. Externally managed servers share that name, so they cannot be fenced from
-each other, or from such an instance once the disk has lost its driver.
+each other. `bugs/instance-without-id-is-not-fenced.md` covers such an instance whose disk loses its driver.
 
 `ServerMoveSimulation` runs the production supervisor with servers that append from memory. It finds both planted bugs
 (`server-starts-without-owning-disks`, `earlier-instance-not-fenced`). Its first version found the second in only 3 of 100

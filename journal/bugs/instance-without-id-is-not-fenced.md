@@ -1,10 +1,10 @@
-# Open: an instance that 0.1.0 started is not fenced once its server is external
+# An instance that 0.1.0 started overwrote the external server that replaced it
 
-- **Found by** a model's reading of the code, and reproduced in the simulator.
-- **Symptom.** The instance's host is frozen while its `driver` is removed, and an external server takes the disk. When the host resumes, the
-  instance writes until it is stopped, and overwrites the external server's data.
-- **Cause.** Both attach as `GROUP/DISK@EPOCH`. To a node, the old instance looks like a client that reconnects.
-- **Not fixed.** Restarting every such instance at the upgrade would end it, at the price of an unannounced restart of those servers. Fencing by
-  the host's gateway would also refuse an external server that uses that node. Neither was built. Any restart of the server ends the risk.
-- **Two external servers** on one `@EPOCH` name cannot be told apart either. No design can fence one of them without a name for each.
-- **Test.** `ServerStopTest.fencesAnInstanceWithoutIdWhoseHostWasFrozenWhenItLostItsDriver`, expected to fail.
+- **Found by** a model-run reading of the journal's admitted limits, and reproduced in the simulator.
+- **Symptom.** The host froze while the server's `driver` was removed. When it resumed, the instance reconnected and overwrote its successor's records.
+- **Cause.** Both attach as `GROUP/DISK@EPOCH`. The successor's first write fences the old connection, but not a new one.
+- **Fix.** An instance attaches through its own host, which knows that it runs one without an ID. That host marks such attaches, and the primary refuses
+  them once the disk has no driver. The open connection stays usable for the last flush, until another node writes.
+- **Rejected.** Restarting every such instance at the upgrade would interrupt all of them, and still leave a window.
+- **Cost.** An external server cannot attach to that disk through that host until the instance has stopped.
+- **Test.** `ServerStopTest.fencesAnInstanceWithoutIdWhoseHostWasFrozenWhenItLostItsDriver`.

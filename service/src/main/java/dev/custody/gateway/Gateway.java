@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class Gateway {
     private final GroupClient client;
     private final Catalog catalog;
     private final LocalClients clients;
+    private final BiPredicate<UUID, String> mayHostInstanceWithoutId;
 
     /** Random, so it identifies this node and boot. */
     private final long gatewayId;
@@ -47,7 +49,14 @@ public final class Gateway {
             long recoveryTerm,
             @Nullable UUID instanceId) {}
 
-    public Gateway(EventLoop loop, GroupClient client, Catalog catalog, LocalClients clients) {
+    /** {@code mayHostInstanceWithoutId} takes a group ID and a disk name, like that of {@code ServerSupervisor}. */
+    public Gateway(
+            EventLoop loop,
+            GroupClient client,
+            Catalog catalog,
+            LocalClients clients,
+            BiPredicate<UUID, String> mayHostInstanceWithoutId) {
+        this.mayHostInstanceWithoutId = mayHostInstanceWithoutId;
         this.loop = loop;
         this.client = client;
         this.catalog = catalog;
@@ -130,9 +139,17 @@ public final class Gateway {
             }
             callback.accept(result);
         };
+        boolean requiresDriver = export.epoch() != null
+                && export.instanceId() == null
+                && mayHostInstanceWithoutId.test(export.getGroupId(), export.diskName());
         group.callWithTimeout(
                 new GroupRequest.Attach(
-                        export.diskName(), export.epoch(), export.backupId(), export.instanceId(), unguarded),
+                        export.diskName(),
+                        export.epoch(),
+                        export.backupId(),
+                        export.instanceId(),
+                        unguarded,
+                        requiresDriver),
                 ATTACH_TIMEOUT,
                 reply -> finishAttach(export, unregisterClient, group, reply, deliverResult),
                 () -> deliverResult.accept(new AttachResult.Refused("group \"%s\" did not answer within %d s"

@@ -42,6 +42,14 @@ public record Layout(
         return diskNames.subList(0, count).equals(other.diskNames.subList(0, count));
     }
 
+    /** Returns whether the disk's server has a driver. */
+    public boolean isManagedDisk(int diskNumber) {
+        return diskNumber < diskNames.size()
+                && spec.servers().stream()
+                        .anyMatch(server -> server.driver() != null
+                                && server.listDiskNames().contains(diskNames.get(diskNumber)));
+    }
+
     /** Returns 0 for a number that no disk has. */
     public long getDiskBytes(int diskNumber) {
         DiskSpec disk = diskNumber < diskNames.size() ? findDisk(diskNames.get(diskNumber)) : null;

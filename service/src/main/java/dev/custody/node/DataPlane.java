@@ -218,7 +218,12 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                 shard.getClient(),
                 shard.getAttachmentLister(),
                 shard.getReplicaManager(),
-                new Gateway(loop, instruments.meterDiskRequests(shard.getClient()), catalog, shard.getLocalClients()));
+                new Gateway(
+                        loop,
+                        instruments.meterDiskRequests(shard.getClient()),
+                        catalog,
+                        shard.getLocalClients(),
+                        supervisor::mayHostInstanceWithoutId));
     }
 
     private Map<String, ProcessDefinition> createProcessDefinitions() {

@@ -126,6 +126,18 @@ final class HostedServer {
         }
     }
 
+    void assumeDisksIfUnknown(Assignment assignment) {
+        if (instanceDiskNames == null) {
+            instanceDiskNames = assignment.server().listDiskNames();
+        }
+    }
+
+    boolean mayAttachWithoutId(String diskName) {
+        return instance != null
+                && instance.diskNames() == null
+                && (instanceDiskNames == null || instanceDiskNames.contains(diskName));
+    }
+
     /** A changed definition ends the backoff, and an instance that has lost a disk must stop. */
     void updateAssignment(Assignment assignment) {
         diskOwners = assignment.diskOwners();
@@ -141,10 +153,10 @@ final class HostedServer {
         }
 
         List<String> assignedDiskNames = assignment.server().listDiskNames();
-        instanceDiskNames = Objects.requireNonNullElse(instanceDiskNames, assignedDiskNames);
+        List<String> diskNames = Objects.requireNonNullElse(instanceDiskNames, assignedDiskNames);
         // An instance without recorded disks attaches without its ID, so any owner fences it.
         UUID ownerId = instance.diskNames() == null ? null : instance.instanceId();
-        if (!assignedDiskNames.containsAll(instanceDiskNames) || !isOwner(ownerId, instanceDiskNames)) {
+        if (!assignedDiskNames.containsAll(diskNames) || !isOwner(ownerId, diskNames)) {
             isSuperseded = true;
             targetSinceMillis = loop.getMonotonicMillis();
         }

@@ -36,7 +36,8 @@ final class GatewayTest {
         final Gateway gateway;
 
         GatewayNode(List<String> groupNames) {
-            gateway = new Gateway(loop, client, InMemoryGroup.createCatalog(groupNames), new LocalClients());
+            gateway = new Gateway(
+                    loop, client, InMemoryGroup.createCatalog(groupNames), new LocalClients(), (_, _) -> false);
         }
 
         void deliverCalls() {

@@ -48,7 +48,8 @@ final class TestServer implements GroupClient, AutoCloseable {
                         loops.getLoop(index),
                         this,
                         InMemoryGroup.createCatalog(index == groupShardIndex ? List.of("orders") : List.of()),
-                        new LocalClients()))
+                        new LocalClients(),
+                        (_, _) -> false))
                 .toList();
         address = new NbdServer(loops, gateways, security, clientTimeout)
                 .start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));

@@ -10,6 +10,7 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
@@ -20,10 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands that stop servers in north, with the production supervisor there. */
 class ServerStopTest {
@@ -154,9 +155,6 @@ class ServerStopTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an instance that 0.1.0 started shares its export name with the external server that replaces it",
-            withExceptions = AssertionError.class)
     void fencesAnInstanceWithoutIdWhoseHostWasFrozenWhenItLostItsDriver() {
         String exportName = GROUP_NAME + "/data@1";
         host.addInstance(
@@ -187,6 +185,34 @@ class ServerStopTest {
         assertThat(former.getAcknowledgedRecords().keySet())
                 .as("indexes of overwritten records")
                 .doesNotContainAnyElementsOf(external.getAcknowledgedRecords().keySet());
+    }
+
+    @Test
+    void replacesAnInstanceThatRanBeforeARecoveryWithDataLoss() {
+        startServer();
+        RecordAppender former = host.listAllAppenders().getFirst();
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        List<SimulatedNode> nodes = north.region().listNodes();
+        List<SimulatedNode> lostNodes =
+                nodes.stream().filter(node -> !node.equals(hostNode)).toList();
+        nodes.forEach(SimulatedNode::crash);
+        lostNodes.forEach(SimulatedNode::wipeDisk);
+        int recordCount = former.getAcknowledgedRecords().size();
+        nodes.forEach(SimulatedNode::start);
+
+        var recovery = hostNode.recoverGroup(
+                north.region().getCatalog().getPlacement(Names.deriveGroupId(GROUP_NAME)),
+                lostNodes.stream().map(SimulatedNode::getName).collect(Collectors.toSet()));
+        north.awaitFullReplication();
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(recovery).isCompletedWithValue(true);
+        assertThat(former.getAcknowledgedRecords()).hasSize(recordCount);
+        assertThat(host.listLiveAppenders())
+                .isNotEmpty()
+                .allSatisfy(successor ->
+                        assertThat(successor.getAcknowledgedRecords()).isNotEmpty());
+        assertThat(host.listLiveAppenders()).doesNotContain(former);
     }
 
     private void startServer() {

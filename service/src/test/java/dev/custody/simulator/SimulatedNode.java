@@ -95,7 +95,12 @@ final class SimulatedNode {
                 loop,
                 store,
                 shard.getClient(),
-                new Gateway(loop, shard.getClient(), context.catalog(), shard.getLocalClients()),
+                new Gateway(
+                        loop,
+                        shard.getClient(),
+                        context.catalog(),
+                        shard.getLocalClients(),
+                        context.servers()::mayHostInstanceWithoutId),
                 new JobController(region.getJobStore(), shard.getClient(), loop),
                 region);
     }

@@ -42,6 +42,11 @@ record SimulatedServers(EventLoop loop) implements ServerSupervisor {
     }
 
     @Override
+    public boolean mayHostInstanceWithoutId(UUID groupId, String diskName) {
+        return false;
+    }
+
+    @Override
     public List<String> listRunningServers(UUID groupId) {
         return List.of();
     }

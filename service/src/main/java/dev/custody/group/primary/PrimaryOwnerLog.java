@@ -32,7 +32,7 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
             table = new OwnerTable(
                     logIndex,
                     state.getCustody().current().isActive()
-                            ? state.getOwners().mapOwnersByName(listDiskNames(state))
+                            ? state.getOwners().mapOwnersByName(listDiskNames(state), context.getRecoveryTerm())
                             : Map.of(),
                     state.getOwners().copyInstanceIds());
         }
@@ -46,7 +46,7 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
         if (state.getCustody().isActiveSince(epoch)) {
             List<Integer> diskNumbers =
                     diskNames.stream().map(listDiskNames(state)::indexOf).toList();
-            context.propose(new GroupCommand.AssignDisks(diskNumbers, owner, serverName));
+            context.propose(new GroupCommand.AssignDisks(diskNumbers, owner, serverName, context.getRecoveryTerm()));
         }
         return state.getOwners().getLogIndex();
     }

@@ -195,6 +195,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * Attaches to a live disk or, with {@code backupId}, a backup's. The first four components are the export name's.
      *
      * @param unguardedWriter is logged before a successful reply, unless it is null
+     * @param requiresDriver the client may be a managed instance without an ID, which must not share a disk with an external server
      */
     @Wire(17)
     record Attach(
@@ -202,10 +203,11 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(2) @Nullable Long epoch,
             @Wire(3) @Nullable String backupId,
             @Wire(4) @Nullable UUID instanceId,
-            @Wire(5) @Nullable UnguardedWriter unguardedWriter)
+            @Wire(5) @Nullable UnguardedWriter unguardedWriter,
+            @Wire(6) boolean requiresDriver)
             implements GroupRequest<GroupReply.Attached> {
         public Attach(String diskName, @Nullable Long epoch, @Nullable String backupId) {
-            this(diskName, epoch, backupId, null, null);
+            this(diskName, epoch, backupId, null, null, false);
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The instance of a managed server that owns each disk, which fences every other server from it. The table is emptied
@@ -15,6 +16,9 @@ import java.util.UUID;
  * be running, with or without disks, stay listed until their hosts report otherwise.
  */
 public final class DiskOwners {
+    /** No instance has this ID, so a host stops the instance whose disks it owns. */
+    private static final UUID FENCED_INSTANCE_ID = new UUID(0, 0);
+
     /** One start of a managed server, on the node {@code host}. */
     public record Owner(
             @Stored("instanceId") UUID instanceId,
@@ -26,6 +30,10 @@ public final class DiskOwners {
     /** By host and then by server name. */
     @Stored("instanceIds")
     private final Map<String, Map<String, UUID>> instanceIds = new TreeMap<>();
+
+    /** By disk number, the placement's recovery term when the disk got its owner. It is absent if that was 0. */
+    @Stored("recoveryTerms")
+    private final Map<Integer, Long> recoveryTerms = new TreeMap<>();
 
     @Stored("logIndex")
     private long logIndex;
@@ -46,9 +54,11 @@ public final class DiskOwners {
         return copy;
     }
 
-    public Map<String, Owner> mapOwnersByName(List<String> diskNames) {
+    public Map<String, Owner> mapOwnersByName(List<String> diskNames, long recoveryTerm) {
         Map<String, Owner> ownersByName = new TreeMap<>();
-        owners.forEach((diskNumber, owner) -> ownersByName.put(diskNames.get(diskNumber), owner));
+        owners.keySet()
+                .forEach(diskNumber -> ownersByName.put(
+                        diskNames.get(diskNumber), Objects.requireNonNull(findOwner(diskNumber, recoveryTerm))));
         return ownersByName;
     }
 
@@ -58,13 +68,24 @@ public final class DiskOwners {
         if (server == null) {
             return false;
         }
-        Owner owner = owners.get(attachment.diskNumber());
+        Owner owner = findOwner(attachment.diskNumber(), attachment.recoveryTerm());
         return !Objects.equals(server.instanceId(), owner == null ? null : owner.instanceId());
+    }
+
+    /** An instance from before a recovery may have cached writes that the disk has lost, so it no longer owns the disk. */
+    private @Nullable Owner findOwner(int diskNumber, long recoveryTerm) {
+        Owner owner = owners.get(diskNumber);
+        return owner != null && recoveryTerms.getOrDefault(diskNumber, 0L) < recoveryTerm
+                ? new Owner(FENCED_INSTANCE_ID, owner.host())
+                : owner;
     }
 
     void apply(long index, GroupCommand.AssignDisks command) {
         logIndex = index;
         command.diskNumbers().forEach(diskNumber -> owners.compute(diskNumber, (_, _) -> command.owner()));
+        if (command.recoveryTerm() != 0) {
+            command.diskNumbers().forEach(diskNumber -> recoveryTerms.put(diskNumber, command.recoveryTerm()));
+        }
         Owner owner = command.owner();
         if (owner != null && command.serverName() != null) {
             instanceIds

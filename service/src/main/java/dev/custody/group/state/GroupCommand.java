@@ -59,7 +59,8 @@ public sealed interface GroupCommand {
     record AssignDisks(
             @Stored("diskNumbers") List<Integer> diskNumbers,
             @Stored("owner") DiskOwners.@Nullable Owner owner,
-            @Stored("serverName") @Nullable String serverName)
+            @Stored("serverName") @Nullable String serverName,
+            @Stored("recoveryTerm") long recoveryTerm)
             implements GroupCommand {}
 
     /** A change of {@link UnguardedWriters}. */

@@ -58,11 +58,8 @@ public final class UnguardedWriters {
     /** A managed server has always had an epoch in its export name, and a drill's data is disposable. */
     private static boolean isExempt(int diskNumber, @Nullable Layout layout) {
         return layout != null
-                && (Names.isDrillName(layout.spec().name())
-                        || layout.spec().servers().stream()
-                                .filter(server -> server.driver() != null)
-                                .flatMap(server -> server.disks().stream())
-                                .anyMatch(disk -> layout.diskNames().indexOf(disk.name()) == diskNumber));
+                && (layout.isManagedDisk(diskNumber)
+                        || Names.isDrillName(layout.spec().name()));
     }
 
     void recordTrackedSession(int diskNumber) {
