@@ -77,7 +77,10 @@ class ReleasedDataIT {
         assertBackup(NORTH, "staged", "staged-resync");
         assertBackup(NORTH, "split", "last-resync");
         cluster.runCustody("group", "wait", "--all", "--for", "protected").assertSuccess();
-        cluster.runCustody("failover", "resolved", "copying", "split", "staged", "--to", NORTH, "--yes")
+        assertThat(cluster.runCustody("failover", "split", "--to", NORTH, "--yes")
+                        .stdout())
+                .contains("clients_attached", "before the upgrade");
+        cluster.runCustody("failover", "resolved", "copying", "split", "staged", "--to", NORTH, "--yes", "--force")
                 .assertSuccess();
         for (String group : List.of("resolved", "copying", "split", "staged")) {
             assertContent(NORTH, group + "/data", group + ".south");
