@@ -8,6 +8,10 @@
   A request that only other groups keep out has no turn, so it does not block its group's small requests.
 - **Failed attempt.** A strict order let one large request block its group's small reads behind a paused reader, as a model-run tester showed.
   A connection's first request can now pass in a separate 5 MiB.
-- **Cost.** A shard's limit rose from 128 to 160 MiB. The shares shrink with each stalled group: dozens of them on one shard and node,
-  each with megabytes outstanding, still leave room only for ever smaller requests.
-- **Tests.** `MemoryBudgetTest`: `servesALargeRequestBeforeAnotherClientRefillsItsQueue`, `leavesSixMebibytesBesideFourStalledGroupsWithManyConnections`.
+- **Cost.** A shard's limit rose from 128 to 160 MiB.
+- **Second fix.** The shares shrank with each stalled group, so about 40 held ones, each with a write of 4 MiB, left nothing. A sent write must keep its data
+  for a resend, so it has to be stopped before it is read. Above 96 MiB, a connection's first large request now waits in the socket until its primary has
+  confirmed that it would be served. That costs one round trip, and only above that mark.
+- **Limit.** A group that stalls between that answer and the request still takes its share.
+- **Tests.** `MemoryBudgetTest`: `servesALargeRequestBeforeAnotherClientRefillsItsQueue`, `leavesSixMebibytesBesideFourStalledGroupsWithManyConnections`;
+  `HeldGroupsTest`; `StrictPolicyTest.admitsReadsButNoWritesWhileHeld`.

@@ -25,6 +25,7 @@ public final class DiskHandle {
     private final long attachNumber;
     private final List<Runnable> revocationListeners = new ArrayList<>();
     private @Nullable Runnable unregisterClient;
+    private GroupCaller.@Nullable Call admissionCall;
     private @Nullable DiskError revocation;
 
     /**
@@ -91,6 +92,12 @@ public final class DiskHandle {
                 callback);
     }
 
+    /** Runs {@code callback} once the group would serve a request at once, unless the handle is revoked first. One call at a time. */
+    public void awaitAdmission(boolean isWrite, Runnable callback) {
+        admissionCall =
+                group.callUntilAnswered(new GroupRequest.AwaitAdmission(attachment, isWrite), _ -> callback.run());
+    }
+
     /** Takes ownership of {@code data}. */
     public void writeData(long offset, byte[] data, Consumer<@Nullable DiskError> callback) {
         submitWrite(new PendingWrite(this, offset, data.length, data, callback));
@@ -141,6 +148,9 @@ public final class DiskHandle {
             return;
         }
         revocation = reason;
+        if (admissionCall != null) {
+            admissionCall.cancelCall();
+        }
         if (writer != null) {
             writer.removeHandle(this, reason);
         }

@@ -169,6 +169,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.OpenWriter open -> writer.openWriter(open, respond);
             case GroupRequest.DetachWriter detach -> log.runUnderLease(() -> writer.detachWriter(detach, respond));
             case GroupRequest.Attach attach -> log.runUnderLease(() -> attachDisk(attach, respond, retryLater));
+            case GroupRequest.AwaitAdmission admission ->
+                log.runUnderLease(() -> writer.awaitAdmission(admission, respond, retryLater));
             case GroupRequest.Read read -> log.runUnderLease(() -> reader.read(read, respond));
             case GroupRequest.ListAllocation list -> log.runUnderLease(() -> reader.listAllocation(list, respond));
             case GroupRequest.ListBackupChanges list ->

@@ -29,6 +29,9 @@ final class MemoryBudget {
 
     private static final long BYPASS_BYTES_PER_GROUP = 5 << 20;
 
+    /** A request of this size in each of a shard's thousand groups still leaves room for large ones. */
+    private static final long MAX_SMALL_REQUEST_BYTES = 32 << 10;
+
     /** A connection that uses the budget. */
     interface Client {
         UUID getGroupId();
@@ -51,6 +54,16 @@ final class MemoryBudget {
 
     /** The refused clients that hold nothing, in order of arrival, with the size of their requests. */
     private final Map<UUID, Map<Client, Long>> waitersByGroup = new HashMap<>();
+
+    /**
+     * Returns whether the request would take memory that is kept for groups which are serving. Its group must then be asked first,
+     * because a stalled or held one would keep the memory for as long as that lasts.
+     */
+    boolean needsAdmission(Client client, long byteCount) {
+        return byteCount > MAX_SMALL_REQUEST_BYTES
+                && shardBytes + byteCount > DEEP_QUEUE_LIMIT_BYTES
+                && !heldBytesByClient.containsKey(client);
+    }
 
     /** A refused client that holds memory retries when it releases some; any other is told when to retry. */
     boolean tryReserve(Client client, long byteCount) {

@@ -26,6 +26,13 @@ final class Transmission implements Phase, MemoryBudget.Client {
     /** Changes whenever the socket takes part of a reply. */
     private record OutputPosition(long queuedBytes, long sentBytesOfFirstBuffer) {}
 
+    /** The state of the next request with respect to {@link MemoryBudget#needsAdmission}. */
+    private enum Admission {
+        NOT_REQUESTED,
+        PENDING,
+        GRANTED
+    }
+
     private final ClientConnection connection;
     private final Channel channel;
     private final NettyEventLoop loop;
@@ -43,6 +50,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
     private int activeRequestCount;
     private int unsentReplyCount;
     private boolean waitingForMemory;
+    private Admission admission = Admission.NOT_REQUESTED;
 
     /** Rises whenever input is parsed or a reply advances. */
     private long progressCount;
@@ -143,10 +151,17 @@ final class Transmission implements Phase, MemoryBudget.Client {
             startDraining();
             return Step.PAUSE;
         }
+        if (admission == Admission.NOT_REQUESTED && budget.needsAdmission(this, request.getMemoryBytes())) {
+            requestAdmission(request);
+        }
+        if (admission == Admission.PENDING) {
+            return Step.PAUSE;
+        }
         waitingForMemory = !budget.tryReserve(this, request.getMemoryBytes());
         if (waitingForMemory) {
             return Step.PAUSE;
         }
+        admission = Admission.NOT_REQUESTED;
         input.skipBytes(Request.HEADER_BYTES);
         connection.recordActivity();
         activeRequestCount++;
@@ -162,6 +177,15 @@ final class Transmission implements Phase, MemoryBudget.Client {
             receivedPayloadBytes = 0;
         }
         return Step.CONTINUE;
+    }
+
+    private void requestAdmission(Request request) {
+        admission = Admission.PENDING;
+        budget.cancelRetry(this);
+        disk.awaitAdmission(request.command() == Protocol.CMD_WRITE, () -> {
+            admission = Admission.GRANTED;
+            scheduleRetry();
+        });
     }
 
     private Step parsePayload(Request request, ByteBuf input) {

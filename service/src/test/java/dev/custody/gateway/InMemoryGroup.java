@@ -142,6 +142,7 @@ public final class InMemoryGroup {
                 unguardedWriterIds.remove(detach.connectionId());
                 yield new GroupReply.Acknowledged();
             }
+            case GroupRequest.AwaitAdmission _ -> new GroupReply.Acknowledged();
             case GroupRequest.Read read ->
                 new GroupReply.Data(findError(read.attachment()), readContent((int) read.offset(), read.length()));
             case GroupRequest.ListAllocation list -> listAllocation(list);

@@ -10,6 +10,7 @@ import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.rpc.LocalClients;
+import dev.custody.model.Names;
 import dev.custody.model.Shards;
 import dev.custody.runtime.ShardLoops;
 import dev.custody.security.ChannelSecurity;
@@ -23,12 +24,22 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** An NBD server on loopback in front of an {@link InMemoryGroup}. */
 final class TestServer implements GroupClient, AutoCloseable {
     static final int DISK_BYTES = 40 << 20;
 
+    /** These groups share the shard of {@link #group}, and answer nothing but an attach. */
+    static final List<String> HELD_GROUP_NAMES = IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "held-" + index)
+            .filter(name -> Shards.getShardIndex(Names.deriveGroupId(name))
+                    == Shards.getShardIndex(Names.deriveGroupId("orders")))
+            .limit(50)
+            .toList();
+
+    final AtomicInteger heldCallCount = new AtomicInteger();
     final InMemoryGroup group = new InMemoryGroup(DISK_BYTES);
     final InetSocketAddress address;
     private final ManualGroupClient client = new ManualGroupClient();
@@ -42,12 +53,16 @@ final class TestServer implements GroupClient, AutoCloseable {
     }
 
     TestServer(Duration clientTimeout, ChannelSecurity security) {
+        this(clientTimeout, security, List.of("orders"));
+    }
+
+    TestServer(Duration clientTimeout, ChannelSecurity security, List<String> groupNames) {
         int groupShardIndex = ExportName.parseName(InMemoryGroup.EXPORT_NAME).getShardIndex();
         List<Gateway> gateways = IntStream.range(0, Shards.COUNT)
                 .mapToObj(index -> new Gateway(
                         loops.getLoop(index),
                         this,
-                        InMemoryGroup.createCatalog(index == groupShardIndex ? List.of("orders") : List.of()),
+                        InMemoryGroup.createCatalog(index == groupShardIndex ? groupNames : List.of()),
                         new LocalClients(),
                         (_, _) -> false))
                 .toList();
@@ -58,6 +73,10 @@ final class TestServer implements GroupClient, AutoCloseable {
     @Override
     public synchronized <R extends GroupReply> CompletableFuture<R> call(
             UUID groupId, GroupRequest<R> request, Duration timeout) {
+        if (!groupId.equals(Names.deriveGroupId("orders")) && !(request instanceof GroupRequest.Attach)) {
+            heldCallCount.incrementAndGet();
+            return new CompletableFuture<>();
+        }
         CompletableFuture<R> future = client.call(groupId, request, timeout);
         setStalled(stalled);
         return future;

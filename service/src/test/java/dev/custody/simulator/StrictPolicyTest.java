@@ -4,6 +4,7 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.GroupSpec;
@@ -58,6 +59,21 @@ final class StrictPolicyTest {
         startOutage(outage);
 
         assertWritesPassObjective(pair.north);
+    }
+
+    @Test
+    void admitsReadsButNoWritesWhileHeld() {
+        Attachment attachment = BackupFixture.attachDisk(pair.north, GROUP_NAME, null);
+        pair.cutLink();
+        exceedObjective(pair.north);
+
+        var admission = pair.north.region().callGroup(GROUP_NAME, new GroupRequest.AwaitAdmission(attachment, true));
+        pair.north.awaitReply(GROUP_NAME, new GroupRequest.AwaitAdmission(attachment, false));
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(admission).isNotDone();
+        pair.link.healPartitions();
+        pair.north.awaitReply(GROUP_NAME, new GroupRequest.AwaitAdmission(attachment, true));
     }
 
     @Test

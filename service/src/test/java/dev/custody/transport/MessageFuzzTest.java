@@ -132,6 +132,8 @@ final class MessageFuzzTest {
                         new GroupMessage.LinkAnswer(true, List.of("south-1")),
                         new GroupMessage.ClientsQuery(1, "g"),
                         new GroupMessage.Call(id, 1, new GroupRequest.DetachWriter(1)),
+                        new GroupMessage.Call(
+                                id, 1, new GroupRequest.AwaitAdmission(new Attachment(0, 512, 0, null), true)),
                         new GroupMessage.ClientsAnswer(
                                 1, List.of(new AttachedClient("g", "data", 1L, null, false, "local"))),
                         new GroupMessage.Call(

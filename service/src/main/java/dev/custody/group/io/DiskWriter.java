@@ -18,6 +18,7 @@ import dev.custody.group.state.WriterState;
 import dev.custody.mirror.Layout;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
+import dev.custody.model.WriteRestriction;
 import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.CorruptDataException;
@@ -89,6 +90,26 @@ public final class DiskWriter {
         // Started on arrival, so that the reads of all queued writes run concurrently.
         PartialBlockPrefetch prefetch = PartialBlockPrefetch.startIfUnaligned(context, request);
         context.getWriteQueue().submitWrite(() -> tryWrite(request, prefetch, respond, retryLater));
+    }
+
+    /** A write that would be refused needs no admission. */
+    public void awaitAdmission(GroupRequest.AwaitAdmission request, Consumer<GroupReply> respond, Runnable retryLater) {
+        if (!request.isWrite()) {
+            respond.accept(new GroupReply.Acknowledged());
+            return;
+        }
+        context.getWriteQueue().submitWrite(() -> {
+            boolean isWritable = checkWritable(request.attachment(), 0, 0) == null;
+            if (isWritable && !lag.requestWrite()) {
+                return WaitReason.RPO_PACING;
+            }
+            if (isWritable && lag.computeRestriction() == WriteRestriction.HELD) {
+                retryLater.run();
+            } else {
+                context.publish(() -> respond.accept(new GroupReply.Acknowledged()));
+            }
+            return null;
+        });
     }
 
     public void handleWriteCommit() {

@@ -17,6 +17,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
                 || this instanceof Read
                 || this instanceof OpenWriter
                 || this instanceof DetachWriter
+                || this instanceof AwaitAdmission
                 || this instanceof Attach
                 || this instanceof ListAllocation
                 || this instanceof ListBackupChanges
@@ -242,6 +243,12 @@ public sealed interface GroupRequest<R extends GroupReply> {
     /** Reports that the client of an {@link UnguardedWriter} has closed its connection. */
     @Wire(40)
     record DetachWriter(@Wire(1) long connectionId) implements GroupRequest<GroupReply.Acknowledged> {}
+
+    /** Is answered once a read or, with {@code isWrite}, a write of the attachment would neither be paced nor held. */
+    @Wire(140)
+    record AwaitAdmission(
+            @Wire(1) Attachment attachment, @Wire(2) boolean isWrite)
+            implements GroupRequest<GroupReply.Acknowledged> {}
 
     @Wire(20)
     record Read(
