@@ -34,5 +34,5 @@ responses are charged as well, until Jetty has sent the response. Those charges 
 
 Refusing new connections at a limit would let idle sockets without a certificate lock out real nodes. The oldest connection
 that is still in its handshake is closed instead. Authenticated nodes are not counted, because their number follows the
-regions' sizes and the link's stripes, and no fixed share suits both 4,096 descriptors and 64 nodes. Jetty and ZooKeeper
-have limits of their own, which refuse or delay the new connection, so a flood can still delay those ports.
+regions' sizes and the link's stripes, and no fixed share suits both 4,096 descriptors and 64 nodes. `bugs/connections-without-credentials-fill-limits.md`
+covers the ports of Jetty and ZooKeeper.

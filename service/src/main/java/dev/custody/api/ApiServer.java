@@ -16,7 +16,6 @@ import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.RequestIdConflictException;
 import dev.custody.group.rpc.AttachmentLister;
 import dev.custody.group.rpc.GroupClient;
-import dev.custody.runtime.DescriptorBudget;
 import dev.custody.security.AccessTokens;
 import dev.custody.security.Caller;
 import dev.custody.security.Role;
@@ -26,12 +25,9 @@ import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLContext;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
-import org.eclipse.jetty.server.Server;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +35,6 @@ import org.slf4j.LoggerFactory;
 /** A node's HTTP API. It speaks for the node's own region. Each request runs on its own virtual thread, and may block. */
 public final class ApiServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
-    private static final Duration IDLE_TIMEOUT_AT_CONNECTION_LIMIT = Duration.ofSeconds(1);
 
     /** A {@code port} of 0 picks a free one. A null {@code tls} means plain HTTP. */
     public record Settings(
@@ -53,6 +48,7 @@ public final class ApiServer implements AutoCloseable {
     private final Settings settings;
     private final NodeMonitor monitor;
     private final List<Route> routes = new ArrayList<>();
+    private final ApiConnectionLimit connectionLimit = new ApiConnectionLimit();
     private final RequestMemory memory;
     private final RequestAuditor auditor;
     private final ConsolePages console;
@@ -129,7 +125,7 @@ public final class ApiServer implements AutoCloseable {
         config.concurrency.useVirtualThreads = true;
         config.http.compressionStrategy = CompressionStrategy.NONE;
         config.jsonMapper(new JavalinJackson(Json.MAPPER, true));
-        config.jetty.modifyServer(ApiServer::limitConnections);
+        config.jetty.modifyServer(connectionLimit::installLimit);
         SSLContext tls = settings.tls();
         if (tls != null) {
             config.jetty.addConnector(new HttpsConnector(tls, settings.bindHost(), settings.port())::createConnector);
@@ -141,13 +137,6 @@ public final class ApiServer implements AutoCloseable {
         // Javalin has its own handler for HttpResponseException, which only one for the same class replaces.
         config.routes.exception(HttpResponseException.class, ApiServer::serveError);
         config.routes.exception(Exception.class, ApiServer::serveError);
-    }
-
-    /** At the limit, new connections wait in the listen queue while idle ones are closed. */
-    private static void limitConnections(Server server) {
-        var limit = new NetworkConnectionLimit(DescriptorBudget.MAX_API_CONNECTION_COUNT, server);
-        limit.setEndPointIdleTimeout(IDLE_TIMEOUT_AT_CONNECTION_LIMIT.toMillis());
-        server.addBean(limit);
     }
 
     private void serveRoute(Route route, Context context) throws Exception {
@@ -185,6 +174,7 @@ public final class ApiServer implements AutoCloseable {
                     ApiError.Code.UNAUTHORIZED,
                     "missing, wrong or expired token; send one that the node's tokens_file lists as \"Authorization: Bearer TOKEN\"");
         }
+        connectionLimit.markAuthenticated(context);
         if (!caller.role().includesRole(requiredRole)) {
             throw new ApiException(
                     ApiError.Code.FORBIDDEN,

@@ -1,6 +1,7 @@
 package dev.custody.control.ensemble;
 
 import dev.custody.control.ensemble.MemberReport.Phase;
+import dev.custody.runtime.ConnectionLimit;
 import dev.custody.runtime.DescriptorBudget;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -126,13 +127,31 @@ final class GuardedPeer extends QuorumPeer {
     /** ZooKeeper starts a thread for every connection to the quorum port, and has no setting that limits them. */
     @Override
     protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+        var handshakes = new ConnectionLimit<LearnerHandler>(
+                "quorum_port",
+                DescriptorBudget.MAX_HANDSHAKE_COUNT,
+                displaced -> IOUtils.closeStream(displaced.getSocket()));
         return new Leader(this, new LeaderZooKeeperServer(log, this, database)) {
             @Override
             public void addLearnerHandler(LearnerHandler handler) {
                 super.addLearnerHandler(handler);
-                if (getLearners().size() > DescriptorBudget.MAX_HANDSHAKE_COUNT) {
-                    IOUtils.closeStream(handler.getSocket());
+                handshakes.tryAddConnection(handler);
+            }
+
+            /** A handler calls this on its own thread, once its follower has passed TLS and named itself. */
+            @Override
+            public long getEpochToPropose(long serverId, long lastAcceptedEpoch)
+                    throws InterruptedException, IOException {
+                if (Thread.currentThread() instanceof LearnerHandler handler) {
+                    handshakes.removeConnection(handler);
                 }
+                return super.getEpochToPropose(serverId, lastAcceptedEpoch);
+            }
+
+            @Override
+            public void removeLearnerHandler(LearnerHandler handler) {
+                super.removeLearnerHandler(handler);
+                handshakes.removeConnection(handler);
             }
         };
     }
