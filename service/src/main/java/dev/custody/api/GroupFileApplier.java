@@ -62,7 +62,8 @@ final class GroupFileApplier {
                 groups,
                 details,
                 changes,
-                true, force);
+                true,
+                force);
         if (hasRejection(changes)) {
             listPendingGroups(changes)
                     .forEach(name -> changes.put(
@@ -85,7 +86,8 @@ final class GroupFileApplier {
                     groups,
                     details,
                     changes,
-                    false, force);
+                    false,
+                    force);
         }
         return new ApplyResult(region.getName(), dryRun, List.copyOf(changes.values()));
     }

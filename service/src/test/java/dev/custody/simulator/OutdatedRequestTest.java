@@ -36,11 +36,12 @@ class OutdatedRequestTest {
     @Test
     void delayedSpecDoesNotReplaceOneThatWasAppliedAgain() {
         GroupReply.Detail detail = pair.north.awaitDetail(GROUP_NAME);
-        assertThat(applySpec(new GroupRequest.ApplySpec(detail.spec(), false, detail.logIndex())))
+        assertThat(applySpec(new GroupRequest.ApplySpec(detail.spec(), false, detail.logIndex(), false)))
                 .isEqualTo(Outcome.DONE);
         pair.restartRegion(pair.north, _ -> {});
 
-        assertThat(applySpec(new GroupRequest.ApplySpec(setPriority(detail.spec(), 1), false, detail.logIndex())))
+        assertThat(applySpec(
+                        new GroupRequest.ApplySpec(setPriority(detail.spec(), 1), false, detail.logIndex(), false)))
                 .isEqualTo(Outcome.REFUSED);
         assertThat(pair.north.awaitDetail(GROUP_NAME).spec()).isEqualTo(detail.spec());
     }
