@@ -138,7 +138,7 @@ final class GuardedPeer extends QuorumPeer {
                 handshakes.tryAddConnection(handler);
             }
 
-            /** A handler calls this on its own thread, once its follower has passed TLS and named itself. */
+            // A handler calls this on its own thread, once its follower has passed TLS and named itself.
             @Override
             public long getEpochToPropose(long serverId, long lastAcceptedEpoch)
                     throws InterruptedException, IOException {
