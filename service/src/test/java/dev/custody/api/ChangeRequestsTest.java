@@ -155,7 +155,7 @@ class ChangeRequestsTest {
 
         assertThat(api.region.changes)
                 .containsExactly(
-                        new GroupRequest.ApplySpec(api.region.getGroup("a").spec, false, FakeRegion.LOG_INDEX));
+                        new GroupRequest.ApplySpec(api.region.getGroup("a").spec, false, FakeRegion.LOG_INDEX, false));
     }
 
     @Test
