@@ -4,6 +4,7 @@ import dev.custody.model.Blocks;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.simulation.InMemoryVolume;
+import dev.custody.simulation.KeptCopyOracle;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class FaultScenario {
     private final ReplicaRegion region;
     private final Scheduler scheduler;
     private final RandomGenerator random;
+    private final KeptCopyOracle keptCopies;
     private final int replicaCount;
     private final Map<String, InMemoryVolume> volumeBackups = new HashMap<>();
     private final Duration maxFaultInterval;
@@ -45,6 +47,8 @@ final class FaultScenario {
     FaultScenario(long seed) {
         int nodeCount = List.of(3, 3, 3, 4, 5, 5, 2, 1).get(Math.floorMod(seed, 8));
         region = new ReplicaRegion(seed, nodeCount);
+        keptCopies = new KeptCopyOracle(
+                region.getCatalog(), name -> region.getNode(name).getStore());
         scheduler = region.getScheduler();
         random = scheduler.getRandom();
         replicaCount = Math.min(3, nodeCount);
@@ -304,9 +308,10 @@ final class FaultScenario {
 
     /**
      * A deposed primary keeps its uncommitted tail if all members lose power before the next term has a durable entry,
-     * because rolled-back disks would look the same. Nothing may be lost with that copy.
+     * because rolled-back disks would look the same. No other copy may be kept, and nothing may be lost with that one.
      */
     private void giveUpKeptCopies(UUID groupId) {
+        keptCopies.checkKeptCopies();
         Placement placement = region.getCatalog().getPlacement(groupId);
         Set<String> keptNames = placement.recovery().keptTerms().keySet();
         if (!keptNames.isEmpty()

@@ -60,6 +60,10 @@ final class ReplicaNode {
         store.setBacklogged(isBacklogged);
     }
 
+    ShardStore getStore() {
+        return store;
+    }
+
     ReplicaManager getManager() {
         return manager;
     }

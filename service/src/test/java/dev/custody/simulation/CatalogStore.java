@@ -20,6 +20,11 @@ import java.util.function.Consumer;
 public final class CatalogStore {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
+    /** Runs on the proposing node, and returns what to run if the proposal is stored. */
+    interface ProposalObserver {
+        Runnable observeProposal(String nodeName, Placement previous, Placement proposal);
+    }
+
     private final Scheduler scheduler;
     private final Map<UUID, Placement> placements = new TreeMap<>();
     private final List<View> views = new ArrayList<>();
@@ -27,6 +32,7 @@ public final class CatalogStore {
     private final Set<String> nodeNames = new TreeSet<>();
     private long generation;
     private Consumer<String> placementRequestHandler = _ -> {};
+    private ProposalObserver proposalObserver = (_, _, _) -> () -> {};
     private Duration maxDelay = Duration.ofMillis(10);
 
     public CatalogStore(Scheduler scheduler) {
@@ -113,6 +119,14 @@ public final class CatalogStore {
         }
     }
 
+    public boolean hasDisconnectedNode() {
+        return !disconnectedNodes.isEmpty();
+    }
+
+    void setProposalObserver(ProposalObserver observer) {
+        proposalObserver = observer;
+    }
+
     private void storePlacement(Placement placement) {
         placements.put(placement.groupId(), placement);
         views.forEach(view -> view.scheduleRefresh(placement.groupId()));
@@ -161,7 +175,12 @@ public final class CatalogStore {
 
         @Override
         public void proposePlacement(Placement proposal) {
-            runAtStore(() -> compareAndSet(proposal));
+            Runnable onStored = proposalObserver.observeProposal(nodeName, findPlacement(proposal.groupId()), proposal);
+            runAtStore(() -> {
+                if (compareAndSet(proposal)) {
+                    onStored.run();
+                }
+            });
         }
 
         @Override

@@ -154,6 +154,11 @@ public final class NetworkFabric {
         });
     }
 
+    /** Ignores the drop filter. */
+    public boolean mayLoseMessages() {
+        return lossProbability > 0 || routes.values().stream().anyMatch(route -> route.blocked || route.dropsMessages);
+    }
+
     public long getSentMessageCount() {
         return sentMessageCount;
     }

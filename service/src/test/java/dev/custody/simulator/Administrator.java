@@ -16,7 +16,6 @@ import dev.custody.model.Blocks;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Outcome;
-import dev.custody.model.RefusalReason;
 import dev.custody.model.ServerSpec;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
@@ -39,13 +38,15 @@ final class Administrator {
     private final List<Site> sites;
     private final List<String> groupNames;
     private final Map<SnapshotDisk, byte[]> digests = new HashMap<>();
+    private final ReleasePredictionOracle predictions;
     private int addedDiskCount;
     private boolean stopped;
 
-    Administrator(Scheduler scheduler, List<Site> sites, List<String> groupNames) {
-        this.scheduler = scheduler;
+    Administrator(Deployment deployment, List<String> groupNames) {
+        this.scheduler = deployment.scheduler;
+        this.predictions = new ReleasePredictionOracle(deployment);
         this.random = scheduler.getRandom();
-        this.sites = sites;
+        this.sites = deployment.sites;
         this.groupNames = groupNames;
     }
 
@@ -62,6 +63,11 @@ final class Administrator {
 
     void stop() {
         stopped = true;
+    }
+
+    /** Call it after the faults have stopped. */
+    void checkPredictions() {
+        predictions.checkPredictedSplits();
     }
 
     private void runCommand(SimulatedRegion region, Detail detail) {
@@ -117,9 +123,10 @@ final class Administrator {
             case 1 -> new GroupRequest.Release(attempt);
             default -> new GroupRequest.StandDown(attempt, null, random.nextBoolean());
         };
+        long startMillis = predictions.getWallClockMillis();
         callGroup(region, status.name(), request, reply -> {
             if (request instanceof GroupRequest.Release && reply.result().outcome() == Outcome.FAILED) {
-                assertThat(reply.result().reason()).isEqualTo(RefusalReason.FINAL_SNAPSHOT_MISSING);
+                predictions.checkFailure(region, status, startMillis, reply.result());
             } else {
                 assertThat(reply.result().outcome()).isIn(Outcome.DONE, Outcome.REFUSED);
             }

@@ -43,7 +43,7 @@ final class BranchSimulation implements SeededRun {
     public void run() {
         simulation.createGroupWithBackup();
         startFaults();
-        var administrator = new Administrator(deployment.scheduler, deployment.sites, List.of(GROUP_NAME));
+        var administrator = new Administrator(deployment, List.of(GROUP_NAME));
         administrator.start();
         for (int remaining = 10 + random.nextInt(20); remaining > 0; remaining--) {
             runRandomStep();
@@ -58,6 +58,7 @@ final class BranchSimulation implements SeededRun {
             deployment.sites.forEach(this::freeVolumes);
         }
         simulation.checkGroups();
+        administrator.checkPredictions();
         new SplitLossScenario(deployment, GROUP_NAME, simulation.getBackups()).run();
     }
 

@@ -2,6 +2,7 @@ package dev.custody.simulator;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.simulation.KeptCopyOracle;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
@@ -15,12 +16,19 @@ final class FaultInjector {
     private final Scheduler scheduler;
     private final SimulatedRegion region;
     private final Consumer<String> trace;
+    private final KeptCopyOracle keptCopies;
     private boolean stopped;
 
     FaultInjector(Scheduler scheduler, SimulatedRegion region, Consumer<String> trace) {
         this.scheduler = scheduler;
         this.region = region;
         this.trace = trace;
+        keptCopies = new KeptCopyOracle(
+                region.getCatalog(),
+                name -> region.listNodes()
+                        .get(region.listNodeNames().indexOf(name))
+                        .getProcess()
+                        .store());
     }
 
     void start(Duration maxInterval) {
@@ -38,8 +46,9 @@ final class FaultInjector {
         scheduler.schedule(RECOVERY_DELAY, this::giveUpKeptCopies);
     }
 
-    /** Acts as the operator for a deposed primary's uncommitted tail. Every check for lost writes still applies. */
+    /** Acts as the operator for a deposed primary's uncommitted tail, and for no other copy. Every check for lost writes still applies. */
     private void giveUpKeptCopies() {
+        keptCopies.checkKeptCopies();
         for (Placement placement : region.getCatalog().listPlacements()) {
             Set<String> keptNames = placement.recovery().keptTerms().keySet();
             if (!keptNames.isEmpty()

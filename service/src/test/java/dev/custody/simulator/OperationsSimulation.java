@@ -71,10 +71,11 @@ final class OperationsSimulation implements SeededRun {
     @Override
     public void run() {
         createGroupWithBackup();
-        runRandomOperations();
+        Administrator administrator = runRandomOperations();
         settleJobs();
         sites.forEach(site -> site.operator().checkServersStarted());
         checkGroups();
+        administrator.checkPredictions();
         new PeerLossScenario(deployment, GROUP_NAME).run();
     }
 
@@ -142,14 +143,14 @@ final class OperationsSimulation implements SeededRun {
         deployment.resolveGroup(GROUP_NAME);
     }
 
-    private void runRandomOperations() {
+    private Administrator runRandomOperations() {
         if (random.nextBoolean()) {
             deployment.link.setFaultProbabilities(
                     random.nextDouble(0.1), random.nextDouble(0.2), random.nextDouble(0.2));
         }
         Duration maxFaultInterval = Duration.ofSeconds(5 + random.nextInt(50));
         sites.forEach(site -> site.faults().start(maxFaultInterval));
-        var administrator = new Administrator(deployment.scheduler, sites, MIRRORED_NAMES);
+        var administrator = new Administrator(deployment, MIRRORED_NAMES);
         administrator.start();
         RandomOperations operations = createOperations();
         for (int remaining = 20 + random.nextInt(50); remaining > 0; remaining--) {
@@ -157,6 +158,7 @@ final class OperationsSimulation implements SeededRun {
             deployment.runUpTo(random.nextBoolean() ? 100 : 2_500);
         }
         administrator.stop();
+        return administrator;
     }
 
     /** A pause that is still queued must act first. A copy may wait for the mirror, so it is not awaited. */

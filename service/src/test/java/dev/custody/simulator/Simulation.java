@@ -87,7 +87,7 @@ final class Simulation implements SeededRun {
         }
         Duration maxFaultInterval = Duration.ofSeconds(4 + random.nextInt(30));
         sites.forEach(site -> site.faults().start(maxFaultInterval));
-        Administrator administrator = new Administrator(scheduler, sites, GROUP_NAMES);
+        Administrator administrator = new Administrator(deployment, GROUP_NAMES);
         administrator.start();
         runIncident(splitGroupName);
         for (int remaining = 5 + random.nextInt(30); remaining > 0; remaining--) {
@@ -102,6 +102,7 @@ final class Simulation implements SeededRun {
         assertThat(countBackups(splitGroupName))
                 .as("backups after the resync of the split")
                 .isGreaterThan(initialBackupCount);
+        administrator.checkPredictions();
         new PeerLossScenario(deployment, chooseGroup()).run();
     }
 
