@@ -5,9 +5,11 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.JobAction;
 import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +63,27 @@ class RestoredRegionTest {
         assertThat(status.forkSnapshot()).isNull();
         assertThat(status.divergedBytes()).isGreaterThanOrEqualTo(8 * BLOCK_BYTES);
         assertThat(status.peerBranch().ageSeconds()).isNull();
+    }
+
+    /** The failover's own query is the first contact since the restore, and so is what reveals it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesFailoverWithoutCommonSnapshot(boolean restoresSender) {
+        Site restored = restoresSender ? pair.north : pair.south;
+        saveDisks(restored);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.awaitMirrored();
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage);
+        pair.restartRegion(restored, SimulatedNode::rollBackDisk);
+
+        pair.north.operator().submitJob(JobAction.FAILOVER, false, pair.north.awaitStatus(GROUP_NAME));
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        pair.link.setDropFilter(_ -> false);
+        pair.north.awaitJobs();
+
+        assertThat(RegionRecord.getResult(pair.north.operator().listJobs().getLast())
+                        .reason())
+                .isEqualTo(RefusalReason.NOT_PROTECTED);
     }
 
     @Test

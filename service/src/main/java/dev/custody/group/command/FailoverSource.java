@@ -19,7 +19,9 @@ import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
+import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,10 +49,12 @@ public final class FailoverSource {
         if (!isOwner(run)) {
             return;
         }
+        List<UUID> snapshotIdsAtQuery = context.getProposed().getChain().listSnapshotIds();
         mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
             if (!isOwner(run)
                     || run.refuseIfPresent(checkPeer(report != null), null)
                     || run.refuseIfPresent(checkBacklog(), null)
+                    || run.refuseIfPresent(checkDeltaBase(requireNonNull(report), snapshotIdsAtQuery), null)
                     || run.refuseIfPresent(force ? null : checkPeerClients(requireNonNull(report)), null)) {
                 return;
             }
@@ -136,6 +140,17 @@ public final class FailoverSource {
         return refuse(
                 RefusalReason.NOT_PROTECTED,
                 cause + ". Next: custody group wait {group} --for protected, then repeat this command");
+    }
+
+    /** The protection comes from the logged record of the peer, which can predate a restore of either region from old media. */
+    private @Nullable Refusal checkDeltaBase(PeerReport report, List<UUID> snapshotIdsAtQuery) {
+        UUID baseId = report.record().findDeltaBaseId();
+        return context.getProposed().getChain().findSnapshot(baseId) != null
+                        || (baseId != null && snapshotIdsAtQuery.contains(baseId))
+                ? null
+                : refuse(
+                        RefusalReason.NOT_PROTECTED,
+                        "the snapshot that {peer} holds is not in the history of {local}. Next: custody group show {group}");
     }
 
     /** The running entry holds the time that the servers took to stop, and names those that did not. */
