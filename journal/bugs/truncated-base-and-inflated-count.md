@@ -12,9 +12,14 @@ restart subtracted nothing, and nothing recounted.
 lower bound on its blocks. `BaseCounter` recounts after each start, interrupted fold and scrub. Fewer blocks than that bound are damage;
 otherwise the count becomes exact. Data of earlier releases gets both records from its first recount.
 
-**Rejected.** A recount inside the fold would make writers wait for 2 GiB of reads per TiB. A bitmap of allocated pages would find a hole in both
-files at the read, but adds 64 KiB per TiB to every manifest. So such a hole, in files that keep their sizes, reads as zeroes until the next recount.
+That left a hole punched in both files, which read as zeroes until the next recount. So an entry of 0 no longer proves a hole: the manifest has a
+bitmap of the checksum pages in use, each hole in those pages has a marker (`HoleMarkers`), and a read that reaches a 0 there fails. Old data gets
+its markers from its first recount. A disk that drops a synced write to both files still shows the previous version, as any rolled-back disk does.
 
-**Cost.** A `stat` per read that ends in a hole. Each start reads 0.2% of the stored data in the background.
+**Rejected.** A recount inside the fold would make writers wait for 2 GiB of reads per TiB. A count per page is uncertain while a fold runs. A list of
+allocated extents has no bound on a fragmented disk.
+
+**Cost.** A `stat` per read that ends in a hole. Each start reads 0.2% of the stored data in the background. The heap and each manifest hold 64 KiB per TiB. A fold
+reads and writes one more page when it first uses that page.
 
 **Test.** `BaseIntegrityTest`.

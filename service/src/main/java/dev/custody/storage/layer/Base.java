@@ -1,6 +1,7 @@
 package dev.custody.storage.layer;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.model.Extent;
 import dev.custody.model.Stored;
@@ -16,25 +17,34 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The oldest source of a group: for each 1 TiB partition of the address space that has held data, a sparse raw file
- * and a sparse file with one checksum entry per block. An entry of 0 marks a hole. A fold changes these files in place,
- * but only at addresses that the runs being folded still hide from readers.
+ * and a sparse file with one checksum entry per block. See {@link HoleMarkers} for holes. A fold changes these files in
+ * place, but only at addresses that the runs being folded still hide from readers.
  *
  * @param fileNumbers the number of the two files of each partition index
  * @param dataBlockCount an upper bound, which an interrupted fold raises until the next {@link BaseRecount}
  * @param minDataBlockCount a lower bound, which holds whenever no fold is unfinished
  * @param entryCounts the least number of entries in the checksum file of each partition index, if it is known
+ * @param filledPages for each partition index, the pages of the checksum file that have no entry of 0
  */
 public record Base(
         @Stored("fileNumbers") NavigableMap<Long, Long> fileNumbers,
         @Stored("dataBlockCount") long dataBlockCount,
         @Stored("minDataBlockCount") long minDataBlockCount,
-        @Stored("entryCounts") @Nullable NavigableMap<Long, Long> entryCounts)
+        @Stored("entryCounts") @Nullable NavigableMap<Long, Long> entryCounts,
+        @Stored("filledPages") NavigableMap<Long, PageBitmap> filledPages)
         implements BlockSource {
-    public static final Base EMPTY = new Base(Collections.emptyNavigableMap(), 0, 0, null);
+    public static final Base EMPTY =
+            new Base(Collections.emptyNavigableMap(), 0, 0, null, Collections.emptyNavigableMap());
     public static final long PARTITION_BLOCK_COUNT = 1L << 28;
 
     /** An entry is a {@link BaseEntry} followed by the checksum, which can itself be 0. */
     static final int ENTRY_BYTES = 8;
+
+    static final int ENTRIES_PER_PAGE = 512;
+
+    public Base {
+        filledPages = requireNonNullElse(filledPages, Collections.emptyNavigableMap());
+    }
 
     @Override
     public Cursor openCursor(StorageContext context, long endAddress) {
@@ -84,6 +94,10 @@ public record Base(
             throw new CorruptDataException(
                     "file=%s has sizeBytes=%d, expected at least %d".formatted(fileName, sizeBytes, minSizeBytes));
         }
+    }
+
+    PageBitmap getFilledPages(long partitionIndex) {
+        return filledPages.getOrDefault(partitionIndex, PageBitmap.EMPTY);
     }
 
     NavigableMap<Long, Long> getEntryCounts() {

@@ -2,6 +2,7 @@ package dev.custody.storage.layer;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
+import static dev.custody.storage.layer.Base.ENTRIES_PER_PAGE;
 
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.StorageContext;
@@ -10,7 +11,11 @@ import java.util.Arrays;
 
 /** Finds mappings in a {@link Base} from its checksum files, one page at a time, seeking over unallocated pages. */
 final class BaseCursor implements BlockSource.Cursor {
-    private static final int ENTRIES_PER_PAGE = 512;
+    private enum EntryKind {
+        DATA,
+        HOLE,
+        LOST
+    }
 
     private final Base base;
     private final StorageContext context;
@@ -18,6 +23,7 @@ final class BaseCursor implements BlockSource.Cursor {
     private ByteBuffer entries = ByteBuffer.allocate(0);
     private long entriesStartAddress;
     private long entriesEndAddress;
+    private boolean isPageFilled;
 
     BaseCursor(Base base, StorageContext context, long endAddress) {
         this.base = base;
@@ -37,14 +43,14 @@ final class BaseCursor implements BlockSource.Cursor {
         if (address >= entriesEndAddress) {
             readEntries(checksumFileName, address);
         }
-        boolean allocated = isAllocated(address);
+        EntryKind kind = classifyEntry(address);
         long mappingEnd = address + 1;
-        while (mappingEnd < entriesEndAddress && isAllocated(mappingEnd) == allocated) {
+        while (mappingEnd < entriesEndAddress && classifyEntry(mappingEnd) == kind) {
             mappingEnd++;
         }
         String dataFileName = FileKind.BASE_DATA.formatName(fileNumber);
         long position = address % Base.PARTITION_BLOCK_COUNT * BLOCK_BYTES;
-        if (allocated) {
+        if (kind == EntryKind.DATA) {
             int[] checksums = new int[(int) (mappingEnd - address)];
             Arrays.setAll(checksums, blockIndex -> (int) getEntry(address + blockIndex));
             int[] secondChecksums = new int[checksums.length];
@@ -52,16 +58,18 @@ final class BaseCursor implements BlockSource.Cursor {
             return new Mapping.Data(address, mappingEnd, dataFileName, position, checksums, 0, secondChecksums);
         }
         if (mappingEnd == entriesEndAddress) {
-            if (mappingEnd < endAddress) {
-                mappingEnd = findHoleEnd(checksumFileName, partitionIndex * Base.PARTITION_BLOCK_COUNT, mappingEnd);
+            if (mappingEnd < endAddress && kind == EntryKind.HOLE) {
+                mappingEnd = findHoleEnd(checksumFileName, partitionIndex, mappingEnd);
             }
             base.verifyFileSize(context, partitionIndex);
         }
-        return new Mapping.Hole(address, mappingEnd, dataFileName, position);
+        return new Mapping.Hole(address, mappingEnd, dataFileName, position, kind == EntryKind.LOST);
     }
 
     private void readEntries(String checksumFileName, long address) {
         entriesStartAddress = address;
+        isPageFilled = base.getFilledPages(address / Base.PARTITION_BLOCK_COUNT)
+                .containsPage(address % Base.PARTITION_BLOCK_COUNT / ENTRIES_PER_PAGE);
         entriesEndAddress = Math.min(endAddress, (address / ENTRIES_PER_PAGE + 1) * ENTRIES_PER_PAGE);
         entries = context.readBytes(
                 checksumFileName,
@@ -69,14 +77,25 @@ final class BaseCursor implements BlockSource.Cursor {
                 (int) (entriesEndAddress - address) * Base.ENTRY_BYTES);
     }
 
-    private long findHoleEnd(String checksumFileName, long partitionStartAddress, long address) {
+    /** {@code address} starts a page. The hole ends before a filled page, even if the file no longer has that. */
+    private long findHoleEnd(String checksumFileName, long partitionIndex, long address) {
+        long partitionStartAddress = partitionIndex * Base.PARTITION_BLOCK_COUNT;
         long position =
                 context.volume().findData(checksumFileName, (address - partitionStartAddress) * Base.ENTRY_BYTES);
-        return partitionStartAddress + Math.min(position / Base.ENTRY_BYTES, Base.PARTITION_BLOCK_COUNT);
+        long endIndex = Math.min(
+                Math.min(position / Base.ENTRY_BYTES, Base.PARTITION_BLOCK_COUNT), endAddress - partitionStartAddress);
+        long filledPageIndex = base.getFilledPages(partitionIndex)
+                .findNextPage(
+                        (address - partitionStartAddress) / ENTRIES_PER_PAGE, Math.ceilDiv(endIndex, ENTRIES_PER_PAGE));
+        return partitionStartAddress + Math.min(endIndex, filledPageIndex * ENTRIES_PER_PAGE);
     }
 
-    private boolean isAllocated(long address) {
-        return getEntry(address) != 0;
+    private EntryKind classifyEntry(long address) {
+        long entry = getEntry(address);
+        if (entry == 0) {
+            return isPageFilled ? EntryKind.LOST : EntryKind.HOLE;
+        }
+        return entry == HoleMarkers.ENTRY ? EntryKind.HOLE : EntryKind.DATA;
     }
 
     private long getEntry(long address) {

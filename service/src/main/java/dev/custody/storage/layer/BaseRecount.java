@@ -1,25 +1,37 @@
 package dev.custody.storage.layer;
 
 import static dev.custody.model.Blocks.END_ADDRESS;
+import static java.util.Objects.requireNonNull;
 
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.file.OutputFiles;
 import dev.custody.storage.file.StorageContext;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Counts the blocks in the checksum files of a {@link Base} that no fold changes. One thread at a time uses it. */
+/**
+ * Counts the blocks in the checksum files of a {@link Base} that no fold changes, and writes the {@link HoleMarkers} that
+ * earlier releases did not. One thread at a time uses it.
+ */
 public final class BaseRecount {
     private static final int STEP_MAPPING_COUNT = 1024;
 
+    private final StorageContext context;
     private final Base base;
     private final BlockSource.Cursor cursor;
     private final NavigableMap<Long, Long> entryCounts;
+    private final OutputFiles output;
+    private final HoleMarkers holeMarkers;
     private long address;
     private long blockCount;
 
     public BaseRecount(StorageContext context, Base base) {
+        this.context = context;
         this.base = base;
+        output = new OutputFiles(context);
+        holeMarkers = new HoleMarkers(context, output, base);
         cursor = base.openCursor(context, END_ADDRESS);
         entryCounts = new TreeMap<>(base.getEntryCounts());
     }
@@ -35,9 +47,11 @@ public final class BaseRecount {
             if (mapping instanceof Mapping.Data) {
                 blockCount += mapping.countBlocks();
                 Base.recordEntries(entryCounts, mapping.endAddress());
+                fillPages(mapping);
             }
             address = mapping.endAddress();
         }
+        OutputFiles.syncAll(context.volume(), List.of(output));
         if (address < END_ADDRESS) {
             return Optional.empty();
         }
@@ -45,6 +59,14 @@ public final class BaseRecount {
             throw new CorruptDataException("files=%s have blockCount=%d, expected at least %d"
                     .formatted(base.listFiles(), blockCount, base.minDataBlockCount()));
         }
-        return Optional.of(new Base(base.fileNumbers(), blockCount, blockCount, entryCounts));
+        return Optional.of(
+                new Base(base.fileNumbers(), blockCount, blockCount, entryCounts, holeMarkers.listFilledPages()));
+    }
+
+    private void fillPages(Mapping data) {
+        long partitionIndex = data.startAddress() / Base.PARTITION_BLOCK_COUNT;
+        long from = data.startAddress() % Base.PARTITION_BLOCK_COUNT;
+        long fileNumber = requireNonNull(base.fileNumbers().get(partitionIndex));
+        holeMarkers.fillPages(partitionIndex, fileNumber, from, from + data.countBlocks());
     }
 }

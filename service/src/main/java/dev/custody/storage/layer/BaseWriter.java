@@ -19,6 +19,7 @@ public final class BaseWriter {
     private final boolean previousCountCoversFiles;
     private final NavigableMap<Long, Long> fileNumbers;
     private final NavigableMap<Long, Long> entryCounts;
+    private final HoleMarkers holeMarkers;
     private long dataBlockCount;
     private long minDataBlockCount;
 
@@ -35,6 +36,7 @@ public final class BaseWriter {
         dataBlockCount = previous.dataBlockCount();
         minDataBlockCount = previous.minDataBlockCount();
         entryCounts = new TreeMap<>(previous.getEntryCounts());
+        holeMarkers = new HoleMarkers(context, output, previous);
     }
 
     /** The addresses of {@code blocks} are above those of the previous call. */
@@ -61,7 +63,7 @@ public final class BaseWriter {
     }
 
     public Base finishBase() {
-        return new Base(fileNumbers, dataBlockCount, minDataBlockCount, entryCounts);
+        return new Base(fileNumbers, dataBlockCount, minDataBlockCount, entryCounts, holeMarkers.listFilledPages());
     }
 
     private void punchHoles(Extent extent) {
@@ -72,8 +74,7 @@ public final class BaseWriter {
             long from = Math.max(extent.startAddress() - partitionStart, 0);
             long count = Math.min(extent.endAddress() - partitionStart, Base.PARTITION_BLOCK_COUNT) - from;
             output.punchHole(FileKind.BASE_DATA.formatName(fileNumber), from * BLOCK_BYTES, count * BLOCK_BYTES);
-            output.punchHole(
-                    FileKind.BASE_CHECKSUMS.formatName(fileNumber), from * Base.ENTRY_BYTES, count * Base.ENTRY_BYTES);
+            holeMarkers.eraseEntries(partitionIndex, fileNumber, from, from + count);
         });
     }
 
@@ -91,6 +92,7 @@ public final class BaseWriter {
             }
             ByteBuffer data =
                     ByteBuffer.wrap(blocks.getBytes(), blocks.getDataOffset(dataBlockIndex), count * BLOCK_BYTES);
+            holeMarkers.fillPages(address / Base.PARTITION_BLOCK_COUNT, fileNumber, from, from + count);
             output.write(FileKind.BASE_DATA.formatName(fileNumber), from * BLOCK_BYTES, data);
             output.write(FileKind.BASE_CHECKSUMS.formatName(fileNumber), from * Base.ENTRY_BYTES, entries.flip());
             address += count;

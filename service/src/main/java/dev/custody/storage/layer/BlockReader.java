@@ -244,5 +244,9 @@ public final class BlockReader {
             }
             position = volume.findData(hole.fileName(), position + BLOCK_BYTES);
         }
+        if (hole.hasLostEntries()) {
+            throw new CorruptDataException("block in file=%s at position=%d has neither a checksum nor a hole marker"
+                    .formatted(hole.fileName(), hole.position()));
+        }
     }
 }

@@ -33,11 +33,16 @@ public sealed interface Mapping {
         }
     }
 
-    /** Blocks of a base file that have no checksum, and so must be zero in {@code fileName} from {@code position}. */
-    record Hole(long startAddress, long endAddress, String fileName, long position) implements Mapping {
+    /**
+     * Blocks of a base file that have no checksum, and so must be zero in {@code fileName} from {@code position}.
+     *
+     * @param hasLostEntries whether their entries are 0 in a filled page, which is damage unless a newer source hides them
+     */
+    record Hole(long startAddress, long endAddress, String fileName, long position, boolean hasLostEntries)
+            implements Mapping {
         @Override
         public Hole slice(long from, long to) {
-            return new Hole(from, to, fileName, position + (from - startAddress) * BLOCK_BYTES);
+            return new Hole(from, to, fileName, position + (from - startAddress) * BLOCK_BYTES, hasLostEntries);
         }
     }
 

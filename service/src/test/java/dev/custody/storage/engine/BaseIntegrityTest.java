@@ -7,17 +7,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.file.FileKind;
+import dev.custody.storage.layer.Base;
 import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A base's two files agree with each other, and only the manifest knows what they must hold. */
 class BaseIntegrityTest {
     private static final int BLOCK_COUNT = 16;
     private static final int ENTRY_BYTES = 8;
+    private static final long PAGE_BLOCK_COUNT = 512;
 
     private final InMemoryVolume volume = new InMemoryVolume();
     private final StoreFixture fixture = new StoreFixture(volume, StorageOptions.SMALL);
@@ -56,13 +65,86 @@ class BaseIntegrityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a block that both files have lost reads as zeroes until the next recount",
-            withExceptions = AssertionError.class)
     void failsReadOfHoleInBothFiles() {
         punchBothFiles();
 
         assertThatThrownBy(() -> fixture.read(ROOT, 1, 1)).isInstanceOf(CorruptDataException.class);
+    }
+
+    @Test
+    void failsScanAcrossPageThatBothFilesHaveLost() {
+        fixture.write(ROOT, TestBlocks.createData(3 * PAGE_BLOCK_COUNT + 7, 1, 2));
+        fixture.write(ROOT, TestBlocks.createData(9 * PAGE_BLOCK_COUNT, 1, 3));
+        fixture.finishBackgroundWork();
+        punchBothFiles(3 * PAGE_BLOCK_COUNT, PAGE_BLOCK_COUNT);
+        fixture.restart();
+
+        assertThatThrownBy(() -> fixture.getLayers().listChanges(Layers.EMPTY, ROOT, 0, 10 * PAGE_BLOCK_COUNT, 100))
+                .isInstanceOf(CorruptDataException.class);
+    }
+
+    @Test
+    void doesNotHideLostBlockByFoldingBesideIt() {
+        punchBothFiles();
+        fixture.write(ROOT, TestBlocks.createData(2 * BLOCK_COUNT, 1, 2));
+        fixture.restart();
+        fixture.finishBackgroundWork();
+
+        assertThatThrownBy(() -> fixture.read(ROOT, 1, 1)).isInstanceOf(CorruptDataException.class);
+    }
+
+    @Test
+    void marksHolesOfEarlierReleaseAfterStart() {
+        volume.truncateFile(fixture.getOnlyFile(FileKind.BASE_CHECKSUMS), BLOCK_COUNT * ENTRY_BYTES);
+        Manifest manifest = Manifest.readOrCreate(volume, new Random(1));
+        GroupImage image = GroupImage.decode(manifest.groupImages().getFirst());
+        Base base = new Base(image.base().fileNumbers(), BLOCK_COUNT, 0, null, null);
+        byte[] releasedImage = new GroupImage(
+                        image.groupId(), image.appliedIndex(), image.machineState(), base, image.layers(), image.log())
+                .encode();
+        new Manifest(manifest.salt(), manifest.firstSegmentNumber(), List.of(releasedImage)).writeDurably(volume);
+        fixture.restart();
+        fixture.finishBackgroundWork();
+        volume.crash(new Random(1));
+        fixture.restart();
+        assertThat(fixture.readVersions(ROOT)).hasSize(BLOCK_COUNT);
+
+        punchBothFiles();
+
+        assertThatThrownBy(() -> fixture.read(ROOT, 1, 1)).isInstanceOf(CorruptDataException.class);
+    }
+
+    /** Few addresses beside page boundaries, so that zeroes often cover whole pages and parts of them. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void reportsNoDamageAfterPowerLossesInFolds(long seed) {
+        Random random = new Random(seed);
+        NavigableMap<Long, Long> expectedVersions = new TreeMap<>(fixture.readVersions(ROOT));
+        LongSupplier addresses = () -> random.nextLong(1, 5) * PAGE_BLOCK_COUNT + random.nextInt(-2, 3);
+        for (long version = 2; version < 300; version++) {
+            long address = addresses.getAsLong();
+            if (random.nextInt(3) == 0) {
+                long endAddress = Math.max(address + 1, addresses.getAsLong());
+                fixture.write(ROOT, TestBlocks.createZeroes(address, endAddress));
+                expectedVersions.subMap(address, endAddress).clear();
+            } else {
+                fixture.write(ROOT, TestBlocks.createData(address, 1, version));
+                expectedVersions.put(address, version);
+            }
+            if (random.nextInt(3) == 0) {
+                volume.failAfter(random.nextInt(40));
+                try {
+                    fixture.finishBackgroundWork();
+                    volume.failAfter(Long.MAX_VALUE);
+                } catch (InMemoryVolume.InjectedFailure _) {
+                    volume.crash(random);
+                    fixture.restart();
+                    fixture.applyAll();
+                }
+            }
+            assertThat(fixture.readVersions(ROOT)).isEqualTo(expectedVersions);
+        }
+        assertThat(fixture.reportedDamage).isEmpty();
     }
 
     @Test
@@ -71,7 +153,10 @@ class BaseIntegrityTest {
 
         fixture.scheduler.runFor(StorageOptions.SMALL.scrubInterval().plusMinutes(1));
 
-        assertThat(fixture.reportedDamage).singleElement().asString().contains("expected at least 16");
+        assertThat(fixture.reportedDamage)
+                .satisfiesExactly(
+                        damage -> assertThat(damage).hasMessageContaining("neither a checksum nor a hole marker"),
+                        damage -> assertThat(damage).hasMessageContaining("expected at least 16"));
     }
 
     @Test
@@ -107,7 +192,13 @@ class BaseIntegrityTest {
     }
 
     private void punchBothFiles() {
-        volume.punchHole(fixture.getOnlyFile(FileKind.BASE_DATA), BLOCK_BYTES, BLOCK_BYTES);
-        volume.punchHole(fixture.getOnlyFile(FileKind.BASE_CHECKSUMS), ENTRY_BYTES, ENTRY_BYTES);
+        punchBothFiles(1, 1);
+    }
+
+    private void punchBothFiles(long address, long blockCount) {
+        String dataFileName = fixture.getOnlyFile(FileKind.BASE_DATA);
+        String checksumFileName = fixture.getOnlyFile(FileKind.BASE_CHECKSUMS);
+        volume.punchHole(dataFileName, address * BLOCK_BYTES, blockCount * BLOCK_BYTES);
+        volume.punchHole(checksumFileName, address * ENTRY_BYTES, blockCount * ENTRY_BYTES);
     }
 }
