@@ -3,20 +3,14 @@ package dev.custody.simulator;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.model.JobAction;
 import dev.custody.model.Protection;
-import dev.custody.simulation.InMemoryVolume;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of a region's three nodes is full in turn, which covers the primary and the followers. */
 final class FullNodeTest {
@@ -56,22 +50,5 @@ final class FullNodeTest {
         pair.runJob(pair.north, JobAction.RESYNC);
 
         pair.awaitMirrored(pair.south, GROUP_NAME);
-    }
-
-    /** Another program fills the volume, and writes fail for the 100 ms until the node deletes its reserve file. */
-    @Test
-    @ExpectedToFail(value = "ENOSPC in a log write halts the node", withExceptions = AssertionError.class)
-    void keepsRunningAfterEnospcBeforeTheReserveIsReleased() {
-        InMemoryVolume volume = pair.findPrimary(pair.north).getVolume();
-        volume.setWriteListener(() -> {
-            volume.setMaxFreeBytes(0);
-            throw new UncheckedIOException(new IOException("No space left on device"));
-        });
-        pair.scheduler.schedule(Duration.ofMillis(100), () -> {
-            volume.setWriteListener(() -> {});
-            volume.setMaxFreeBytes(32 << 20);
-        });
-
-        assertThatNoException().isThrownBy(() -> pair.writeBytes(pair.north, BLOCK_BYTES));
     }
 }

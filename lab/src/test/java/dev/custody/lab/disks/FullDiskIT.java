@@ -13,7 +13,9 @@ import dev.custody.lab.harness.SmallVolumes;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.nbd.NbdException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,8 @@ class FullDiskIT {
         north.appendData(4 * MIB);
 
         fillByWriting(south, List.of(south.getPrimary(), south.getFollower()));
+
+        refuseWritesWithoutInodes(south);
 
         String backupId = resyncAfterRefusal(north);
         continueWithoutFullPrimaries(south, north);
@@ -79,6 +83,25 @@ class FullDiskIT {
                 .ignoreException(NbdException.class)
                 .untilAsserted(() -> group.appendData(MIB));
         group.appendData(4 * MIB);
+    }
+
+    private void refuseWritesWithoutInodes(TestGroup group) throws Exception {
+        group.awaitInSyncReplicas();
+        Map<LocalNode, Long> previousLimits = new HashMap<>();
+        for (LocalNode node : cluster.getLocalCluster().listNodes(SOUTH)) {
+            previousLimits.put(node, volumes.exhaustInodes(node));
+        }
+
+        NbdException refusal = assertThrows(NbdException.class, () -> group.appendData(32 * MIB));
+
+        assertThat(refusal.getErrorCode()).isEqualTo(NbdException.ENOSPC);
+        group.assertDiskContent();
+        for (Map.Entry<LocalNode, Long> limit : previousLimits.entrySet()) {
+            volumes.setInodeLimit(limit.getKey(), limit.getValue());
+        }
+        awaitCondition("writing resumes")
+                .ignoreException(NbdException.class)
+                .untilAsserted(() -> group.appendData(MIB));
     }
 
     /** Only the followers lack the space for the survivor's changes. */

@@ -63,6 +63,30 @@ public final class SmallVolumes implements AfterEachCallback {
                 .assertSuccess();
     }
 
+    /** Returns the previous limit. */
+    public long exhaustInodes(LocalNode node) throws Exception {
+        String[] counts = cluster.runProgram(
+                        "stat", "--file-system", "--format=%c %d", node.dataDirectory().toString())
+                .stdout()
+                .strip()
+                .split(" ", -1);
+        long limit = Long.parseLong(counts[0]);
+        // The kernel refuses a limit below the use, which can grow meanwhile.
+        int spareCount = 16;
+        setInodeLimit(node, limit - Long.parseLong(counts[1]) + spareCount);
+        List<String> command = new ArrayList<>(List.of("touch"));
+        for (int index = 0; index < spareCount; index++) {
+            command.add(getFillerFile(node) + "-" + index);
+        }
+        cluster.runProgram(command.toArray(String[]::new));
+        return limit;
+    }
+
+    public void setInodeLimit(LocalNode node, long limit) throws Exception {
+        cluster.runProgram("mount", "-o", "remount,nr_inodes=" + limit, node.dataDirectory().toString())
+                .assertSuccess();
+    }
+
     public void freeSpace(LocalNode node) throws IOException {
         Files.delete(getFillerFile(node));
     }

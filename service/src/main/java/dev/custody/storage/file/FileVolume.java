@@ -13,13 +13,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** A {@link Volume} on a directory of a Linux file system. */
@@ -30,6 +33,16 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     /** The JDK copies a heap buffer through a per-thread native buffer as large as the largest transfer. */
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+    /** Below this many free inodes, each counts as {@link #BYTES_PER_INODE} of free space, so the volume is nearly full. */
+    private static final int LOW_INODE_COUNT = 512;
+
+    private static final int BYTES_PER_INODE = 64 << 10;
+    /** These count as no space, because a log creates its next segment without asking for any. */
+    private static final int UNCOUNTED_INODE_COUNT = 32;
+
+    private static final int MAX_ALLOCATION_ATTEMPT_COUNT = 100;
+    private static final Duration ALLOCATION_RETRY_DELAY = Duration.ofMillis(50);
 
     private final Path directory;
     private final FileStore fileStore;
@@ -60,7 +73,7 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     @Override
     public void createFile(String name) {
-        access("create", name, Files::createFile);
+        access("create", name, path -> retryAllocation(() -> Files.createFile(path)));
     }
 
     @Override
@@ -69,7 +82,7 @@ public final class FileVolume implements Volume, AutoCloseable {
         access("rename", sourceName, source -> {
             openFiles.evictFile(sourceName);
             openFiles.evictFile(targetName);
-            return Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+            return retryAllocation(() -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
         });
     }
 
@@ -146,8 +159,8 @@ public final class FileVolume implements Volume, AutoCloseable {
         int firstPosition = source.position();
         useFile("write", name, file -> {
             while (source.hasRemaining()) {
-                int byteCount =
-                        file.channel().write(sliceTransfer(source), position + source.position() - firstPosition);
+                int byteCount = retryAllocation(() ->
+                        file.channel().write(sliceTransfer(source), position + source.position() - firstPosition));
                 source.position(source.position() + byteCount);
             }
         });
@@ -168,7 +181,9 @@ public final class FileVolume implements Volume, AutoCloseable {
     @Override
     public void punchHole(String name, long position, long length) {
         if (!accessFile(
-                "punch a hole in", name, file -> LinuxFileCalls.punchHole(file.descriptor(), position, length))) {
+                "punch a hole in",
+                name,
+                file -> retryAllocation(() -> LinuxFileCalls.punchHole(file.descriptor(), position, length)))) {
             overwriteWithZeroes(name, position, length);
         }
     }
@@ -215,7 +230,15 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     @Override
     public long getFreeBytes() {
-        return access("measure", "", _ -> fileStore.getUsableSpace());
+        long freeBytes = access("measure", "", _ -> fileStore.getUsableSpace());
+        long inodeCount = countFreeInodes();
+        return inodeCount < LOW_INODE_COUNT
+                ? Math.clamp((inodeCount - UNCOUNTED_INODE_COUNT) * BYTES_PER_INODE, 0, freeBytes)
+                : freeBytes;
+    }
+
+    public long countFreeInodes() {
+        return access("measure", "", LinuxFileCalls::countFreeInodes);
     }
 
     @Override
@@ -249,6 +272,25 @@ public final class FileVolume implements Volume, AutoCloseable {
         } catch (IOException exception) {
             throw new CorruptDataException(
                     "cannot read file=%s at position=%d: %s".formatted(name, position, exception.getMessage()));
+        }
+    }
+
+    /**
+     * Outlasts a volume that another program has just filled, until the node has released its reserve. The JDK hides the error
+     * number, so other errors are retried too. That is safe for these calls, but not for a sync.
+     */
+    private static <T> T retryAllocation(Allocation<T> allocation) throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return allocation.run();
+            } catch (NoSuchFileException | FileAlreadyExistsException | ClosedChannelException exception) {
+                throw exception;
+            } catch (IOException exception) {
+                if (attemptCount == MAX_ALLOCATION_ATTEMPT_COUNT) {
+                    throw exception;
+                }
+                LockSupport.parkNanos(ALLOCATION_RETRY_DELAY.toNanos());
+            }
         }
     }
 
@@ -287,6 +329,10 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     private interface Action<A, T> {
         T run(A argument) throws IOException;
+    }
+
+    private interface Allocation<T> {
+        T run() throws IOException;
     }
 
     private interface FileProcedure {

@@ -37,7 +37,11 @@ final class LinuxFileCalls {
     private static final int EINTR = 4;
     private static final int ENXIO = 6;
     private static final int EINVAL = 22;
+    private static final int ENOSPC = 28;
     private static final int EOPNOTSUPP = 95;
+    private static final int STATVFS_BYTES = 112;
+    private static final int F_FILES_OFFSET = 40;
+    private static final int F_FAVAIL_OFFSET = 56;
 
     private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
     static final long ERRNO_OFFSET = CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
@@ -48,6 +52,7 @@ final class LinuxFileCalls {
     private static final MethodHandle PREAD = link("pread", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle PWRITEV = link("pwritev", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG);
     private static final MethodHandle FDATASYNC = link("fdatasync", JAVA_INT, JAVA_INT);
+    private static final MethodHandle STATVFS = link("statvfs", JAVA_INT, ADDRESS, ADDRESS);
     private static final MethodHandle FADVISE =
             link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
     private static final MethodHandle PREADV2 =
@@ -73,7 +78,7 @@ final class LinuxFileCalls {
 
     /**
      * Writes {@code sources} with {@code O_DIRECT}, without advancing them, and syncs the file. Returns false if the file
-     * system does not support that at this alignment or for so many sources, or if it wrote only a part, as a full one does.
+     * system does not support that at this alignment or for so many sources, or if it is full.
      */
     static boolean tryWriteDurably(Path path, long position, List<ByteBuffer> sources) throws IOException {
         long openResult = callOpen(path, O_DIRECT);
@@ -96,7 +101,7 @@ final class LinuxFileCalls {
             }
             long result = invokeCall(
                     state -> (long) PWRITEV.invokeExact(state, descriptor, vectors, sources.size(), position));
-            if (result == -EINVAL || checkResult("pwritev", result) < byteCount) {
+            if (result == -EINVAL || result == -ENOSPC || checkResult("pwritev", result) < byteCount) {
                 return false;
             }
             checkResult("fdatasync", invokeCall(state -> (int) FDATASYNC.invokeExact(state, descriptor)));
@@ -210,6 +215,18 @@ final class LinuxFileCalls {
     static long findData(int descriptor, long position) throws IOException {
         long result = invokeCall(state -> (long) LSEEK.invokeExact(state, descriptor, position, SEEK_DATA));
         return result == -ENXIO ? Volume.NO_DATA : checkResult("lseek", result);
+    }
+
+    /** Returns {@code Long.MAX_VALUE} for a file system that reports no limit, as Btrfs does. */
+    static long countFreeInodes(Path path) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment pathName = arena.allocateFrom(path.toString());
+            MemorySegment status = arena.allocate(STATVFS_BYTES, Long.BYTES);
+            checkResult("statvfs", invokeCall(state -> (int) STATVFS.invokeExact(state, pathName, status)));
+            long freeCount = status.get(JAVA_LONG, F_FAVAIL_OFFSET);
+            // The counts are unsigned.
+            return status.get(JAVA_LONG, F_FILES_OFFSET) <= 0 || freeCount < 0 ? Long.MAX_VALUE : freeCount;
+        }
     }
 
     private static long callOpen(Path path, int flags) throws NoSuchFileException {
