@@ -1,8 +1,10 @@
 package dev.custody.replication;
 
+import dev.custody.model.Blocks;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
+import dev.custody.replication.ReplicationMessage.CopyProbe;
 import dev.custody.replication.ReplicationMessage.CopyProgress;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaImport;
@@ -25,6 +27,8 @@ final class CopyReceiver {
     private long receivedChunkCount;
     private long writtenChunkCount;
     private long lastMessageTick;
+    private long reservedBytes;
+    private boolean isAccepted;
     private boolean failed;
 
     CopyReceiver(ReplicationContext context, NodeId primaryNode, CopyOffer offer, Consumer<ReplicaImport> onComplete) {
@@ -33,21 +37,26 @@ final class CopyReceiver {
         this.offer = offer;
         this.onComplete = onComplete;
         lastMessageTick = context.getTickCount();
-        permit = context.importPermits().requestPermit(this::sendProgress);
+        permit = context.importPermits().requestPermit(this::acceptIfImageFits);
     }
 
     void receiveOffer() {
         lastMessageTick = context.getTickCount();
         if (permit.isGranted()) {
-            sendProgress();
+            acceptIfImageFits();
         }
+    }
+
+    void receiveProbe(CopyProbe probe) {
+        lastMessageTick = context.getTickCount();
+        sendProgress(receivedChunkCount < probe.sentChunkCount() ? probe.round() : 0);
     }
 
     void receiveChunk(CopyChunk message) {
         lastMessageTick = context.getTickCount();
         ReplicaChunk chunk = message.chunk();
         if (chunk.sequenceNumber() != receivedChunkCount) {
-            sendProgress();
+            sendProgress(0);
             return;
         }
         if (chunk.blocks().getDataBlockCount() > 0 && context.store().getAvailableBytes() == 0) {
@@ -69,19 +78,40 @@ final class CopyReceiver {
 
     void close() {
         permit.release();
+        releaseSpace(reservedBytes);
         if (replicaImport != null) {
             replicaImport.abort();
         }
+    }
+
+    /** Images that fit only one at a time would fill the volume together, and all be abandoned. */
+    private void acceptIfImageFits() {
+        if (!isAccepted && !failed) {
+            long availableBytes = context.store().getAvailableBytes();
+            isAccepted = context.store().getImportSpace().tryReserveBytes(offer.byteCount(), availableBytes);
+            reservedBytes = isAccepted ? offer.byteCount() : 0;
+            failed = offer.byteCount() > availableBytes;
+        }
+        if (isAccepted) {
+            sendProgress(0);
+        }
+    }
+
+    private void releaseSpace(long byteCount) {
+        long releasedBytes = Math.min(byteCount, reservedBytes);
+        reservedBytes -= releasedBytes;
+        context.store().getImportSpace().releaseBytes(releasedBytes);
     }
 
     private void writeChunk(ReplicaImport target, ReplicaChunk chunk) {
         try {
             target.writeChunk(chunk, () -> {
                 writtenChunkCount++;
+                releaseSpace((long) chunk.blocks().getDataBlockCount() * Blocks.BLOCK_BYTES);
                 if (chunk.last()) {
                     onComplete.accept(target);
                 } else {
-                    sendProgress();
+                    sendProgress(0);
                 }
             });
             receivedChunkCount++;
@@ -91,10 +121,11 @@ final class CopyReceiver {
         }
     }
 
-    private void sendProgress() {
+    private void sendProgress(long lossRound) {
         context.outbox()
                 .send(
                         primaryNode,
-                        new CopyProgress(offer.groupId(), offer.term(), offer.sessionId(), writtenChunkCount));
+                        new CopyProgress(
+                                offer.groupId(), offer.term(), offer.sessionId(), writtenChunkCount, lossRound));
     }
 }

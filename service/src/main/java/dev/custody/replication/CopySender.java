@@ -3,6 +3,8 @@ package dev.custody.replication;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
+import dev.custody.replication.ReplicationMessage.CopyProbe;
+import dev.custody.replication.ReplicationMessage.CopyProgress;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaExport;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class CopySender {
     private static final int CHUNK_BLOCK_COUNT = 256;
     private static final int WINDOW_CHUNK_COUNT = 16;
-    private static final int RESEND_TICKS = 4;
+    private static final int PROBE_TICKS = 4;
     private static final int FAILURE_RETRY_TICKS = 20;
 
     private final ReplicationContext context;
@@ -26,6 +28,8 @@ final class CopySender {
     private PermitQueue.@Nullable Permit permit;
     private @Nullable ReplicaExport export;
     private int requestedChunkCount;
+    private long sentChunkCount;
+    private long round = 1;
     private boolean stopped;
     private boolean failed;
     private long lastSendTick;
@@ -38,24 +42,31 @@ final class CopySender {
         send(offer);
     }
 
-    void recordProgress(long writtenChunkCount) {
+    void recordProgress(CopyProgress progress) {
         if (permit == null) {
             permit = context.exportPermits().requestPermit(this::startExport);
         }
-        if (unconfirmedChunks.removeIf(message -> message.chunk().sequenceNumber() < writtenChunkCount)) {
+        boolean hasAdvanced =
+                unconfirmedChunks.removeIf(message -> message.chunk().sequenceNumber() < progress.writtenChunkCount());
+        if (progress.lossRound() == round) {
+            round++;
+            unconfirmedChunks.forEach(this::send);
+        }
+        if (hasAdvanced) {
             lastSendTick = context.getTickCount();
             fillWindow();
         }
     }
 
-    void resendIfIdle() {
-        if (failed || context.getTickCount() - lastSendTick < RESEND_TICKS) {
+    /** Chunks are resent only if a probe shows a loss. On a slow connection, repetitions would queue up without limit. */
+    void probeIfIdle() {
+        if (failed || context.getTickCount() - lastSendTick < PROBE_TICKS) {
             return;
         }
-        if (unconfirmedChunks.isEmpty()) {
-            send(offer);
-        }
-        unconfirmedChunks.forEach(this::send);
+        send(
+                unconfirmedChunks.isEmpty()
+                        ? offer
+                        : new CopyProbe(offer.groupId(), offer.term(), offer.sessionId(), sentChunkCount, round));
     }
 
     boolean hasFailed() {
@@ -106,6 +117,7 @@ final class CopySender {
                     chunk.sequenceNumber() == 0 ? header : null,
                     chunk);
             unconfirmedChunks.add(message);
+            sentChunkCount++;
             send(message);
         }
     }

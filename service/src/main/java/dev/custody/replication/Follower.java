@@ -6,6 +6,7 @@ import dev.custody.replication.ReplicationMessage.AppendEntries;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
+import dev.custody.replication.ReplicationMessage.CopyProbe;
 import dev.custody.replication.ReplicationMessage.DiscardCopy;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
 import dev.custody.replication.ReplicationMessage.RejectSession;
@@ -80,6 +81,8 @@ final class Follower implements Role {
             rejectSession(log.getLastIndex(), false);
         } else if (message instanceof CopyChunk chunk) {
             copyReceiver.receiveChunk(chunk);
+        } else if (message instanceof CopyProbe probe) {
+            copyReceiver.receiveProbe(probe);
         } else {
             copyReceiver.receiveOffer();
         }

@@ -111,7 +111,7 @@ final class FollowerProgress {
             damaged |= ack.damaged();
             logSender.recordAck(ack);
         } else if (message instanceof CopyProgress progress && copySender != null) {
-            copySender.recordProgress(progress.writtenChunkCount());
+            copySender.recordProgress(progress);
         }
     }
 
@@ -152,7 +152,7 @@ final class FollowerProgress {
             if (copySender.isRetryDue()) {
                 startLogSession(log.getLastIndex());
             } else {
-                copySender.resendIfIdle();
+                copySender.probeIfIdle();
             }
         } else if (needsCopy() && !primary.isRequired(node)) {
             // A copy discards the follower's log, so the placement must first stop vouching for it.
@@ -216,7 +216,11 @@ final class FollowerProgress {
     private void startCopy() {
         close();
         sessionId = primary.createSessionId();
-        var offer = new CopyOffer(primary.getGroupId(), primary.getTerm(), sessionId);
+        var offer = new CopyOffer(
+                primary.getGroupId(),
+                primary.getTerm(),
+                sessionId,
+                primary.getCopy().getStore().estimateCopyBytes());
         copySender = new CopySender(context, primary, node, offer);
     }
 

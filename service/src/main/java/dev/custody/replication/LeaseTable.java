@@ -6,6 +6,7 @@ import dev.custody.replication.ReplicationMessage.LeaseRequest;
 import dev.custody.replication.ReplicationMessage.LeaseRevoked;
 import dev.custody.replication.ReplicationMessage.RevokeLease;
 import dev.custody.runtime.EventLoop;
+import dev.custody.storage.StateBudget;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,14 +43,16 @@ final class LeaseTable {
         startMillis = loop.getMonotonicMillis();
     }
 
-    LeaseReply answerRequest(NodeId requester, LeaseRequest request, long availableBytes) {
+    LeaseReply answerRequest(
+            NodeId requester, LeaseRequest request, long availableBytes, StateBudget.Usage stateUsage) {
         PairState pair = getPair(requester);
         boolean granted = !detector.isReplaced(requester) && pair.revokedTerms.isEmpty();
         if (granted) {
             pair.grantedUntilMillis = loop.getMonotonicMillis() + GRANT_MILLIS;
         }
         pair.revokedTerms.forEach((groupId, term) -> outbox.send(requester, new RevokeLease(groupId, term)));
-        return new LeaseReply(requester.bootId(), request, granted, availableBytes, detector.isLocalNodeStopping());
+        return new LeaseReply(
+                requester.bootId(), request, granted, availableBytes, detector.isLocalNodeStopping(), stateUsage);
     }
 
     void recordReply(NodeId grantor, LeaseReply reply) {

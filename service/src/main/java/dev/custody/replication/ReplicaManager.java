@@ -214,10 +214,17 @@ public final class ReplicaManager {
         long bootId = context.localNode().bootId();
         if (message instanceof LeaseRequest request) {
             LeaseReply reply = context.leases()
-                    .answerRequest(sender, request, context.store().getAvailableBytes());
+                    .answerRequest(
+                            sender,
+                            request,
+                            context.store().getAvailableBytes(),
+                            context.store().getStateBudget().getLocalUsage());
             context.detector().sendMessage(sender.name(), reply, request.batched());
         } else if (message instanceof LeaseReply reply && reply.requesterBootId() == bootId) {
             context.leases().recordReply(sender, reply);
+            if (reply.stateUsage() != null) {
+                context.store().getStateBudget().recordRemoteUsage(sender.name(), reply.stateUsage());
+            }
             // A batch, which reports the space too, overtakes a batched reply.
             if (!reply.request().batched() || context.detector().isIdle(sender.name())) {
                 context.outbox().recordAvailableBytes(sender, reply.availableBytes());

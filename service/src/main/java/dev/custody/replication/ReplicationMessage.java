@@ -7,6 +7,7 @@ import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaHeader;
+import dev.custody.storage.StateBudget;
 import dev.custody.transport.Message;
 import java.util.List;
 import java.util.UUID;
@@ -30,6 +31,7 @@ public sealed interface ReplicationMessage extends Message {
      *
      * @param availableBytes the space for block data on the sender, here and in a batch
      * @param stopping the sender is about to exit, and asks to be removed from the in-sync sets
+     * @param stateUsage that of the sender's shard
      */
     @Wire(16)
     record LeaseReply(
@@ -37,7 +39,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(2) LeaseRequest request,
             @Wire(3) boolean granted,
             @Wire(4) long availableBytes,
-            @Wire(5) boolean stopping)
+            @Wire(5) boolean stopping,
+            @Wire(6) StateBudget.@Nullable Usage stateUsage)
             implements ReplicationMessage {}
 
     /**
@@ -295,12 +298,13 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(7) boolean damaged)
             implements FollowerMessage {}
 
-    /** Opens a session that replaces the follower's copy. It is repeated until chunks flow. */
+    /** Opens a session that replaces the follower's copy. It is repeated until chunks flow. {@code byteCount} estimates the image. */
     @Wire(27)
     record CopyOffer(
             @Wire(1) UUID groupId,
             @Wire(2) long term,
-            @Wire(3) long sessionId) implements PrimaryMessage {}
+            @Wire(3) long sessionId,
+            @Wire(4) long byteCount) implements PrimaryMessage {}
 
     /** A session of one message: the follower discards its outdated copy if it then has {@code requiredBytes}. */
     @Wire(32)
@@ -325,10 +329,28 @@ public sealed interface ReplicationMessage extends Message {
         }
     }
 
+    /** Follows {@code sentChunkCount} chunks on their connection. {@code round} counts their transmissions from 1. */
+    @Wire(120)
+    record CopyProbe(
+            @Wire(1) UUID groupId,
+            @Wire(2) long term,
+            @Wire(3) long sessionId,
+            @Wire(4) long sentChunkCount,
+            @Wire(5) long round)
+            implements PrimaryMessage {
+        @Override
+        public boolean isBulk() {
+            return true;
+        }
+    }
+
+    /** {@code lossRound} is that of a {@link CopyProbe} that arrived without some of its chunks, or else 0. */
     @Wire(29)
     record CopyProgress(
             @Wire(1) UUID groupId,
             @Wire(2) long term,
             @Wire(3) long sessionId,
-            @Wire(4) long writtenChunkCount) implements FollowerMessage {}
+            @Wire(4) long writtenChunkCount,
+            @Wire(5) long lossRound)
+            implements FollowerMessage {}
 }

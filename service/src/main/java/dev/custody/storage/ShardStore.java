@@ -53,6 +53,8 @@ public interface ShardStore {
 
     StateBudget getStateBudget();
 
+    ImportSpace getImportSpace();
+
     /** Makes the node's background work yield to a bulk delta that it sends, as it does to one that it receives. */
     void recordBulkTransfer();
 

@@ -2,6 +2,7 @@ package dev.custody.replication;
 
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
+import dev.custody.storage.ImportSpace;
 import dev.custody.storage.ReplicaHeader;
 import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.ShardStore;
@@ -91,6 +92,11 @@ final class SyncTrackingStore implements ShardStore {
     @Override
     public StateBudget getStateBudget() {
         return delegate.getStateBudget();
+    }
+
+    @Override
+    public ImportSpace getImportSpace() {
+        return delegate.getImportSpace();
     }
 
     @Override

@@ -25,6 +25,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each part of a group's replicated state has a limit, and no limit prevents a resync for good. */
 final class StateLimitsTest {
@@ -114,6 +116,16 @@ final class StateLimitsTest {
         south.forceTakeover(GROUP_NAME);
         completeJob(north, JobAction.RESYNC, JobTarget.NONE);
         pair.awaitMirrored(south, GROUP_NAME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void limitsStateBySmallestHeapOfReplicas(int nodeIndex) {
+        SimulatedNode smallNode = north.region().listNodes().get(nodeIndex);
+        pair.restartRegion(north, _ -> smallNode.setMaxStateBytes(1));
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        assertRefused(changeLabel("x"));
     }
 
     @Test

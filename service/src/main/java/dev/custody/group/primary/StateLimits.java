@@ -36,8 +36,8 @@ public record StateLimits(PrimaryContext context) {
 
     /** Shortens the request table and the history, which no refusal can bound, once the shard's budget is 3/4 used. */
     public void trimHistory() {
-        StateBudget budget = context.getStateBudget();
-        if (context.getProposed().getRequests().isWorthTrimming() && !budget.hasRoom(budget.getLimitBytes() / 4)) {
+        if (context.getProposed().getRequests().isWorthTrimming()
+                && listUsages().stream().anyMatch(usage -> !usage.hasRoom(usage.limitBytes() / 4))) {
             context.propose(new GroupCommand.TrimHistory());
         }
     }
@@ -141,12 +141,17 @@ public record StateLimits(PrimaryContext context) {
     }
 
     private @Nullable Refusal checkShardBytes(long addedBytes) {
-        StateBudget budget = context.getStateBudget();
-        return budget.hasRoom(addedBytes)
-                ? null
-                : refuse(
+        return listUsages().stream()
+                .filter(usage -> !usage.hasRoom(addedBytes))
+                .findFirst()
+                .map(usage -> refuse(
                         "the specs and backup labels on the shard of {group} in {local} have reached the limit of %d bytes. Next: delete backups or groups, or give the nodes a larger heap"
-                                .formatted(budget.getLimitBytes()));
+                                .formatted(usage.limitBytes())))
+                .orElse(null);
+    }
+
+    private List<StateBudget.Usage> listUsages() {
+        return context.getStateBudget().listUsages(context.listInSyncMembers());
     }
 
     private @Nullable Refusal checkCount(int count, int maxCount, String subject, String nextStep) {

@@ -3,6 +3,7 @@ package dev.custody.storage.engine;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
+import dev.custody.storage.ImportSpace;
 import dev.custody.storage.ReplicaHeader;
 import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.ShardStore;
@@ -127,6 +128,11 @@ public final class DiskShardStore implements ShardStore {
     @Override
     public StateBudget getStateBudget() {
         return stateBudget;
+    }
+
+    @Override
+    public ImportSpace getImportSpace() {
+        return load.activity().getImportSpace();
     }
 
     @Override

@@ -1,9 +1,19 @@
 package dev.custody.storage.log;
 
-/** When the stores that share a disk last appended to a log, and last sent or received bulk data. Their loops share one monotonic clock. Thread-safe. */
+import dev.custody.storage.ImportSpace;
+
+/**
+ * When the stores that share a disk last appended to a log, when they last sent or received bulk data, and what their imports will
+ * write. Their loops share one monotonic clock. Thread-safe.
+ */
 public final class WriteActivity {
+    private final ImportSpace importSpace = new ImportSpace();
     private volatile long lastAppendMillis = Long.MIN_VALUE;
     private volatile long lastBulkTransferMillis = Long.MIN_VALUE;
+
+    public ImportSpace getImportSpace() {
+        return importSpace;
+    }
 
     public void recordAppend(long nowMillis) {
         // Writing only once per millisecond keeps the loops from contending for the cache line.
