@@ -293,7 +293,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
 
     void stop() {
         shard.ticker().removePrimary(this);
-        shard.reservations().releaseSpace(context.getGroupId());
+        shard.reservations().cancelQueries(context.getGroupId());
         context.stop();
         mirror.stop();
         servers.stop();

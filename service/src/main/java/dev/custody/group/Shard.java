@@ -53,7 +53,8 @@ public final class Shard {
         Map<UUID, GroupPrimary> primaries = new LinkedHashMap<>();
         DeferredTasks deferredTasks = new DeferredTasks(context.loop());
         this.client = new RoutingGroupClient(context.loop(), deferredTasks, context.regionNetwork(), context.catalog());
-        var reservations = new SpaceReservations(branchLoad.getResyncReservedBytes());
+        var reservations = new SpaceReservations(
+                context.loop(), context.regionNetwork(), store, branchLoad.getResyncReservedBytes());
         var ticker = new PrimaryTicker(context.loop(), deferredTasks, context.linkNetwork(), primaries.values());
         this.services = new ShardServices(
                 context,
@@ -91,6 +92,7 @@ public final class Shard {
         replicaManager.start();
         services.ticker().start();
         services.branchBudget().start();
+        services.reservations().start();
     }
 
     public ReplicaManager getReplicaManager() {
@@ -131,6 +133,9 @@ public final class Shard {
                 deferReport(query, () -> deliverToPrimary(peerNode, query));
             case GroupMessage.ForwardedAnswer forwarded ->
                 deferReport(forwarded.answer(), () -> deliverForwardedAnswer(sender.name(), forwarded));
+            case GroupMessage.SpaceReservation request ->
+                services.reservations().handleReservation(sender.name(), request);
+            case GroupMessage.SpaceAnswer answer -> services.reservations().handleAnswer(sender.name(), answer);
             case GroupMessage.LinkQuery _ -> services.linkViews().answerQuery(sender.name());
             case GroupMessage.LinkAnswer answer -> services.linkViews().handleAnswer(sender.name(), answer);
         }

@@ -4,6 +4,7 @@ import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.CommandResult;
@@ -18,10 +19,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** South has written 8 MiB during a split, and north's volumes are small. */
 final class BranchSpaceTest {
@@ -87,10 +90,42 @@ final class BranchSpaceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a resync ignores the space reserved by those that other nodes lead",
-            withExceptions = AssertionError.class)
     void refusesSecondResyncThatOtherNodeLeads() {
+        splitGroupsOfTwoPrimaries(BRANCH_BYTES * 3 / 2);
+
+        List<Outcome> outcomes = Stream.of(GROUP_NAME, OTHER_NAME)
+                .map(name -> north.runJob(name, JobAction.RESYNC, false, JobTarget.NONE)
+                        .outcome())
+                .toList();
+
+        assertThat(outcomes).containsExactly(Outcome.DONE, Outcome.REFUSED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1", "6, 2"})
+    void acceptsOnlyTheSimultaneousResyncsThatFit(int freeHalfCount, int expectedCount) {
+        splitGroupsOfTwoPrimaries(BRANCH_BYTES / 2 * freeHalfCount);
+        List<GroupRequest.StandDown> requests =
+                Stream.of(GROUP_NAME, OTHER_NAME).map(this::createStandDown).toList();
+
+        List<CompletableFuture<GroupReply.Command>> replies = List.of(
+                north.region().callGroup(GROUP_NAME, requests.get(0)),
+                north.region().callGroup(OTHER_NAME, requests.get(1)));
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(replies)
+                .filteredOn(reply -> reply.resultNow().result().outcome() == Outcome.DONE)
+                .hasSize(expectedCount);
+    }
+
+    private GroupRequest.StandDown createStandDown(String groupName) {
+        GroupReply.Status status = north.awaitStatus(groupName);
+        var attempt = new GroupRequest.Attempt(
+                "resync", 1, status.term(), status.epoch(), status.requestRecordCount(), "operator", false);
+        return new GroupRequest.StandDown(attempt, null, false);
+    }
+
+    private void splitGroupsOfTwoPrimaries(long freeBytes) {
         GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
         List<String> replicas = new ArrayList<>(north.region().listNodeNames());
         replicas.sort(Comparator.comparing(pair.findPrimary(north).getName()::equals));
@@ -104,14 +139,7 @@ final class BranchSpaceTest {
             south.forceTakeover(groupName);
             fillDisk(south, groupName);
         }
-        setFreeBytes(BRANCH_BYTES * 3 / 2);
-
-        List<Outcome> outcomes = Stream.of(GROUP_NAME, OTHER_NAME)
-                .map(name -> north.runJob(name, JobAction.RESYNC, false, JobTarget.NONE)
-                        .outcome())
-                .toList();
-
-        assertThat(outcomes).containsExactly(Outcome.DONE, Outcome.REFUSED);
+        setFreeBytes(freeBytes);
     }
 
     @Test

@@ -130,6 +130,8 @@ final class MessageFuzzTest {
                         new RelayMessage.Envelope(RawPeer.ID, "a", true, new byte[] {1, 2, 3}),
                         new RelayMessage.RouteProbe(RawPeer.ID, "a", true),
                         new GroupMessage.LinkAnswer(true, List.of("south-1")),
+                        new GroupMessage.SpaceReservation(id, 1, 1),
+                        new GroupMessage.SpaceAnswer(1, -1),
                         new GroupMessage.ClientsQuery(1, "g"),
                         new GroupMessage.Call(id, 1, new GroupRequest.DetachWriter(1)),
                         new GroupMessage.Call(
@@ -154,6 +156,7 @@ final class MessageFuzzTest {
                         new ReplicationMessage.RepairRefusal(id, range),
                         new ReplicationMessage.CopyQuery(1, List.of(id)),
                         new ReplicationMessage.CopyAnswer(1, 1, List.of()),
+                        new ReplicationMessage.CopyProbe(id, 1, 1, 1, 1),
                         new ReplicationMessage.DiscardCopy(id, 1, 1, 1),
                         new ReplicationMessage.RepairBlocks(id, range, 1, blocks, 1, 1),
                         new ServerMessage.ServerDirective(

@@ -41,19 +41,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out takeovers, releases and stand-downs. {@link CustodyRules} decides whether they are allowed. */
 public final class CustodyCommands {
-    private static final int INDEX_SPACE_DIVISOR = 128;
-
     private record WaitingCaller(String requestId, Consumer<GroupReply> respond) {}
 
+    /** {@code newestBranchId} is that of the peer branch when the peer was asked. */
+    private record PeerCheck(
+            @Nullable UUID newestBranchId,
+            @Nullable UUID countedForkId,
+            @Nullable Long grantedBytes) {}
+
     private final PrimaryContext context;
-    private final SpaceReservations reservations;
+    private final ResyncSpace space;
     private final BranchBudget branchBudget;
     private final GroupMirror mirror;
     private final ServerControl servers;
     private final ReleaseCompletion releases;
     private final List<WaitingCaller> waitingCallers = new ArrayList<>();
     private boolean isStoppingForSeal;
-    private boolean hasReservation;
 
     /** Set from the end of a stand-down's stop phase until its seal. */
     private @Nullable StopResult unstoppedServersAtSeal;
@@ -65,7 +68,7 @@ public final class CustodyCommands {
             SpaceReservations reservations,
             BranchBudget branchBudget) {
         this.context = context;
-        this.reservations = reservations;
+        this.space = new ResyncSpace(context, reservations, branchBudget);
         this.branchBudget = branchBudget;
         this.mirror = mirror;
         this.servers = servers;
@@ -111,23 +114,15 @@ public final class CustodyCommands {
         if (!isStandDownAllowedLocally(run, request)) {
             return;
         }
-        checkPeer(run, request, null);
+        checkPeer(run, request, null, null);
     }
 
-    /** An answer that a snapshot of the branch has overtaken cannot list it, so the query is repeated. */
-    private void checkPeer(AttemptRun run, GroupRequest.StandDown request, @Nullable UUID countedForkId) {
-        PeerBranch branch = context.getProposed().getBranch();
+    /** {@code grantedBytes} is null until the members have said how much space they have. */
+    private void checkPeer(
+            AttemptRun run, GroupRequest.StandDown request, @Nullable UUID countedForkId, @Nullable Long grantedBytes) {
         branchBudget.recordStandDown();
-        UUID newestIdAtQuery = branch.findNewestId();
-        Consumer<@Nullable PeerReport> callback = report -> {
-            if (report != null
-                    && !Objects.equals(newestIdAtQuery, branch.findNewestId())
-                    && !branch.isListedIn(report.record().snapshotIds())) {
-                checkPeer(run, request, countedForkId);
-            } else {
-                handlePeerReport(run, request, report, countedForkId != null);
-            }
-        };
+        var check = new PeerCheck(context.getProposed().getBranch().findNewestId(), countedForkId, grantedBytes);
+        Consumer<@Nullable PeerReport> callback = report -> handlePeerReport(run, request, report, check);
         if (countedForkId == null) {
             mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, callback);
         } else {
@@ -135,15 +130,23 @@ public final class CustodyCommands {
         }
     }
 
+    /** An answer that a snapshot of the branch has overtaken cannot list it, so the query is repeated. */
     private void handlePeerReport(
-            AttemptRun run, GroupRequest.StandDown request, @Nullable PeerReport report, boolean isCounted) {
+            AttemptRun run, GroupRequest.StandDown request, @Nullable PeerReport report, PeerCheck check) {
+        PeerBranch branch = context.getProposed().getBranch();
+        if (report != null
+                && !Objects.equals(check.newestBranchId(), branch.findNewestId())
+                && !branch.isListedIn(report.record().snapshotIds())) {
+            checkPeer(run, request, check.countedForkId(), check.grantedBytes());
+            return;
+        }
         if (!isStandDownAllowedLocally(run, request)) {
             return;
         }
         if (report == null) {
             run.refuseIfPresent(context.getRules().refuseUnreachablePeer(), null);
         } else {
-            decideStandDown(run, request, report, isCounted);
+            decideStandDown(run, request, report, check);
         }
     }
 
@@ -182,10 +185,7 @@ public final class CustodyCommands {
                 sealWhenPeerKnows();
             });
         }
-        if (hasReservation && getCustody().demotion() == null && !getCustody().atFork()) {
-            hasReservation = false;
-            reservations.releaseSpace(context.getGroupId());
-        }
+        space.advance();
         releases.advance();
         if (!waitingCallers.isEmpty()) {
             waitingCallers.removeIf(this::answerIfFinished);
@@ -214,8 +214,10 @@ public final class CustodyCommands {
                 && !run.refuseIfPresent(new StateLimits(context).checkStandDown(), null);
     }
 
-    private void decideStandDown(AttemptRun run, GroupRequest.StandDown request, PeerReport report, boolean isCounted) {
-        Failpoint.BEFORE_POINT_OF_NO_RETURN.notifyHandler(context.getGroupId());
+    private void decideStandDown(AttemptRun run, GroupRequest.StandDown request, PeerReport report, PeerCheck check) {
+        if (check.grantedBytes() == null) {
+            Failpoint.BEFORE_POINT_OF_NO_RETURN.notifyHandler(context.getGroupId());
+        }
         CustodyRules rules = context.getRules();
         PlanRules plan = findPlanRules(request);
         PeerRecord peer =
@@ -237,16 +239,28 @@ public final class CustodyCommands {
                 peerTakeoverId)) {
             return;
         }
-        Refusal spaceRefusal = rules.checkSpace(size.requiredBytes(), countUnreservedBytes(size.adoptedBytes()));
-        if (spaceRefusal != null && !isCounted) {
+        Refusal spaceRefusal = rules.checkSpace(
+                size.requiredBytes(),
+                check.grantedBytes() == null ? space.estimateUsableBytes(size) : check.grantedBytes());
+        if (spaceRefusal != null && check.countedForkId() == null) {
             // The peer's estimate includes data that was overwritten or trimmed later.
-            checkPeer(run, request, requireNonNull(forkSnapshotId));
+            checkPeer(run, request, requireNonNull(forkSnapshotId), null);
             return;
         }
         if (run.refuseIfPresent(spaceRefusal, peerTakeoverId)) {
             return;
         }
         Attempt attempt = run.attempt();
+        if (check.grantedBytes() == null && size.requiredBytes() > 0 && !attempt.dryRun()) {
+            space.requestSpace(
+                    size,
+                    grantedBytes -> handlePeerReport(
+                            run,
+                            request,
+                            report,
+                            new PeerCheck(check.newestBranchId(), check.countedForkId(), grantedBytes)));
+            return;
+        }
         long epoch = getCustody().current().epoch();
         Demotion demotion = new Demotion(
                 attempt.requestId(),
@@ -266,10 +280,6 @@ public final class CustodyCommands {
         CommandResult result = attempt.dryRun()
                 ? new CommandResult(Outcome.DONE, null, message, demotion.peerEpoch(), peerTakeoverId, null)
                 : new CommandResult(Outcome.RUNNING, null, message, epoch, peerTakeoverId, demotion.backupId());
-        if (!attempt.dryRun()) {
-            hasReservation = true;
-            reservations.reserveSpace(context.getGroupId(), size.requiredBytes());
-        }
         run.finish(
                 result,
                 entry -> new GroupCommand.BeginStandDown(entry, demotion, size.deltaBytes(), size.adoptsBranch()));
@@ -329,16 +339,6 @@ public final class CustodyCommands {
 
     private @Nullable PlanRules findPlanRules(GroupRequest.StandDown request) {
         return request.planned() == null ? null : new PlanRules(context.getRules(), request.planned());
-    }
-
-    /**
-     * Branches count as free, except the resync's own {@code adoptedBytes}, because its chunks displace them. The indexes of
-     * scattered blocks take up to 1/{@link #INDEX_SPACE_DIVISOR} of their size.
-     */
-    private long countUnreservedBytes(long adoptedBytes) {
-        long discardableBytes = Math.max(0, branchBudget.getDiscardableBytes(context.getGroupId()) - adoptedBytes);
-        long availableBytes = context.getLog().getAvailableBytes() + discardableBytes - reservations.getTotalBytes();
-        return Math.max(0, availableBytes - availableBytes / INDEX_SPACE_DIVISOR);
     }
 
     public AttemptRun createRun(Attempt attempt, JobAction action, Consumer<GroupReply> respond) {

@@ -1,17 +1,57 @@
 package dev.custody.group.command;
 
+import dev.custody.group.rpc.GroupMessage.SpaceAnswer;
+import dev.custody.group.rpc.GroupMessage.SpaceReservation;
+import dev.custody.model.NodeId;
+import dev.custody.runtime.EventLoop;
+import dev.custody.storage.ShardStore;
+import dev.custody.transport.Network;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
-/** The space that a shard's primaries have set aside for the survivors' deltas of resyncs that are under way. */
+/**
+ * The space that a shard has set aside for the survivors' deltas of resyncs, whichever nodes lead them. A member records a
+ * reservation before it answers, so of two concurrent resyncs at least one sees the other there. A reservation expires
+ * unless its primary repeats it.
+ */
 public final class SpaceReservations {
-    private final Map<UUID, Long> bytesByGroup = new HashMap<>();
-    private final AtomicLong nodeTotalBytes;
+    private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(20);
 
-    public SpaceReservations(AtomicLong nodeTotalBytes) {
+    /** A member that is silent for this long is taken to have the space, as it is about to leave the in-sync set. */
+    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(1);
+
+    /** A group goes on while this many members have space. */
+    private static final int REQUIRED_MEMBER_COUNT = 2;
+
+    private record Reservation(long byteCount, long expiryMillis) {}
+
+    private record Query(
+            UUID groupId, long neededBytes, int memberCount, Map<String, Long> answers, LongConsumer callback) {}
+
+    private final EventLoop loop;
+    private final Network network;
+    private final ShardStore store;
+    private final AtomicLong nodeTotalBytes;
+    private final Map<UUID, Reservation> reservationsByGroup = new HashMap<>();
+    private final Map<Long, Query> queries = new HashMap<>();
+    private long lastQueryId;
+
+    public SpaceReservations(EventLoop loop, Network network, ShardStore store, AtomicLong nodeTotalBytes) {
+        this.loop = loop;
+        this.network = network;
+        this.store = store;
         this.nodeTotalBytes = nodeTotalBytes;
+    }
+
+    public void start() {
+        loop.scheduleRepeatedly(EXPIRY_INTERVAL.dividedBy(4), this::removeExpiredReservations);
     }
 
     /** Includes the other shards of the node. */
@@ -19,16 +59,96 @@ public final class SpaceReservations {
         return nodeTotalBytes.get();
     }
 
-    void reserveSpace(UUID groupId, long byteCount) {
-        releaseSpace(groupId);
-        bytesByGroup.put(groupId, byteCount);
-        nodeTotalBytes.addAndGet(byteCount);
+    long countBytesOfOtherGroups(UUID groupId) {
+        Reservation own = reservationsByGroup.get(groupId);
+        return getTotalBytes() - (own == null ? 0 : own.byteCount());
     }
 
-    public void releaseSpace(UUID groupId) {
-        Long byteCount = bytesByGroup.remove(groupId);
-        if (byteCount != null) {
-            nodeTotalBytes.addAndGet(-byteCount);
+    /** Replaces the group's reservation on all {@code members}. A {@code byteCount} of 0 ends it. */
+    void reserveSpace(UUID groupId, List<NodeId> members, long byteCount) {
+        recordReservation(groupId, byteCount);
+        sendToOtherMembers(members, new SpaceReservation(groupId, byteCount, 0));
+    }
+
+    /**
+     * Like {@link #reserveSpace}, and passes on the space that enough members had beside other groups' reservations. It waits
+     * for no further answer once that reaches {@code neededBytes}. {@code callback} can run inside this call.
+     */
+    void requestSpace(UUID groupId, List<NodeId> members, long byteCount, long neededBytes, LongConsumer callback) {
+        long queryId = ++lastQueryId;
+        queries.put(queryId, new Query(groupId, neededBytes, members.size(), new HashMap<>(), callback));
+        loop.schedule(ANSWER_TIMEOUT, () -> finishQuery(queryId, Long.MAX_VALUE));
+        sendToOtherMembers(members, new SpaceReservation(groupId, byteCount, queryId));
+        handleAnswer(network.getLocalNode().name(), new SpaceAnswer(queryId, recordReservation(groupId, byteCount)));
+    }
+
+    boolean hasPendingQuery(UUID groupId) {
+        return queries.values().stream().anyMatch(query -> query.groupId().equals(groupId));
+    }
+
+    /** Called when the group's primary stops. The resync may go on, so its reservations are left to expire. */
+    public void cancelQueries(UUID groupId) {
+        queries.values().removeIf(query -> query.groupId().equals(groupId));
+    }
+
+    public void handleReservation(String senderNode, SpaceReservation request) {
+        long unreservedBytes = recordReservation(request.groupId(), request.byteCount());
+        if (request.queryId() != 0) {
+            network.send(senderNode, new SpaceAnswer(request.queryId(), unreservedBytes));
         }
+    }
+
+    public void handleAnswer(String senderNode, SpaceAnswer answer) {
+        Query query = queries.get(answer.queryId());
+        if (query == null) {
+            return;
+        }
+        query.answers().put(senderNode, answer.unreservedBytes());
+        if (query.answers().size() >= query.memberCount()
+                || findCommonBytes(query, Long.MIN_VALUE) >= query.neededBytes()) {
+            finishQuery(answer.queryId(), Long.MIN_VALUE);
+        }
+    }
+
+    private void finishQuery(long queryId, long silentMemberBytes) {
+        Query query = queries.remove(queryId);
+        if (query != null) {
+            query.callback().accept(findCommonBytes(query, silentMemberBytes));
+        }
+    }
+
+    /** Returns the most space that {@link #REQUIRED_MEMBER_COUNT} members each have. */
+    private static long findCommonBytes(Query query, long silentMemberBytes) {
+        Stream<Long> silentMembers = Stream.generate(() -> silentMemberBytes);
+        return Stream.concat(query.answers().values().stream(), silentMembers)
+                .limit(query.memberCount())
+                .sorted(Comparator.reverseOrder())
+                .limit(REQUIRED_MEMBER_COUNT)
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private void sendToOtherMembers(List<NodeId> members, SpaceReservation request) {
+        members.stream()
+                .filter(member -> !member.name().equals(network.getLocalNode().name()))
+                .forEach(member -> network.send(member.name(), request));
+    }
+
+    /** Returns the available space less the reservations of other groups, which can be negative. */
+    private long recordReservation(UUID groupId, long byteCount) {
+        Reservation previous = byteCount == 0
+                ? reservationsByGroup.remove(groupId)
+                : reservationsByGroup.put(
+                        groupId, new Reservation(byteCount, loop.getMonotonicMillis() + EXPIRY_INTERVAL.toMillis()));
+        long totalBytes = nodeTotalBytes.addAndGet(byteCount - (previous == null ? 0 : previous.byteCount()));
+        return store.getAvailableBytes() - (totalBytes - byteCount);
+    }
+
+    private void removeExpiredReservations() {
+        new HashMap<>(reservationsByGroup).forEach((groupId, reservation) -> {
+            if (reservation.expiryMillis() <= loop.getMonotonicMillis()) {
+                recordReservation(groupId, 0);
+            }
+        });
     }
 }

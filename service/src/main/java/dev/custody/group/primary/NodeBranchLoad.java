@@ -13,7 +13,7 @@ public final class NodeBranchLoad {
     final AtomicLong lastStandDownMillis = new AtomicLong(Long.MIN_VALUE);
     final AtomicLong lastResyncChunkMillis = new AtomicLong(Long.MIN_VALUE);
 
-    /** The space that the primaries of all shards have set aside on the volume that they share. */
+    /** The space that all shards have set aside for resyncs on the volume that they share. */
     public AtomicLong getResyncReservedBytes() {
         return resyncReservedBytes;
     }

@@ -84,6 +84,17 @@ public sealed interface GroupMessage extends Message {
     record ForwardedAnswer(
             @Wire(1) String peerNode, @Wire(2) MirrorMessage.CustodyAnswer answer) implements GroupMessage {}
 
+    /** Replaces the space that a member sets aside for the group's resync. A {@code queryId} of 0 needs no answer. */
+    @Wire(121)
+    record SpaceReservation(
+            @Wire(1) UUID groupId,
+            @Wire(2) long byteCount,
+            @Wire(3) long queryId) implements GroupMessage {}
+
+    /** {@code unreservedBytes} is the sender's available space less what other groups had reserved. */
+    @Wire(122)
+    record SpaceAnswer(@Wire(1) long queryId, @Wire(2) long unreservedBytes) implements GroupMessage {}
+
     /** Asks another node of the region which nodes of the peer region it reaches. */
     @Wire(111)
     record LinkQuery() implements GroupMessage {}

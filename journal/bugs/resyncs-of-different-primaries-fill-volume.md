@@ -1,0 +1,18 @@
+# Resyncs led by different nodes together exceeded a volume
+
+**Found by** reading the code, after [the first fix](resync-that-does-not-fit.md) of row H5.
+
+**How it showed.** In the simulator, two resyncs of 8 MiB passed their point of no return on volumes with 12 MiB free.
+
+**Cause.** Only the primary's node recorded a reservation, and a change of primary forgot it.
+
+**Fix.** Before the point of no return the primary reserves the space on every in-sync member, and goes on once two have answered that it fits
+(`SpaceReservations`). A member records before it answers, so simultaneous resyncs see each other. The primary renews the part that the logged state still
+expects, and a reservation that is not renewed ends after 20 s.
+
+**Rejected.** Deriving followers' reservations from the log alone misses the usual case, one job that starts all its resyncs at once.
+
+**Cost.** One round trip inside the region per stand-down that has data left to receive, or 1 s if both followers are silent. Of simultaneous resyncs that do not all
+fit, more can be refused than necessary; a repeated command then accepts them.
+
+**Tests.** `BranchSpaceTest.refusesSecondResyncThatOtherNodeLeads` and `acceptsOnlyTheSimultaneousResyncsThatFit`.

@@ -1,0 +1,89 @@
+package dev.custody.group.command;
+
+import dev.custody.group.primary.BranchBudget;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.PeerBranch;
+import java.util.function.LongConsumer;
+
+/** Finds the space for the survivor's delta of a group's resync, and keeps the part that is not staged yet reserved. */
+final class ResyncSpace {
+    /** The indexes of scattered blocks take up to this fraction of their size. */
+    private static final int INDEX_SPACE_DIVISOR = 128;
+
+    private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
+
+    private final PrimaryContext context;
+    private final SpaceReservations reservations;
+    private final BranchBudget branchBudget;
+    private boolean hasReservation;
+    private long nextRenewalMillis;
+
+    ResyncSpace(PrimaryContext context, SpaceReservations reservations, BranchBudget branchBudget) {
+        this.context = context;
+        this.reservations = reservations;
+        this.branchBudget = branchBudget;
+    }
+
+    /** Returns the space that the delta can use, as far as this node knows the other resyncs. */
+    long estimateUsableBytes(ResyncSize size) {
+        return computeUsableBytes(
+                size,
+                context.getLog().getAvailableBytes() - reservations.countBytesOfOtherGroups(context.getGroupId()));
+    }
+
+    /** Reserves the space on every member, and passes on what their answers leave of {@link #estimateUsableBytes}. */
+    void requestSpace(ResyncSize size, LongConsumer callback) {
+        long estimatedBytes = estimateUsableBytes(size);
+        long requiredBytes = size.requiredBytes();
+        hasReservation = true;
+        nextRenewalMillis = context.getLoop().getMonotonicMillis() + RENEWAL_INTERVAL_MILLIS;
+        reservations.requestSpace(
+                context.getGroupId(),
+                context.listInSyncMembers(),
+                requiredBytes,
+                requiredBytes + Math.ceilDiv(requiredBytes, INDEX_SPACE_DIVISOR - 1) - countDiscardableBytes(size),
+                unreservedBytes -> {
+                    callback.accept(
+                            unreservedBytes == Long.MAX_VALUE
+                                    ? estimatedBytes
+                                    : Math.min(estimatedBytes, computeUsableBytes(size, unreservedBytes)));
+                    advance();
+                });
+    }
+
+    /** Follows the logged state, so a new primary renews the reservation of an earlier one. */
+    void advance() {
+        GroupState state = context.getProposed();
+        long nowMillis = context.getLoop().getMonotonicMillis();
+        if (state.getCustody().demotion() != null || state.getCustody().atFork()) {
+            if (!hasReservation || nowMillis >= nextRenewalMillis) {
+                hasReservation = true;
+                nextRenewalMillis = nowMillis + RENEWAL_INTERVAL_MILLIS;
+                reservations.reserveSpace(
+                        context.getGroupId(), context.listInSyncMembers(), countRemainingBytes(state));
+            }
+        } else if (hasReservation && !reservations.hasPendingQuery(context.getGroupId())) {
+            hasReservation = false;
+            reservations.reserveSpace(context.getGroupId(), context.listInSyncMembers(), 0);
+        }
+    }
+
+    private static long countRemainingBytes(GroupState state) {
+        PeerBranch branch = state.getBranch();
+        long stagedBytes = branch.awaitsAdoption()
+                ? branch.getStagedBytes()
+                : state.getResync().getReceivedBytes();
+        return Math.max(0, state.getResync().getExpectedBytes() - stagedBytes);
+    }
+
+    private long computeUsableBytes(ResyncSize size, long unreservedBytes) {
+        long byteCount = unreservedBytes + countDiscardableBytes(size);
+        return Math.max(0, byteCount - byteCount / INDEX_SPACE_DIVISOR);
+    }
+
+    /** Branches count as free, except the one that the resync adopts, because its chunks displace them. */
+    private long countDiscardableBytes(ResyncSize size) {
+        return Math.max(0, branchBudget.getDiscardableBytes(context.getGroupId()) - size.adoptedBytes());
+    }
+}
