@@ -12,7 +12,7 @@ incomplete deltas, and the check keeps 1/128 for indexes. The survivor reports `
 
 **Failed attempts.** Packing in slices took the reserve and freed nothing, because a run's bulk files are freed only together.
 
-**Remaining.** Resyncs whose primaries are on different nodes do not see each other's reservations, and writers can take the space later.
+**Remaining.** Writers can take the space later. Resyncs of different primaries have [their own fix](resyncs-of-different-primaries-fill-volume.md).
 
 **Tests.** `BranchSpaceTest.refusesResyncThatFitsOnlyOnNodeWithAnotherBranch`, `namesFullStandbyDuringResync`, and
 `resyncsOnVolumeTooSmallForBranch` with its original workload.
