@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.cli.client.ApiException;
 import dev.custody.lab.harness.SmallVolumes;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalNode;
@@ -54,7 +55,12 @@ class FullDiskIT {
         continueWithoutFullPrimaries(south, north);
         pauseMirrorWhileStandbyIsFull(south);
 
-        fillCompletely(north, backupId);
+        // A replica that left the in-sync set while its volume was full needs free space to rejoin.
+        north.awaitInSyncReplicas();
+        fillCompletely(north, backupId, 3);
+        removeFollower(north, south);
+        fillCompletely(north, backupId, 2);
+        north.awaitInSyncReplicas();
         south.appendData(MIB);
         south.getOperator().waitFor("mirrored");
         cluster.runCustody("group", "verify", "orders").assertSuccess();
@@ -172,10 +178,18 @@ class FullDiskIT {
         active.getOperator().waitFor("mirrored");
     }
 
+    private void removeFollower(TestGroup standby, TestGroup active) throws Exception {
+        String followerName = standby.getFollower().name();
+        cluster.getLocalCluster().killNodes(List.of(followerName));
+        active.appendData(MIB);
+        active.getOperator().waitFor("mirrored");
+        awaitCondition("the follower is out of sync")
+                .ignoreException(ApiException.class)
+                .until(() -> !standby.queryView().inSyncReplicas().contains(followerName));
+    }
+
     /** Another program takes every free byte of every node in the region, which then restarts. */
-    private void fillCompletely(TestGroup standby, String backupId) throws Exception {
-        // A replica that left the in-sync set while its volume was full needs free space to rejoin.
-        standby.awaitInSyncReplicas();
+    private void fillCompletely(TestGroup standby, String backupId, int inSyncCount) throws Exception {
         List<LocalNode> nodes = cluster.getLocalCluster().listNodes(NORTH);
         cluster.getLocalCluster().killNodes(nodes.stream().map(LocalNode::name).toList());
         for (LocalNode node : nodes) {
@@ -183,7 +197,11 @@ class FullDiskIT {
         }
         cluster.getLocalCluster().startAllProcesses();
 
-        standby.awaitInSyncReplicas();
+        awaitCondition("the group is served by inSyncCount=" + inSyncCount + " replicas")
+                .ignoreException(ApiException.class)
+                .until(
+                        standby::queryView,
+                        view -> view.status() != null && view.inSyncReplicas().size() >= inSyncCount);
         standby.assertBackupContent(backupId);
         for (LocalNode node : nodes) {
             volumes.freeSpace(node);

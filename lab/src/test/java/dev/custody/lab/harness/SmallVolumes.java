@@ -66,7 +66,10 @@ public final class SmallVolumes implements AfterEachCallback {
     /** Returns the previous limit. */
     public long exhaustInodes(LocalNode node) throws Exception {
         String[] counts = cluster.runProgram(
-                        "stat", "--file-system", "--format=%c %d", node.dataDirectory().toString())
+                        "stat",
+                        "--file-system",
+                        "--format=%c %d",
+                        node.dataDirectory().toString())
                 .stdout()
                 .strip()
                 .split(" ", -1);
@@ -83,7 +86,11 @@ public final class SmallVolumes implements AfterEachCallback {
     }
 
     public void setInodeLimit(LocalNode node, long limit) throws Exception {
-        cluster.runProgram("mount", "-o", "remount,nr_inodes=" + limit, node.dataDirectory().toString())
+        cluster.runProgram(
+                        "mount",
+                        "-o",
+                        "remount,nr_inodes=" + limit,
+                        node.dataDirectory().toString())
                 .assertSuccess();
     }
 
