@@ -103,7 +103,7 @@ final class BranchSpaceTest {
 
     @ParameterizedTest
     @CsvSource({"3, 1", "6, 2"})
-    void acceptsOnlyTheSimultaneousResyncsThatFit(int freeHalfCount, int expectedCount) {
+    void acceptsOnlyTheSimultaneousResyncsThatFit(long freeHalfCount, int expectedCount) {
         splitGroupsOfTwoPrimaries(BRANCH_BYTES / 2 * freeHalfCount);
         List<GroupRequest.StandDown> requests =
                 Stream.of(GROUP_NAME, OTHER_NAME).map(this::createStandDown).toList();
