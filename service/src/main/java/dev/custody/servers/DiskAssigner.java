@@ -57,7 +57,10 @@ final class DiskAssigner {
         });
     }
 
-    /** Removes the instances that their hosts no longer have and, if {@code includesUnknownHosts}, those of removed nodes. */
+    /**
+     * Removes the instances that their hosts no longer have and, if {@code includesUnknownHosts}, those of removed nodes. It also logs
+     * kills, which a host forgets when it restarts.
+     */
     void removeEndedInstances(boolean includesUnknownHosts) {
         OwnerTable table = ownerLog.getOwnerTable();
         List<UUID> endedIds = new ArrayList<>();
@@ -72,9 +75,13 @@ final class DiskAssigner {
                 endedIds.addAll(table.getInstanceIds(host).values());
             }
         });
-        if (!endedIds.isEmpty() && removalTableLogIndex != table.logIndex()) {
+        List<String> killedServers = sessions.values().stream()
+                .flatMap(session -> session.listKilledServers().stream())
+                .filter(name -> !table.killedServers().contains(name))
+                .toList();
+        if (!(endedIds.isEmpty() && killedServers.isEmpty()) && removalTableLogIndex != table.logIndex()) {
             removalTableLogIndex = table.logIndex();
-            ownerLog.removeInstances(endedIds);
+            ownerLog.removeInstances(endedIds, killedServers);
         }
     }
 

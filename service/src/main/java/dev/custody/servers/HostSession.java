@@ -28,6 +28,7 @@ final class HostSession {
     private final EventLoop loop;
     private final Network network;
     private final String host;
+    private final Set<String> killedServers = new TreeSet<>();
     private ServerDirective directive;
     private @Nullable ServerReport report;
     private List<String> runningServers = List.of();
@@ -92,6 +93,7 @@ final class HostSession {
             report = receivedReport;
             runningServers = receivedReport.runningServers();
             inheritedServers = List.of();
+            killedServers.addAll(receivedReport.killedServers());
             lastResponseMillis = loop.getMonotonicMillis();
             higherVersion = null;
             isHigherVersionAbandoned = false;
@@ -194,7 +196,7 @@ final class HostSession {
     }
 
     List<String> listKilledServers() {
-        return report == null ? List.of() : report.killedServers();
+        return List.copyOf(killedServers);
     }
 
     private List<String> listAssignedServers() {

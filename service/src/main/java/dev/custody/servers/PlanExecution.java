@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -147,9 +148,10 @@ final class PlanExecution {
 
     private void runStopCallbacks() {
         List<String> unstoppedNames = listServers(HostSession::listPossiblyRunningServers);
-        List<String> killedNames = new ArrayList<>(listServers(HostSession::listKilledServers));
-        killedNames.removeAll(unstoppedNames);
-        var result = new StopResult(unstoppedNames, killedNames);
+        Set<String> killedNames = new TreeSet<>(listServers(HostSession::listKilledServers));
+        killedNames.addAll(ownerTable.killedServers());
+        unstoppedNames.forEach(killedNames::remove);
+        var result = new StopResult(unstoppedNames, List.copyOf(killedNames));
         var callbacks = List.copyOf(stopCallbacks);
         stopCallbacks.clear();
         callbacks.forEach(callback -> callback.accept(result));

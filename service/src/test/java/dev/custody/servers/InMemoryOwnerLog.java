@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Commits each assignment at once. */
 final class InMemoryOwnerLog implements OwnerLog {
@@ -26,16 +27,21 @@ final class InMemoryOwnerLog implements OwnerLog {
         if (owner != null) {
             instanceIds.computeIfAbsent(owner.host(), _ -> new HashMap<>()).put(serverName, owner.instanceId());
         }
-        table = new OwnerTable(table.logIndex() + 1, owners, instanceIds);
+        table = new OwnerTable(table.logIndex() + 1, owners, instanceIds, List.of());
         return table.logIndex();
     }
 
     @Override
-    public void removeInstances(List<UUID> removedIds) {
+    public void removeInstances(List<UUID> removedIds, List<String> killedServers) {
         Map<String, Map<String, UUID>> instanceIds = copyInstanceIds();
         instanceIds.values().forEach(idsByServer -> idsByServer.values().removeAll(removedIds));
         instanceIds.values().removeIf(Map::isEmpty);
-        table = new OwnerTable(table.logIndex() + 1, table.owners(), instanceIds);
+        table = new OwnerTable(
+                table.logIndex() + 1,
+                table.owners(),
+                instanceIds,
+                Stream.concat(table.killedServers().stream(), killedServers.stream())
+                        .toList());
     }
 
     @Override

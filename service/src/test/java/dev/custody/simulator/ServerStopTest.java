@@ -25,6 +25,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that stop servers in north, with the production supervisor there. */
 class ServerStopTest {
@@ -213,6 +215,45 @@ class ServerStopTest {
                 .allSatisfy(successor ->
                         assertThat(successor.getAcknowledgedRecords()).isNotEmpty());
         assertThat(host.listLiveAppenders()).doesNotContain(former);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void namesAKilledServerAlthoughNodesRestartBeforeTheStopEnds(boolean restartsPrimary) {
+        SimulatedNode primary = pair.findPrimary(north);
+        SimulatedHost slowHost = hosts.get(primary.getName());
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        List<ServerSpec> servers = List.of(
+                new ServerSpec(
+                        "db",
+                        1,
+                        SimulatedHost.DRIVER_NAME,
+                        Map.of(),
+                        Map.of("north", primary.getName()),
+                        spec.listDisks()),
+                new ServerSpec(
+                        "app", 2, SimulatedHost.DRIVER_NAME, Map.of(), Map.of("north", hostNode.getName()), List.of()));
+        north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, servers, null), false));
+        pair.awaitStatus(north, status -> status.runningServers().size() == 2);
+        host.ignoresStop = true;
+        slowHost.ignoresStop = true;
+        slowHost.stopGrace = Duration.ofSeconds(90);
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        north.operator().submitJob(JobAction.RESYNC, false, north.awaitStatus(GROUP_NAME));
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(host.listAdoptedInstances()).isEmpty();
+
+        for (SimulatedNode node : restartsPrimary ? List.of(hostNode, primary) : List.of(hostNode)) {
+            node.crash();
+            node.start();
+            north.awaitFullReplication();
+        }
+        pair.scheduler.runFor(slowHost.stopGrace);
+        north.awaitJobs();
+
+        assertThat(north.operator().getLatestResult().message())
+                .contains("killed after stop_grace")
+                .endsWith(": app, db");
     }
 
     private void startServer() {

@@ -34,7 +34,8 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
                     state.getCustody().current().isActive()
                             ? state.getOwners().mapOwnersByName(listDiskNames(state), context.getRecoveryTerm())
                             : Map.of(),
-                    state.getOwners().copyInstanceIds());
+                    state.getOwners().copyInstanceIds(),
+                    state.getOwners().listKilledServers());
         }
         return table;
     }
@@ -52,8 +53,8 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
     }
 
     @Override
-    public void removeInstances(List<UUID> instanceIds) {
-        context.propose(new GroupCommand.RemoveInstances(instanceIds));
+    public void removeInstances(List<UUID> instanceIds, List<String> killedServers) {
+        context.propose(new GroupCommand.RemoveInstances(instanceIds, killedServers));
     }
 
     @Override

@@ -42,9 +42,14 @@ public interface ServerSupervisor {
      *
      * @param owners by disk name
      * @param instanceIds the instances that may be running, by host and then by server name
+     * @param killedServers those that a stop of the group has killed, since an instance last started
      */
-    record OwnerTable(long logIndex, Map<String, DiskOwners.Owner> owners, Map<String, Map<String, UUID>> instanceIds) {
-        public static final OwnerTable EMPTY = new OwnerTable(0, Map.of(), Map.of());
+    record OwnerTable(
+            long logIndex,
+            Map<String, DiskOwners.Owner> owners,
+            Map<String, Map<String, UUID>> instanceIds,
+            List<String> killedServers) {
+        public static final OwnerTable EMPTY = new OwnerTable(0, Map.of(), Map.of(), List.of());
 
         public Map<String, UUID> getInstanceIds(String host) {
             return instanceIds.getOrDefault(host, Map.of());
@@ -61,7 +66,8 @@ public interface ServerSupervisor {
          */
         long assignDisks(List<String> diskNames, DiskOwners.@Nullable Owner owner, @Nullable String serverName);
 
-        void removeInstances(List<UUID> instanceIds);
+        /** Also adds {@code killedServers} to those of the table. */
+        void removeInstances(List<UUID> instanceIds, List<String> killedServers);
 
         /** Runs {@code callback} only if this node is still the group's primary after this call. */
         void confirmTerm(Runnable callback);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,10 @@ public final class DiskOwners {
     @Stored("recoveryTerms")
     private final Map<Integer, Long> recoveryTerms = new TreeMap<>();
 
+    /** The servers that a stop of the group has killed, until an instance starts again. */
+    @Stored("killedServers")
+    private final Set<String> killedServers = new TreeSet<>();
+
     @Stored("logIndex")
     private long logIndex;
 
@@ -44,7 +49,11 @@ public final class DiskOwners {
     }
 
     public boolean isEmpty() {
-        return owners.isEmpty() && instanceIds.isEmpty();
+        return owners.isEmpty() && instanceIds.isEmpty() && killedServers.isEmpty();
+    }
+
+    public List<String> listKilledServers() {
+        return List.copyOf(killedServers);
     }
 
     /** Returns the IDs of the instances that may be running, by host and then by server name. */
@@ -88,20 +97,23 @@ public final class DiskOwners {
         }
         Owner owner = command.owner();
         if (owner != null && command.serverName() != null) {
+            killedServers.clear();
             instanceIds
                     .computeIfAbsent(owner.host(), _ -> new TreeMap<>())
                     .put(command.serverName(), owner.instanceId());
         }
     }
 
-    void removeInstances(long index, List<UUID> removedIds) {
+    void removeInstances(long index, GroupCommand.RemoveInstances command) {
         logIndex = index;
-        Set<UUID> removedIdSet = Set.copyOf(removedIds);
+        killedServers.addAll(command.killedServers());
+        Set<UUID> removedIdSet = Set.copyOf(command.instanceIds());
         instanceIds.values().forEach(idsByServer -> idsByServer.values().removeAll(removedIdSet));
         instanceIds.values().removeIf(Map::isEmpty);
     }
 
     void removeOwners() {
         owners.clear();
+        killedServers.clear();
     }
 }

@@ -80,7 +80,9 @@ public sealed interface GroupCommand {
 
     /** Records that these instances have exited, or will never start. */
     @Stored("RemoveInstances")
-    record RemoveInstances(@Stored("instanceIds") List<UUID> instanceIds) implements GroupCommand {}
+    record RemoveInstances(
+            @Stored("instanceIds") List<UUID> instanceIds,
+            @Stored("killedServers") List<String> killedServers) implements GroupCommand {}
 
     /**
      * Also creates a deleted group again.

@@ -370,7 +370,7 @@ public final class GroupState {
             }
             case GroupCommand.UnguardedWriterCommand writerCommand -> unguardedWriters.apply(writerCommand);
             case GroupCommand.AssignDisks assignment -> owners.apply(index, assignment);
-            case GroupCommand.RemoveInstances removal -> owners.removeInstances(index, removal.instanceIds());
+            case GroupCommand.RemoveInstances removal -> owners.removeInstances(index, removal);
             case GroupCommand.Create create -> {
                 creations.add(new HistoryEvent("create", create.epoch(), create.timeMillis(), "", ""));
                 creations
