@@ -28,7 +28,7 @@ Waiting for memory while holding some can deadlock, so the excess is refused. Tw
 therefore both get 503. The node reads the rest of a refused body, because common clients read no response before they have sent it.
 
 Bodies were only half of the problem: a listing of 4,000 groups has no body and holds megabytes. Calls to groups and
-responses are charged as well, until Jetty has sent the response. Those charges are estimates and were not measured.
+responses are charged as well, until Jetty has sent the response. Those charges are estimates, and `bugs/api-undercharges-group-details.md` corrects one.
 
 ## Descriptors
 

@@ -3,6 +3,7 @@ package dev.custody.api;
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.StateSize;
 import dev.custody.model.Backup;
 import dev.custody.model.Names;
 import java.time.Duration;
@@ -11,13 +12,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Blocking calls to groups' primaries, for request threads. */
 final class GroupCalls {
@@ -34,6 +38,12 @@ final class GroupCalls {
 
     /** The heap for a full page of backups, each with its spec. */
     private static final long DETAIL_PAGE_BYTES = 8 << 20;
+
+    /** A spec is mostly short strings and small maps. */
+    private static final long HEAP_BYTES_PER_SPEC_BYTE = 4;
+
+    /** The estimated heap for a backup's label without its spec, or for an event of the history. */
+    private static final long BYTES_PER_DETAIL_ENTRY = 512;
 
     private final GroupClient groupClient;
 
@@ -77,17 +87,20 @@ final class GroupCalls {
             Duration idleTimeout) {
         RequestMemory.reserveOutput(keys.size() * BYTES_PER_CALL);
         Map<K, CompletableFuture<R>> calls = new HashMap<>();
-        Semaphore completions = new Semaphore(0);
-        for (K key : keys) {
-            CompletableFuture<R> call =
-                    startCall(getGroupName.apply(key), createRequest.apply(key), MAX_BATCH_DURATION);
-            call.whenComplete((_, _) -> completions.release());
-            calls.put(key, call);
+        BlockingQueue<Optional<R>> completions = new LinkedBlockingQueue<>();
+        try {
+            for (K key : keys) {
+                CompletableFuture<R> call =
+                        startCall(getGroupName.apply(key), createRequest.apply(key), MAX_BATCH_DURATION);
+                call.whenComplete((reply, _) -> completions.add(Optional.ofNullable(reply)));
+                calls.put(key, call);
+            }
+            awaitCompletions(completions, calls.size(), idleTimeout);
+        } finally {
+            calls.values().forEach(call -> call.cancel(false));
         }
-        awaitCompletions(completions, calls.size(), idleTimeout);
         Map<K, R> replies = new HashMap<>();
         calls.forEach((key, call) -> {
-            call.cancel(false);
             if (call.state() == Future.State.SUCCESS) {
                 replies.put(key, call.resultNow());
             }
@@ -128,14 +141,33 @@ final class GroupCalls {
                     page.status().name(),
                     new GroupRequest.GetDetail(page.backups().getLast().id()),
                     COMMAND_TIMEOUT);
+            chargeReply(page);
         }
     }
 
-    private static void awaitCompletions(Semaphore completions, int callCount, Duration idleTimeout) {
+    /** A detail's size is known only from its reply, and a request that reads thousands of them holds them all. */
+    private static void chargeReply(GroupReply reply) {
+        if (reply instanceof GroupReply.Detail detail) {
+            long specBytes = Stream.concat(
+                            Stream.ofNullable(detail.spec()),
+                            detail.backups().stream().map(Backup::spec))
+                    .mapToLong(StateSize::measureSpec)
+                    .sum();
+            RequestMemory.addOutput(HEAP_BYTES_PER_SPEC_BYTE * specBytes
+                    + BYTES_PER_DETAIL_ENTRY
+                            * (detail.backups().size() + detail.history().size()));
+        }
+    }
+
+    private static <R extends GroupReply> void awaitCompletions(
+            BlockingQueue<Optional<R>> completions, int callCount, Duration idleTimeout) {
         try {
-            int remainingCount = callCount;
-            while (remainingCount > 0 && completions.tryAcquire(idleTimeout.toMillis(), TimeUnit.MILLISECONDS)) {
-                remainingCount -= 1 + completions.drainPermits();
+            for (int remainingCount = callCount; remainingCount > 0; remainingCount--) {
+                Optional<R> reply = completions.poll(idleTimeout.toMillis(), TimeUnit.MILLISECONDS);
+                if (reply == null) {
+                    return;
+                }
+                reply.ifPresent(GroupCalls::chargeReply);
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();

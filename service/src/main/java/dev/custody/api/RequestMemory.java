@@ -65,6 +65,13 @@ final class RequestMemory {
         }
     }
 
+    /** Like {@link #reserveOutput}, but adds {@code byteCount} to the memory for replies and the response. */
+    static void addOutput(long byteCount) {
+        if (CURRENT_RESERVATION.isBound()) {
+            reserveOutput(CURRENT_RESERVATION.get().outputBytes + byteCount);
+        }
+    }
+
     private final class Reservation {
         private final long limitBytes;
         private final long largeRequestLimitBytes;

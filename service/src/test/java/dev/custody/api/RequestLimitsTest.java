@@ -8,13 +8,17 @@ import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.CallerView;
 import dev.custody.api.model.GroupList;
+import dev.custody.model.ServerSpec;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,15 +65,7 @@ class RequestLimitsTest {
     void refusesLargeRequestsOnlyWhileStalledSenderHoldsTheMemory() throws IOException {
         String largeQuery = " ".repeat(16 * MIB) + "{'all': true}";
         api.createGroups("orders");
-        try (var sender = new Socket()) {
-            // With a small buffer, the write returns only after the server has read most of it.
-            sender.setSendBufferSize(64 << 10);
-            sender.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), api.server.getPort()));
-            String header =
-                    "POST /v1/groups/query HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-                            .formatted(ApiFixture.VIEWER_TOKEN, 24 * MIB);
-            sender.getOutputStream().write((header + " ".repeat(24 * MIB - 1)).getBytes(UTF_8));
-
+        try (Socket _ = startStalledSender()) {
             api.expectError("POST", "/v1/groups/query", largeQuery, ApiError.Code.UNAVAILABLE);
             String mediumQuery = largeQuery.substring(8 * MIB);
             assertThat(api.post("/v1/groups/query", mediumQuery, GroupList.class)
@@ -84,6 +80,47 @@ class RequestLimitsTest {
         await().atMost(Duration.ofMinutes(1))
                 .until(() ->
                         api.sendRequest("POST", "/v1/groups/query", largeQuery).statusCode() == 200);
+    }
+
+    /** The request and its response are small, but the specs that it reads from the groups take 20 MB. */
+    @Test
+    void chargesTheSpecsThatGroupsReturn() throws IOException {
+        String[] names = IntStream.range(0, 100).mapToObj("group-%d"::formatted).toArray(String[]::new);
+        api.createGroups(names);
+        var server = new ServerSpec(
+                "db",
+                1,
+                null,
+                Map.of("key", "x".repeat(200_000)),
+                Map.of(),
+                api.region.getGroup(names[0]).spec.listDisks());
+        Stream.of(names)
+                .map(api.region::getGroup)
+                .forEach(group -> group.spec = group.spec.withServers(group.name, List.of(server)));
+        String file = Stream.of(names)
+                .map(name -> ApiFixture.formatGroup(name, "north", "1GiB"))
+                .collect(Collectors.joining(",", "{'groups': [", "]}"));
+        String path = "/v1/groups/apply?dry_run=true";
+
+        try (Socket _ = startStalledSender()) {
+            api.expectError("POST", path, file, ApiError.Code.UNAVAILABLE);
+        }
+
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> api.sendRequest("POST", path, file).statusCode() == 200);
+    }
+
+    /** Its unfinished body is charged 72 MiB. */
+    private Socket startStalledSender() throws IOException {
+        var sender = new Socket();
+        // With a small buffer, the write returns only after the server has read most of it.
+        sender.setSendBufferSize(64 << 10);
+        sender.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), api.server.getPort()));
+        String header =
+                "POST /v1/groups/query HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                        .formatted(ApiFixture.VIEWER_TOKEN, 24 * MIB);
+        sender.getOutputStream().write((header + " ".repeat(24 * MIB - 1)).getBytes(UTF_8));
+        return sender;
     }
 
     @Test
